@@ -11,8 +11,19 @@ It keeps fetching until it has 1,024 envelopes in memory. Cover waits too.
 
 **Cost.** A slow or lying relay of an older epoch can delay the newer messages of that mailbox, and their acknowledgements, until the older visit ends.
 
-**Open.** The order does not hold if the notice's holders are deferred or silent, or if it is in another mailbox. Waiting for a deferred visit would withhold
-every message for up to 10 minutes, and waiting for another mailbox would link the two by timing. The remedy left to try is to undo each effect when the notice arrives.
-All four scripts of the tester still fail. With their 20 s epochs the poll defers relays, and two use a second mailbox. The other two hold with 90 s epochs and one trial.
+**Second fix.** That order does not hold if the notice's holders are deferred or silent, or if it is in another mailbox. So the notice reverts the effects.
+Each confirmation records its mailbox and its time of arrival, and a move reverts those that arrived after it was announced. Until the next complete poll,
+a contact's endpoints keep a log of their updates, and a notice that seems to be outside the conversation is judged again without the later ones.
+A later message in a conversation that gets no notice now also loses the name within the notice's epoch, which the test of all orders found.
+Nothing follows a move that opening in order would not have followed.
 
-**Tests.** `epoch_order::a_notice_is_opened_before_the_envelopes_of_later_epochs`. The other two tests of `epoch_order` are expected to fail.
+**Its cost.** One record per confirmation for the retention period, and with several mailboxes one more write per envelope and per complete poll. A genuine confirmation
+that waited beside the notice is reverted too, unless the notice repeats it, as if the notice had been opened first. A thief that backdates its move within the epoch
+can now also precede the owner's unfetched messages to another mailbox.
+
+**Rejected.** Keeping the confirmations of messages that the notice's chain vouches for: a thief can `resend` such a message with its own acknowledgements.
+
+**Open.** Until the notice is fetched, the message has the contact's name and its confirmations count. The client's inputs are the same as without a move. It would have to
+withhold every contact's message, or its name, while any older address is deferred or silent, although `receive` promises to print what it has before its wait.
+
+**Tests.** The module `epoch_order`. `a_lost_phone_is_announced_as_a_stranger_before_the_notice_is_fetched` is expected to fail.

@@ -5,4 +5,4 @@
 - Cause: The confirmation erased the seed, and a report of a message without a seed was dropped.
 - Fix: The seed stays until the retention ends. A report that acknowledges a later message than the confirmation did sets `delivery` to `missing`, and only `resend` repeats the message. Cost: a seized sender identifies the envelopes of confirmed messages for up to 8 epochs.
 - Test: `conversation_logs::a_confirmed_message_that_is_reported_missing_is_repeated_only_on_request`, `conversation_logs::a_confirmation_outlasts_an_older_report_and_is_final_after_the_retention`.
-- Limit: messages from before the sender's own move are exempt. A contact that replaces the link by hand forgets their numbers, and sends the same report as a restored one.
+- See also: `own-move-hides-missing-report`.

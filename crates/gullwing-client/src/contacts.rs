@@ -1,6 +1,7 @@
 //! The people that an identity exchanges messages with.
 
 mod attribution;
+mod backlog;
 mod endpoint;
 mod key_change;
 mod moves;
@@ -12,6 +13,7 @@ use gullwing_protocol::hash::compute_truncated_hash;
 use itertools::Itertools as _;
 
 pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
+pub(crate) use self::backlog::ENDPOINT_LOGS;
 pub(crate) use self::endpoint::Endpoint;
 pub(crate) use self::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,
@@ -75,6 +77,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
         BLOCKED_MAILBOXES.put(transaction, mailbox_id, &())?;
     }
     delete_conversations(transaction, contact)?;
+    ENDPOINT_LOGS.delete(transaction, &contact.id)?;
     SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;
@@ -125,6 +128,7 @@ impl Client {
                     *endpoint = Endpoint::new(contact.id, local_mailbox);
                 }
                 contact.select_mailbox(local_mailbox);
+                ENDPOINT_LOGS.delete(transaction, &contact.id)?;
             }
             contact.link.voucher = link.voucher.or(contact.link.voucher);
             contact.claimant_ids.clear();

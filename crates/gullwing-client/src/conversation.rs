@@ -15,7 +15,7 @@ pub(crate) use self::received::{
     RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, SaveStatement, WITHDRAWALS, find_received_message,
 };
 use self::received::{RECEIVED_RANGES, UNTRACKED_IDS, delete_received_records};
-pub(crate) use self::sent::{AcknowledgedMessages, Position, SentLog};
+pub(crate) use self::sent::{AcknowledgedMessages, LostMessage, Position, SentLog, record_revocations};
 use crate::contacts::{ContactId, ContactRecord};
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};

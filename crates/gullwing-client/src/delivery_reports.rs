@@ -1,21 +1,23 @@
 //! The conclusions that both ends draw about a message: confirmed, expired or missing.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::contacts::{
-    CONTACTS, ContactId, Endpoint, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, report_unfollowed_moves,
+    CONTACTS, ContactId, ENDPOINT_LOGS, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, report_unfollowed_moves,
 };
-use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES};
+use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES, LostMessage, record_revocations};
 use crate::event_log::append_events;
-use crate::history::{MessageDirection, OUTGOING_STATES, OutgoingState, find_message, list_contact_records};
+use crate::history::{HISTORY, MessageDirection, OUTGOING_STATES, OutgoingState, find_message, list_contact_records};
 use crate::incoming::{RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages};
-use crate::mailboxes::{PENDING_RETIREMENTS, complete_retirements};
+use crate::mailboxes::{MailboxId, PENDING_RETIREMENTS, complete_retirements};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
 use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, repeat_notices_after_moves, withdraw_message};
 use crate::status::LAST_COMPLETE_POLL;
@@ -31,35 +33,58 @@ pub(crate) const CONFIRMATIONS: Table<MessageId, u32> = Table::new("confirmation
 pub(crate) const FORMER_MAILBOX_SAVES: Table<MessageId, ()> = Table::new("former_mailbox_saves");
 /// Those that the next complete poll reports, unless it finds their confirmation.
 const UNREPORTED_SAVES: Table<MessageId, ()> = Table::new("unreported_saves");
+/// The origin of each confirmation that was received while an earlier notice of a move can still arrive.
+pub(crate) const CONFIRMATION_SOURCES: Table<MessageId, ConfirmationSource> = Table::new("confirmation_sources");
+/// The reverted confirmations that have not been reported yet. The notice that reverts one can also renew it.
+const UNREPORTED_REVERSIONS: Table<MessageId, ()> = Table::new("unreported_reversions");
 
 /// How often a following client looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_GAP_POLL_INTERVAL: Duration = Duration::from_secs(3600);
 const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Records what a header from `endpoint` says about the `messages` of `conversation`, and returns their events.
+/// The envelope that carried an acknowledgement.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ConfirmationSource {
+    pub sender_id: MailboxId,
+    pub received_at: Timestamp,
+}
+
+/// Records what a header from `source` says about the `messages` of `conversation`, and returns their events.
 pub(crate) fn record_acknowledgements(
     client: &Client,
     transaction: &mut dyn Transaction,
     conversation: &mut Conversation,
-    endpoint: &Endpoint,
     messages: AcknowledgedMessages,
+    source: ConfirmationSource,
 ) -> Result<Vec<Event>, StoreError> {
     let (oldest_epoch, mut events) = (client.get_oldest_retained_epoch(), Vec::new());
     for id in messages.newly_confirmed_ids {
-        events.extend(confirm_message(transaction, id, messages.highest_sequence, oldest_epoch)?);
+        events.extend(confirm_message(transaction, id, messages.highest_sequence, source, oldest_epoch)?);
     }
-    for (message, acknowledged_sequence) in messages.lost_messages {
-        // A contact that took this endpoint's move for a new link has forgotten the earlier numbers, not the messages.
-        if message.sequence > endpoint.move_sequence
+    messages.missing_ids.into_iter().try_for_each(|id| queue_resend(client, transaction, id))?;
+    for LostMessage { message, acknowledged_sequence, initial_gap_end } in messages.lost_messages {
+        if !initial_gap_end.map_or(Ok(false), |id| is_resend_in_progress(client, transaction, id))?
             && revoke_confirmation(transaction, message.id, acknowledged_sequence)?
         {
             conversation.sent.revoked_sequences.insert(message.sequence);
             events.extend(take_delivery_event(transaction, message.id, oldest_epoch)?);
         }
     }
-    messages.missing_ids.into_iter().try_for_each(|id| queue_resend(client, transaction, id))?;
     Ok(events)
+}
+
+/// Returns whether the message `id`, which was just passed to [`queue_resend`], is queued or was repeated in this epoch.
+fn is_resend_in_progress(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<bool, StoreError> {
+    let is_repeated = OUTGOING_STATES.get(transaction, &id)?.is_some_and(|state| {
+        state.automatic_resend_count > 0
+            && state.last_save.is_some_and(|(epoch, _)| epoch >= client.router().get_current_epoch())
+    });
+    Ok(is_repeated || OUTBOX.contains(transaction, &id)?)
 }
 
 /// Records that the recipient has the message `id`, unless it has been deleted.
@@ -67,6 +92,7 @@ fn confirm_message(
     transaction: &mut dyn Transaction,
     id: MessageId,
     acknowledged_sequence: u32,
+    source: ConfirmationSource,
     oldest_epoch: Epoch,
 ) -> Result<Option<Event>, StoreError> {
     let Some(mut state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| !state.is_confirmed) else {
@@ -80,7 +106,50 @@ fn confirm_message(
     }
     let automatic_resend_count = MAX_AUTOMATIC_RESEND_COUNT;
     OUTGOING_STATES.put(transaction, &id, &OutgoingState { is_confirmed: true, automatic_resend_count, ..state })?;
+    CONFIRMATION_SOURCES.put(transaction, &id, &source)?;
+    if UNREPORTED_REVERSIONS.delete(transaction, &id)? {
+        return Ok(None);
+    }
     take_delivery_event(transaction, id, oldest_epoch)
+}
+
+/// Reverts the confirmations that were received from `sender_id` after its owner had left it at `announced_at`. A lost
+/// phone may have sent them, and they would have been ignored had the notice been opened first.
+pub(crate) fn revert_confirmations(
+    transaction: &mut dyn Transaction,
+    sender_id: MailboxId,
+    announced_at: Timestamp,
+) -> Result<(), StoreError> {
+    let mut ids = BTreeSet::new();
+    for (id, source) in CONFIRMATION_SOURCES.list(transaction)? {
+        if source.sender_id == sender_id
+            && source.received_at >= announced_at
+            && let Some(record) = HISTORY.get(transaction, &(MessageDirection::Outgoing, id))?
+            && CONTACTS
+                .get(transaction, &record.contact_id)?
+                .is_some_and(|contact| contact.get_mailbox_id() != sender_id)
+            && let Some(state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| state.is_confirmed)
+        {
+            if state.last_save.is_some() {
+                FORMER_MAILBOX_SAVES.put(transaction, &id, &())?;
+            }
+            clear_confirmation(transaction, id, state)?;
+            CONFIRMATIONS.delete(transaction, &id)?;
+            UNREPORTED_SAVES.delete(transaction, &id)?;
+            UNREPORTED_REVERSIONS.put(transaction, &id, &())?;
+            ids.insert(id);
+        }
+    }
+    if ids.is_empty() { Ok(()) } else { record_revocations(transaction, &ids) }
+}
+
+/// Returns the events of the confirmations that were reverted and not renewed.
+pub(crate) fn take_reversion_events(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+) -> Result<Vec<Event>, StoreError> {
+    let ids = UNREPORTED_REVERSIONS.delete_matching(transaction, |_, _| true)?.into_iter();
+    ids.filter_map(|id| take_delivery_event(transaction, id, client.get_oldest_retained_epoch()).transpose()).collect()
 }
 
 /// Records that a header which acknowledges `acknowledged_sequence` reports the confirmed message `id` as missing.
@@ -96,11 +165,20 @@ fn revoke_confirmation(
     let Some(state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| state.is_confirmed) else {
         return Ok(false);
     };
+    clear_confirmation(transaction, id, state).map(|()| true)
+}
+
+fn clear_confirmation(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    state: OutgoingState,
+) -> Result<(), StoreError> {
+    CONFIRMATION_SOURCES.delete(transaction, &id)?;
     // An automatic repeat from before the confirmation must not become due again.
     if OUTBOX.get(transaction, &id)?.is_some_and(|record| record.due_at.is_some()) {
         withdraw_message(transaction, id)?;
     }
-    OUTGOING_STATES.put(transaction, &id, &OutgoingState { is_confirmed: false, ..state }).map(|()| true)
+    OUTGOING_STATES.put(transaction, &id, &OutgoingState { is_confirmed: false, ..state })
 }
 
 /// Erases the seeds of the confirmed messages that were last saved before `oldest_epoch`, or never.
@@ -175,20 +253,50 @@ fn take_missing_messages(
     Ok(messages)
 }
 
-/// Returns the number of records that wait for the next complete poll.
-fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+/// Returns the number of records that wait for [`Client::conclude_moves`].
+fn count_move_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
     let tables = [
-        PENDING_RETIREMENTS.name(),
         UNREVIEWED_MAILBOXES.name(),
         RECENT_DEPARTURES.name(),
-        RECOVERED_IDS.name(),
+        ENDPOINT_LOGS.name(),
         UNREPORTED_SAVES.name(),
-        AWAITS_VERSION_1_MESSAGES.name(),
+        UNREPORTED_REVERSIONS.name(),
     ];
     tables.into_iter().map(|table| transaction.count_records(table)).sum()
 }
 
+/// Returns the number of records that wait for the next complete poll.
+fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+    let tables = [PENDING_RETIREMENTS.name(), RECOVERED_IDS.name(), AWAITS_VERSION_1_MESSAGES.name()];
+    let move_count = count_move_records(transaction);
+    tables.into_iter().map(|table| transaction.count_records(table)).chain([move_count]).sum()
+}
+
 impl Client {
+    /// Makes the moves of a fully opened backlog final, and returns their remaining events.
+    fn conclude_moves(&self, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+        let (oldest_epoch, mut events) = (self.get_oldest_retained_epoch(), report_unfollowed_moves(transaction)?);
+        repeat_notices_after_moves(self, transaction, &events)?;
+        for id in UNREPORTED_SAVES.delete_matching(transaction, |_, _| true)? {
+            let message = find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?;
+            let message = message.filter(|message| message.delivery == Some(DeliveryState::FormerMailbox));
+            events.extend(message.map(Event::DeliveryChanged));
+        }
+        events.extend(take_reversion_events(self, transaction)?);
+        Ok(events)
+    }
+
+    /// Records that a follower has opened the backlog of every mailbox.
+    pub(crate) fn conclude_backlog(&self) -> Result<(), StoreError> {
+        if self.store().read(count_move_records)? > 0 {
+            self.emit_events(self.store().write(|transaction| {
+                let events = self.conclude_moves(transaction)?;
+                append_events(self, transaction, events)
+            })?);
+        }
+        Ok(())
+    }
+
     /// Draws the conclusions from a complete poll that started at `start_time`, and adds them to `report`.
     pub(crate) fn record_complete_poll(
         &self,
@@ -208,13 +316,7 @@ impl Client {
             let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
-            events.extend(report_unfollowed_moves(transaction)?);
-            repeat_notices_after_moves(self, transaction, &events)?;
-            for id in UNREPORTED_SAVES.delete_matching(transaction, |_, _| true)? {
-                let message = find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?;
-                let message = message.filter(|message| message.delivery == Some(DeliveryState::FormerMailbox));
-                events.extend(message.map(Event::DeliveryChanged));
-            }
+            events.extend(self.conclude_moves(transaction)?);
             AWAITS_VERSION_1_MESSAGES.delete(transaction, &())?;
             for delivery in take_recovered_messages(transaction)? {
                 report.delivered.push(delivery.clone());

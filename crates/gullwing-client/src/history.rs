@@ -17,15 +17,21 @@ pub(crate) use self::record::{
     BODIES, HISTORY, HistoryKey, HistoryRecord, OUTGOING_STATES, OutgoingState, find_delivery, find_message, find_order,
 };
 use crate::contacts::{CONTACTS, ContactId, RECENT_MESSAGES, find_contact};
-use crate::delivery_reports::{CONFIRMATIONS, FORMER_MAILBOX_SAVES};
+use crate::delivery_reports::{CONFIRMATION_SOURCES, CONFIRMATIONS, FORMER_MAILBOX_SAVES};
 use crate::event_log::delete_save_events;
 use crate::incoming::{PARTIAL_MESSAGES, delete_partial_messages};
 use crate::outbox::{erase_request_hashes, withdraw_message};
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, Delivery};
 
-pub(crate) const BACKUP_TABLES: &[&str] =
-    &[HISTORY.name(), BODIES.name(), OUTGOING_STATES.name(), CONFIRMATIONS.name(), FORMER_MAILBOX_SAVES.name()];
+pub(crate) const BACKUP_TABLES: &[&str] = &[
+    HISTORY.name(),
+    BODIES.name(),
+    OUTGOING_STATES.name(),
+    CONFIRMATIONS.name(),
+    CONFIRMATION_SOURCES.name(),
+    FORMER_MAILBOX_SAVES.name(),
+];
 
 /// Whether a message was received or sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -170,6 +176,7 @@ fn delete_entry(transaction: &mut dyn Transaction, key @ (direction, id): Histor
         was_queued = withdraw_message(transaction, id)?;
         OUTGOING_STATES.delete(transaction, &id)?;
         CONFIRMATIONS.delete(transaction, &id)?;
+        CONFIRMATION_SOURCES.delete(transaction, &id)?;
         FORMER_MAILBOX_SAVES.delete(transaction, &id)?;
     } else {
         RECENT_MESSAGES.delete(transaction, &id)?;

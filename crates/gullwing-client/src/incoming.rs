@@ -18,7 +18,9 @@ use crate::contacts::{
     find_owner,
 };
 use crate::conversation::{Conversation, SaveStatement, WITHDRAWALS, record_untracked_sequence};
-use crate::delivery_reports::{erase_expired_seeds, record_acknowledgements};
+use crate::delivery_reports::{
+    CONFIRMATION_SOURCES, ConfirmationSource, erase_expired_seeds, record_acknowledgements, take_reversion_events,
+};
 use crate::event::{Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
 use crate::history::{HistoryRecord, MessageDirection, SenderOrder, find_delivery};
@@ -96,8 +98,7 @@ pub(crate) fn accept_envelope(
             if is_blocked || !is_new_content {
                 record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
             }
-            queue_reactions(client, transaction, &events)?;
-            return append_events(client, transaction, events);
+            return conclude_envelope(client, transaction, events);
         }
     };
     let contact = arrival.update_contact(transaction, contact, delivered_id, &mut events)?;
@@ -127,7 +128,8 @@ pub(crate) fn accept_envelope(
             let saved_sequence = header.saved_sequence;
             conversation.received.record_statement(SaveStatement { saved_sequence, time: sealed_by, written_at });
             if envelope.sender == contact.link.keys {
-                events.extend(apply_header(client, transaction, &contact, &mut conversation, header)?);
+                let source = ConfirmationSource { sender_id: contact.get_mailbox_id(), received_at };
+                events.extend(apply_header(client, transaction, &contact, &mut conversation, header, source)?);
             }
             if header.requests_confirmation && conversation.has_received_message(transaction, reference)? {
                 queue_confirmation(client, transaction, &contact, &mut conversation)?;
@@ -149,6 +151,16 @@ pub(crate) fn accept_envelope(
         }));
         arrival.attribute_predecessors(transaction, &contact.former_mailboxes)?;
     }
+    conclude_envelope(client, transaction, events)
+}
+
+/// Completes and logs the `events` of an envelope, and queues the reactions to them.
+fn conclude_envelope(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    mut events: Vec<Event>,
+) -> Result<Vec<Event>, StoreError> {
+    events.extend(take_reversion_events(client, transaction)?);
     queue_reactions(client, transaction, &events)?;
     append_events(client, transaction, events)
 }
@@ -207,17 +219,17 @@ fn apply_header(
     contact: &ContactRecord,
     conversation: &mut Conversation,
     header: &ConversationHeader,
+    source: ConfirmationSource,
 ) -> Result<Vec<Event>, StoreError> {
     let (mut ranges, mut events) = (header.acknowledged_ranges.clone(), Vec::new());
-    for (id, endpoint) in contact.list_related_conversations(transaction, conversation.id)? {
+    for id in contact.list_related_conversations(transaction, conversation.id)? {
         let mut related_conversation = Conversation::load(transaction, id)?;
         let messages = related_conversation.apply_acknowledgements(transaction, &mut ranges, false)?;
-        events.extend(record_acknowledgements(client, transaction, &mut related_conversation, &endpoint, messages)?);
+        events.extend(record_acknowledgements(client, transaction, &mut related_conversation, messages, source)?);
         related_conversation.save(transaction)?;
     }
-    let endpoint = contact.get_conversation_endpoint(conversation.id);
     let messages = conversation.apply_acknowledgements(transaction, &mut ranges, true)?;
-    events.extend(record_acknowledgements(client, transaction, conversation, &endpoint, messages)?);
+    events.extend(record_acknowledgements(client, transaction, conversation, messages, source)?);
     Ok(events)
 }
 
@@ -236,6 +248,8 @@ pub(crate) fn delete_expired_records(
     let calendar = &client.parameters().calendar;
     RECENT_MESSAGES
         .delete_matching(transaction, |_, recent| calendar.get_epoch(recent.received_at) + 1 < oldest_epoch)?;
+    CONFIRMATION_SOURCES
+        .delete_matching(transaction, |_, source| calendar.get_epoch(source.received_at) + 1 < oldest_epoch)?;
     delete_expired_submissions(transaction, oldest_epoch)?;
     erase_expired_seeds(transaction, oldest_epoch)?;
     let mut messages = Vec::new();

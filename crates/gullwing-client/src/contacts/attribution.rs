@@ -8,6 +8,7 @@ use gullwing_protocol::message::{ConversationHeader, MessageId, MessageReference
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
+use super::backlog::EndpointUpdate;
 use super::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, apply_proofs, apply_related_proofs, find_former_owner,
     store_proof,
@@ -56,7 +57,7 @@ pub(super) struct UnattributedMessage {
     pub mailbox_id: MailboxId,
     epoch: Epoch,
     expiry: Timestamp,
-    written_at: Timestamp,
+    pub written_at: Timestamp,
 }
 
 impl Departure {
@@ -285,23 +286,17 @@ impl Arrival<'_> {
         delivered_id: Option<MessageId>,
         events: &mut Vec<Event>,
     ) -> Result<ContactRecord, StoreError> {
+        let Self { mailbox_id, epoch, written_at, .. } = self;
+        let (is_delivery, is_current_sender) = (delivered_id.is_some(), self.envelope.sender == contact.link.keys);
+        let update = EndpointUpdate { mailbox_id, epoch, written_at, is_delivery, is_current_sender };
+        contact.log_endpoint_update(transaction, update)?;
+        contact.apply_endpoint_update(update);
         if let Some(id) = delivered_id {
-            contact.record_message(self.mailbox_id, self.written_at);
             self.record_unattributed_message(transaction, id)?;
             record_recent_message(transaction, self, &contact, id)?;
         }
-        if self.envelope.sender == contact.link.keys
-            && contact
-                .find_endpoint(self.mailbox_id)
-                .is_some_and(|endpoint| endpoint.expects_envelopes_at(self.mailbox_id))
-        {
-            let endpoint = contact.get_or_insert_endpoint(self.mailbox_id);
-            while endpoint.mailboxes[endpoint.acknowledged_index] != self.mailbox_id {
-                endpoint.acknowledged_index += 1;
-            }
-            if endpoint.get_mailbox() == self.mailbox_id {
-                endpoint.acknowledged_index = endpoint.count_moves();
-            }
+        if is_current_sender && contact.expects_envelopes_at(mailbox_id) {
+            let endpoint = contact.get_or_insert_endpoint(mailbox_id);
             let new_key = self.envelope.advertised_key.filter(|key| key.is_valid_in(self.epoch));
             endpoint.advertised_key =
                 endpoint.advertised_key.into_iter().chain(new_key).max_by_key(|key| key.last_epoch);

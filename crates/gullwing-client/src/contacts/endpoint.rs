@@ -147,22 +147,20 @@ impl ContactRecord {
         endpoint.cloned().unwrap_or_else(|| Endpoint::new(self.id, conversation_id.first_mailbox))
     }
 
-    /// Returns the conversations other than `id` that share a local mailbox and the contact's mailbox with it, each with
-    /// its endpoint. They result from moves into a known mailbox, and an envelope does not name one of them.
+    /// Returns the conversations other than `id` that share a local mailbox and the contact's mailbox with it.
+    /// They result from moves into a known mailbox, and an envelope does not name one of them.
     pub(crate) fn list_related_conversations(
         &self,
         transaction: &mut dyn Transaction,
         id: ConversationId,
-    ) -> Result<Vec<(ConversationId, Endpoint)>, StoreError> {
+    ) -> Result<Vec<ConversationId>, StoreError> {
         let mut contacts = list_contacts_at(transaction, self.get_mailbox_id())?;
         // A stranger at the mailbox of a named contact may be its thief.
         contacts.retain(|other| other.id != self.id && !other.is_blocked && !other.is_stranger && !self.is_stranger);
         let mailbox_ids = self.get_conversation_endpoint(id).mailboxes;
         let endpoints = contacts.iter().chain([self]).flat_map(|contact| &contact.endpoints);
         let endpoints = endpoints.filter(|endpoint| endpoint.mailboxes.iter().any(|id| mailbox_ids.contains(id)));
-        let conversations =
-            endpoints.flat_map(|endpoint| endpoint.list_conversation_ids().map(move |id| (id, endpoint)));
-        Ok(conversations.filter(|(other_id, _)| *other_id != id).map(|(id, endpoint)| (id, endpoint.clone())).collect())
+        Ok(endpoints.flat_map(Endpoint::list_conversation_ids).filter(|other_id| *other_id != id).collect())
     }
 
     /// Records a delivered message, which the contact wrote to `mailbox_id` at `time`.

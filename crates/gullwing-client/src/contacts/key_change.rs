@@ -7,7 +7,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxKeys;
 
 use super::moves::{Departure, FORMER_MAILBOXES, FormerMailbox, PENDING_PROOFS, find_move_target};
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, Endpoint, delete_contact, list_contacts_at};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, ENDPOINT_LOGS, Endpoint, delete_contact, list_contacts_at};
 use crate::conversation::{Conversation, ConversationId, reassign_conversation};
 use crate::delivery_reports::record_former_mailbox_saves;
 use crate::event::{ContactChange, ContactChangeReason, Event};
@@ -40,6 +40,9 @@ impl ContactRecord {
             if departure.is_none() {
                 PENDING_PROOFS.delete(transaction, &mailbox_id)?;
             }
+        }
+        if departure.is_none() {
+            ENDPOINT_LOGS.delete(transaction, &self.id)?;
         }
         record_former_mailbox_saves(transaction, self.id)?;
         self.unindex_mailbox(transaction)?;
@@ -132,6 +135,9 @@ impl ContactRecord {
         is_user_request: bool,
     ) -> Result<(), StoreError> {
         resume_notices(transaction, stranger.id)?;
+        if !is_user_request && let Some(log) = ENDPOINT_LOGS.get(transaction, &stranger.id)? {
+            log.updates.into_iter().try_for_each(|update| self.log_endpoint_update(transaction, update))?;
+        }
         let mut stream_ids = BTreeMap::new();
         for endpoint in &stranger.endpoints {
             let source = Conversation::load(transaction, endpoint.conversation_id)?;

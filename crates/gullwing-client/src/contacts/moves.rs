@@ -7,7 +7,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
 use super::recent_messages::reattribute_later_messages;
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, find_owner, list_contacts_at};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, ENDPOINT_LOGS, find_owner, list_contacts_at};
 use crate::event::{ContactChange, ContactChangeReason, Event};
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
@@ -203,6 +203,7 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
     for source_id in RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)? {
         reattribute_later_messages(transaction, source_id)?;
     }
+    ENDPOINT_LOGS.delete_matching(transaction, |_, _| true)?;
     Ok(events)
 }
 
@@ -269,8 +270,8 @@ impl MoveProof {
             return Ok(true);
         }
         let mut is_followed = false;
-        for contact in &contacts {
-            is_followed |= self.is_in_conversation(transaction, contact)?;
+        for contact in &mut contacts {
+            is_followed |= self.restore_conversation(transaction, contact)?;
         }
         for mut contact in contacts.into_iter().filter(|_| is_followed) {
             contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
@@ -294,7 +295,7 @@ impl MoveProof {
         let time = (self.departure.epoch, self.departure.announced_at);
         Ok(RECENT_DEPARTURES.contains(transaction, &source_id)?
             && former.departures.iter().all(|departure| time < (departure.epoch, departure.announced_at))
-            && self.is_in_conversation(transaction, contact)?)
+            && self.restore_conversation(transaction, &mut contact.clone())?)
     }
 
     /// Follows this move in place of a later one from `source_id`, which the same backlog opened first.
@@ -310,6 +311,7 @@ impl MoveProof {
             contact.former_mailboxes.iter().position(|id| *id == source_id).map_or(0, |index| index + 1);
         let mut claimant_ids = contact.former_mailboxes.split_off(claimant_index);
         claimant_ids.push(contact.get_mailbox_id());
+        self.restore_conversation(transaction, &mut contact)?;
         contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
         for id in claimant_ids.iter().chain([&source_id]) {
             FORMER_MAILBOXES.put(transaction, id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
@@ -319,6 +321,24 @@ impl MoveProof {
         contact.former_mailboxes.retain(|id| !claimant_ids.contains(id));
         contact.save(transaction)?;
         claimant.report_conflict(transaction, contact, events)
+    }
+
+    /// Returns whether the proof is in the conversation with `contact`, if necessary after reverting the effects of the
+    /// later envelopes that the same backlog opened first. The caller then follows the move, which saves `contact`.
+    fn restore_conversation(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &mut ContactRecord,
+    ) -> Result<bool, StoreError> {
+        if self.is_in_conversation(transaction, contact)? {
+            return Ok(true);
+        }
+        let reverted_contact = contact.revert_later_updates(transaction, &self.departure)?;
+        let is_in_conversation = self.is_in_conversation(transaction, &reverted_contact)?;
+        if is_in_conversation {
+            *contact = reverted_contact;
+        }
+        Ok(is_in_conversation)
     }
 
     /// Returns whether the proof arrived where replies to `contact` come from. A reply that followed another proof

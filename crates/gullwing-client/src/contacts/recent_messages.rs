@@ -9,6 +9,7 @@ use super::attribution::UnattributedMessage;
 use super::moves::{FORMER_MAILBOXES, find_former_owner};
 use super::{Arrival, ContactRecord, list_contacts_at};
 use crate::conversation::Conversation;
+use crate::delivery_reports::revert_confirmations;
 use crate::history::{HISTORY, MessageDirection};
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
@@ -46,24 +47,29 @@ pub(super) fn record_recent_message(
 }
 
 /// Gives a stranger the messages from `source_id` that were received after its owner announced a move, and that do not
-/// precede that move.
+/// precede that move. Also reverts what `source_id` has confirmed since the announcement.
 pub(super) fn reattribute_later_messages(
     transaction: &mut dyn Transaction,
     source_id: MailboxId,
 ) -> Result<(), StoreError> {
-    // An unblocked stranger at that mailbox would defeat the block.
-    let owner = find_former_owner(transaction, source_id)?.filter(|(contact, _)| !contact.is_blocked);
-    let Some((contact, mut former)) = owner else { return Ok(()) };
+    let Some((contact, mut former)) = find_former_owner(transaction, source_id)? else { return Ok(()) };
     let Some(announced_at) = former.departures.iter().map(|departure| departure.announced_at).min() else {
         return Ok(());
     };
+    revert_confirmations(transaction, source_id, announced_at)?;
+    // An unblocked stranger at that mailbox would defeat the block.
+    if contact.is_blocked {
+        return Ok(());
+    }
     for (id, RecentMessage { sender, message, reuses_sequence, received_at }) in RECENT_MESSAGES.list(transaction)? {
         if received_at < announced_at || MailboxId::from(&sender) != source_id {
             continue;
         }
         let sequence = message.header.as_ref().map_or(0, |header| header.sequence);
         let departures = message.list_departures(&contact, &former);
-        let mut follows_move = departures.is_none();
+        // In a conversation without a proof, only the epoch and the timestamp order a message.
+        let mut follows_move =
+            departures.as_ref().is_none_or(|departures| departures.is_empty() && message.written_at > announced_at);
         let conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
         for departure in departures.into_iter().flatten() {
             follows_move |= sequence > departure.last_sequence

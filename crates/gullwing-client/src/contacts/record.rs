@@ -24,7 +24,7 @@ define_bytes_type!(
     redacted ContactId, 32
 );
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ContactRecord {
     pub id: ContactId,
     pub name: String,

@@ -8,7 +8,7 @@ use gullwing_protocol::time::Timestamp;
 
 use super::ranges::{Gap, GapReport, MAX_ACKNOWLEDGED_RANGE_COUNT, RangeSet, ReceivedRange};
 use super::{Conversation, ConversationId, GAP_DEADLINES, get_untracked_sequence, record_untracked_sequence};
-use crate::contacts::Endpoint;
+use crate::contacts::{CONTACTS, Endpoint};
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
@@ -376,6 +376,9 @@ impl Conversation {
                 for (set, _) in &sets {
                     has_arrived |= find_received_message(transaction, set.conversation_id, last_message)?.is_some();
                 }
+                has_arrived = has_arrived
+                    || (last_message.sequence <= self.received.untracked_sequence
+                        && has_received_at(transaction, mailbox_ids, last_message)?);
                 let last_range = ReceivedRange::from_message(last_message, None, expiry);
                 acknowledgements.extend(has_arrived.then(|| last_range.build_acknowledgement(0)));
             }
@@ -384,6 +387,23 @@ impl Conversation {
         acknowledgements.truncate(MAX_ACKNOWLEDGED_RANGE_COUNT);
         sets[0].0.append_prefixes(transaction, &mut acknowledgements).map(|()| acknowledgements)
     }
+}
+
+/// Returns whether `message` is in the log of any contact that may write to one of `mailbox_ids`. These are the logs
+/// that [`UNTRACKED_IDS`] would cover after their deletion.
+fn has_received_at(
+    transaction: &mut dyn Transaction,
+    mailbox_ids: &[MailboxId],
+    message: MessageReference,
+) -> Result<bool, StoreError> {
+    for endpoint in CONTACTS.list_values(transaction)?.iter().flat_map(|contact| &contact.endpoints) {
+        if mailbox_ids.iter().any(|id| endpoint.expects_envelopes_at(*id))
+            && find_received_message(transaction, endpoint.conversation_id, message)?.is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Adds a range for each withdrawn message that ends a gap of `set`.

@@ -40,7 +40,7 @@ pub(crate) struct SentLog {
     pub pending_sequences: BTreeSet<u32>,
     /// Those of `pending_sequences` that a sealed message which has left the outbox names as its predecessor.
     pub named_sequences: BTreeSet<u32>,
-    /// The messages that were confirmed and then reported as missing.
+    /// The messages that were confirmed and then reported as missing, or confirmed by a mailbox that the contact had left.
     pub revoked_sequences: BTreeSet<u32>,
     /// The messages up to here were written to another mailbox of the contact. A missing one is not sent again
     /// automatically, because whoever took over the contact could then request it.
@@ -96,16 +96,40 @@ impl SentLog {
     }
 }
 
+/// A confirmed message in a gap.
+pub(crate) struct LostMessage {
+    pub message: MessageReference,
+    /// The highest sequence number of the range above the gap.
+    pub acknowledged_sequence: u32,
+    /// The gap's last message, if it is among the `missing_ids` and the contact acknowledges nothing below the gap.
+    /// Until it has that message, the contact cannot tell whether a removed conversation had the earlier ones.
+    pub initial_gap_end: Option<MessageId>,
+}
+
 /// The messages that the acknowledgements of one header concern.
 #[derive(Default)]
 pub(crate) struct AcknowledgedMessages {
     pub newly_confirmed_ids: Vec<MessageId>,
     /// The unconfirmed messages to send again.
     pub missing_ids: Vec<MessageId>,
-    /// The confirmed messages in a gap, each with the highest sequence number of the range above it.
-    pub lost_messages: Vec<(MessageReference, u32)>,
+    pub lost_messages: Vec<LostMessage>,
     /// The highest sequence number that the header proves to have arrived.
     pub highest_sequence: u32,
+}
+
+/// Lets the next range that contains one of the confirmed messages `ids` confirm it again.
+pub(crate) fn record_revocations(
+    transaction: &mut dyn Transaction,
+    ids: &BTreeSet<MessageId>,
+) -> Result<(), StoreError> {
+    for ((conversation_id, sequence), message) in SENT_MESSAGES.list(transaction)? {
+        if message.confirmed_from.is_some() && ids.contains(&message.id) {
+            let mut conversation = Conversation::load(transaction, conversation_id)?;
+            conversation.sent.revoked_sequences.insert(sequence);
+            conversation.save(transaction)?;
+        }
+    }
+    Ok(())
 }
 
 impl Conversation {
@@ -210,6 +234,9 @@ impl Conversation {
         {
             let first_missing = range.first_sequence.saturating_sub(range.missing_count.into());
             let mut reports_loss = index < verified_ranges.len();
+            let is_initial_gap =
+                verified_ranges.iter().chain(&other_ranges).all(|other| other.first_sequence >= range.first_sequence);
+            let mut initial_gap_end = None;
             // The contact cannot tell how far below its gap the messages that it has are of another branch.
             for sequence in (range.first_sequence.saturating_sub(u8::MAX.into())..range.first_sequence).rev() {
                 let message = SENT_MESSAGES.get(transaction, &(self.id, sequence))?;
@@ -222,8 +249,12 @@ impl Conversation {
                 let Some(SentMessage { id, .. }) = message else { continue };
                 if !is_confirmed && !self.sent.precedes_key_change(sequence) {
                     messages.missing_ids.push(id);
+                    if is_initial_gap && sequence + 1 == range.first_sequence {
+                        initial_gap_end = Some(id);
+                    }
                 } else if is_confirmed && reports_loss && !self.sent.precedes_replacement(sequence) {
-                    messages.lost_messages.push((MessageReference { sequence, id }, range.last_sequence));
+                    let (message, acknowledged_sequence) = (MessageReference { sequence, id }, range.last_sequence);
+                    messages.lost_messages.push(LostMessage { message, acknowledged_sequence, initial_gap_end });
                 }
             }
         }

@@ -179,9 +179,7 @@ impl Client {
             return Err(ClientError::ConflictingContact(contact.name));
         }
         let state = OUTGOING_STATES.get(transaction, &id)?.unwrap_or_default();
-        let related_ids = Vec::from_iter(
-            contact.list_related_conversations(transaction, conversation.id)?.into_iter().map(|(id, _)| id),
-        );
+        let related_ids = contact.list_related_conversations(transaction, conversation.id)?;
         let header = ConversationHeader {
             sequence: record.position.sequence,
             previous: record.position.previous,

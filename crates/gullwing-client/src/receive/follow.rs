@@ -1,13 +1,13 @@
 //! Continuous reception for a client that stays connected.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt as _, TryFutureExt as _};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
 use parking_lot::Mutex;
 use rand::RngExt as _;
@@ -94,7 +94,7 @@ impl Client {
             replace_brief_follow_flag(self, false)?;
             std::future::pending().await
         };
-        let follower = Follower { client: self, urgency_end, incomplete_mailboxes: Mutex::default() };
+        let follower = Follower { client: self, urgency_end, listing_expiries: Mutex::default() };
         tokio::select! {
             biased;
             result = clear_brief_flag => result,
@@ -111,8 +111,8 @@ struct Follower<'a> {
     client: &'a Client,
     /// Until then, no message waits for a deferred visit.
     urgency_end: Instant,
-    /// Those whose last round may have missed a message, or that have had none.
-    incomplete_mailboxes: Mutex<BTreeSet<MailboxId>>,
+    /// Until when the last round of each mailbox is recent. `None` if it may have missed a message, or there was none.
+    listing_expiries: Mutex<BTreeMap<MailboxId, Option<Timestamp>>>,
 }
 
 impl Follower<'_> {
@@ -141,7 +141,7 @@ impl Follower<'_> {
         // After an event that all mailboxes share, only one starts at once.
         let draw_start_delay = || if is_oldest { Duration::ZERO } else { self.draw_start_delay() };
         let (mut start_time, mut subscribed_epoch) = (Instant::now() + draw_start_delay(), None);
-        self.incomplete_mailboxes.lock().insert(id);
+        self.listing_expiries.lock().insert(id, None);
         while let Some(mailbox) = client.store().read(|transaction| MAILBOXES.get(transaction, &id))? {
             wait_for_start(start_time, draw_start_delay).await;
             let (started_at, newest_epoch) = (Instant::now(), calendar.get_newest_open_epoch(client.router().now()));
@@ -165,7 +165,7 @@ impl Follower<'_> {
             let restart_time = Instant::now() + draw_start_delay();
             start_time = retry_time.max(if needs_retry { restart_time } else { restart_time.min(end_time) });
         }
-        self.incomplete_mailboxes.lock().remove(&id);
+        self.listing_expiries.lock().remove(&id);
         Ok(())
     }
 
@@ -179,6 +179,7 @@ impl Follower<'_> {
         let client = self.client;
         client.report_lost_envelopes(0)?;
         client.erase_expired_state()?;
+        let expiry = client.router().now() + 2 * interval;
         let report = round.fetch_messages(TimeLimit::new(FETCH_TIMEOUT, true)).await?;
         if report.answer_count > 0 || round.needs_retry() {
             client.record_connection_state(report.answer_count > 0);
@@ -193,13 +194,14 @@ impl Follower<'_> {
             client.run_urgent_visits(is_urgent, FETCH_TIMEOUT).await?;
         }
         let may_hide_messages = client.list_deferred_visits()?.iter().any(|visit| visit.may_hide_messages);
-        let mut incomplete_mailboxes = self.incomplete_mailboxes.lock();
-        match report.is_complete && !is_stale {
-            true => incomplete_mailboxes.remove(&id),
-            false => incomplete_mailboxes.insert(id),
-        };
-        if incomplete_mailboxes.is_empty() && !may_hide_messages {
+        self.listing_expiries.lock().insert(id, (report.is_complete && !is_stale).then_some(expiry));
+        let first_expiry = self.listing_expiries.lock().values().copied().min().flatten();
+        if let Some(first_expiry) = first_expiry.filter(|_| !may_hide_messages) {
             client.record_complete_visit()?;
+            // After a suspension, an earlier notice may wait in a mailbox whose next round has yet to end.
+            if client.router().now() < first_expiry {
+                client.conclude_backlog()?;
+            }
         }
         Ok(is_stale || round.needs_retry())
     }

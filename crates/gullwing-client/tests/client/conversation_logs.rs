@@ -597,7 +597,6 @@ async fn a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sender was not told")]
 async fn a_sender_is_told_of_a_missing_confirmed_message_from_before_its_own_move() {
     let (_network, alice, bob) = create_mutual_contacts();
     let restored = bob.copy_identity(3);
@@ -612,7 +611,6 @@ async fn a_sender_is_told_of_a_missing_confirmed_message_from_before_its_own_mov
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the confirmation was revoked")]
 async fn a_loss_after_the_removal_of_a_conversation_revokes_no_earlier_confirmation() {
     let (network, alice, bob) = create_mutual_contacts();
     alice.save_text("bob", "first").await;
@@ -625,10 +623,60 @@ async fn a_loss_after_the_removal_of_a_conversation_revokes_no_earlier_confirmat
     assert_eq!(list_missing_ids(&bob).await.len(), 1);
     exchange_reply(&alice, &bob).await;
     assert_eq!(list_delivery_states(&alice)[0], Confirmed, "the confirmation was revoked");
+    assert_eq!(bob.receive_texts(Full).await, ["lost"]);
+    exchange_reply(&alice, &bob).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_recipient_revokes_a_confirmation_below_a_lost_message() {
+    for (has_earlier_message, is_deleted) in [(false, false), (false, true), (true, false)] {
+        let (network, alice, bob) = create_mutual_contacts();
+        if has_earlier_message {
+            alice.save_text("bob", "in the backup").await;
+            bob.run_poll(Full).await;
+        }
+        let restored = bob.copy_identity(3);
+        alice.save_text("bob", "confirmed").await;
+        bob.run_poll(Full).await;
+        exchange_reply(&alice, &bob).await;
+        let id = lose_text(&network, &alice, "lost").await;
+        alice.save_text("bob", "last").await;
+        if is_deleted {
+            alice.delete_message(id).unwrap();
+        }
+        for _ in 0..if has_earlier_message || is_deleted { 1 } else { 2 } {
+            restored.run_poll(Full).await;
+            exchange_reply(&alice, &restored).await;
+        }
+        assert_eq!(list_delivery_states(&alice)[usize::from(has_earlier_message)], Missing);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recipient_that_takes_a_move_for_a_new_link_or_a_stranger_revokes_no_confirmation() {
+    for is_replaced in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        alice.save_text("bob", "first").await;
+        bob.run_poll(Full).await;
+        exchange_reply(&alice, &bob).await;
+        retire_mailbox(&alice, "default", "second").await;
+        let link = retire_mailbox(&alice, "second", "third").await;
+        take_envelopes(&network);
+        if is_replaced {
+            bob.add_contact("alice", &link).unwrap();
+        }
+        alice.save_text("bob", "second").await;
+        let name = receive_message(&bob).await.contact;
+        assert_eq!(list_missing_ids(&bob).await, []);
+        bob.save_text(&name, "reply").await;
+        alice.run_poll(Full).await;
+        assert_eq!(list_delivery_states(&alice), [Confirmed; 2], "is_replaced={is_replaced}");
+    }
 }
 
 /// Lets `recipient` open `envelopes` in their order, and then complete its first poll.
-async fn deliver_backlog(network: &TestNetwork, recipient: &User, envelopes: &[Envelope]) {
+pub async fn deliver_backlog(network: &TestNetwork, recipient: &User, envelopes: &[Envelope]) {
     for envelope in envelopes {
         network.lock().nodes.fragments = envelope.clone();
         let holders = envelope.iter().filter(|(_, fragments)| !fragments.is_empty()).map(|(relay, _)| *relay);
@@ -646,7 +694,7 @@ async fn deliver_backlog(network: &TestNetwork, recipient: &User, envelopes: &[E
 
 /// Runs `check` with copies of `recipient` that have opened the stored envelopes in random orders, and in every
 /// order if there are at most three.
-async fn check_backlog_orders(
+pub async fn check_backlog_orders(
     network: &TestNetwork,
     recipient: &User,
     check: impl AsyncFn(&User, Vec<ContactChangeReason>, u64),

@@ -1,12 +1,16 @@
 //! A lost phone's message that waits together with the earlier notice of its owner's move.
 
-use gullwing_client::DeliveryState::Confirmed;
+use gullwing_client::ContactChangeReason::{Conflict, Moved};
+use gullwing_client::DeliveryState::{Confirmed, FormerMailbox};
 use gullwing_client::Event;
 use gullwing_client::PollMode::{Full, Immediate, Routine};
+use itertools::iproduct;
 use tokio::time::{sleep, timeout};
 
-use crate::delivery::list_delivery_states;
-use crate::moves::{find_sender, get_contact, retire_mailbox, take_envelopes};
+use crate::contacts::{list_changes, move_alice};
+use crate::conversation_logs::{check_backlog_orders, deliver_backlog};
+use crate::delivery::{list_delivery_states, request_confirmation};
+use crate::moves::{deliver_envelopes, find_sender, flush_outbox, get_contact, retire_mailbox, take_envelopes};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
@@ -59,7 +63,6 @@ async fn poll_newer_epoch_first(network: &TestNetwork, user: &User) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost phone confirmed a message")]
 async fn a_lost_phone_confirms_nothing_if_a_later_poll_fetches_the_earlier_notice() {
     let (network, alice) = save_notice_and_later_reply().await;
     poll_newer_epoch_first(&network, &alice).await;
@@ -68,7 +71,6 @@ async fn a_lost_phone_confirms_nothing_if_a_later_poll_fetches_the_earlier_notic
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a later message of the lost phone prevented the move")]
 async fn a_later_message_to_another_mailbox_does_not_prevent_a_move() {
     let (network, alice, thief) = create_mutual_contacts();
     let bob = thief.copy_identity(3);
@@ -83,4 +85,141 @@ async fn a_later_message_to_another_mailbox_does_not_prevent_a_move() {
     thief.save_text("alice", "forged").await;
     poll_newer_epoch_first(&network, &alice).await;
     assert!(get_contact(&alice, "bob").link == link, "a later message of the lost phone prevented the move");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone was announced under the contact's name")]
+async fn a_lost_phone_is_announced_as_a_stranger_before_the_notice_is_fetched() {
+    let (network, alice) = save_notice_and_later_reply().await;
+    let events = alice.record_events();
+    poll_newer_epoch_first(&network, &alice).await;
+    let is_from_bob = |event| matches!(event, Event::Delivered(delivery) if delivery.message.contact == "bob");
+    assert!(!events.try_iter().any(is_from_bob), "the lost phone was announced under the contact's name");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_owners_confirmations_remain_in_every_order_of_a_backlog() {
+    for is_control_message in [false, true] {
+        let (network, alice, thief) = create_mutual_contacts();
+        alice.save_text("bob", "in the backup").await;
+        thief.run_poll(Full).await;
+        let bob = thief.copy_identity(3);
+        request_confirmation(&alice, "bob").await;
+        let id = alice.list_history(None).unwrap()[1].id;
+        retire_mailbox(&bob, "default", "new").await;
+        thief.run_poll(Full).await;
+        if is_control_message {
+            sleep(HOUR).await;
+            network.publish_directory(&[]);
+            thief.mint_tokens(1);
+            thief.run_poll(Full).await;
+        } else {
+            thief.save_text("alice", "forged").await;
+        }
+        check_backlog_orders(&network, &alice, async |alice, _, seed| {
+            assert_eq!(list_delivery_states(alice), [Confirmed, FormerMailbox], "seed={seed}");
+            assert!(alice.list_outbox().unwrap().is_empty());
+            let bob = bob.copy_identity(200 + seed);
+            alice.mint_tokens(1);
+            alice.resend_message(id, TIMEOUT).await.unwrap();
+            assert_eq!(bob.receive_texts(Full).await, ["alert"]);
+            bob.save_text("alice", "reply").await;
+            alice.run_poll(Full).await;
+            assert_eq!(list_delivery_states(alice), [Confirmed; 2], "seed={seed}");
+            network.publish_directory(&[]);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_reports_only_the_confirmations_that_it_reverts() {
+    let (network, alice, phone) = create_mutual_contacts();
+    alice.save_text("bob", "in the backup").await;
+    let bob = phone.copy_identity(3);
+    let first_envelope = take_envelopes(&network);
+    deliver_envelopes(&network, &bob, &first_envelope).await;
+    take_envelopes(&network);
+    alice.save_text("bob", "confirmed before the loss").await;
+    phone.run_poll(Full).await;
+    phone.save_text("alice", "genuine").await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "urgent").await;
+    phone.run_poll(Full).await;
+    deliver_envelopes(&network, &phone, &first_envelope).await;
+    retire_mailbox(&bob, "default", "new").await;
+    let notice = take_envelopes(&network);
+    phone.save_text("alice", "forged").await;
+    alice.run_poll(Full).await;
+    let events = alice.record_events();
+    deliver_envelopes(&network, &alice, &notice).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed, Confirmed, FormerMailbox]);
+    let get_state = |event| if let Event::DeliveryChanged(message) = event { message.delivery } else { None };
+    assert_eq!(Vec::from_iter(events.try_iter().filter_map(get_state)), [FormerMailbox]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_is_followed_in_every_order_of_a_backlog_with_two_mailboxes() {
+    for (is_tip_line, has_later_move) in iproduct!([false, true], [false, true]) {
+        let (network, alice, thief) = create_mutual_contacts();
+        let (bob, second_link) = (thief.copy_identity(3), alice.create_mailbox("second").unwrap());
+        if is_tip_line {
+            thief.add_contact("alice", &second_link).unwrap();
+        } else {
+            alice.move_contact("bob", "second").unwrap();
+            flush_outbox(&alice).await;
+            thief.run_poll(Full).await;
+        }
+        let link = retire_mailbox(&bob, "default", "new").await;
+        if has_later_move {
+            move_alice(&thief, "stolen").await;
+        }
+        thief.save_text("alice", "forged").await;
+        check_backlog_orders(&network, &alice, async |alice, _, seed| {
+            // The deferred visits of all orders take so long that the directory would become stale.
+            network.publish_directory(&[]);
+            let case = format!("is_tip_line={is_tip_line}, has_later_move={has_later_move}, seed={seed}");
+            let contact = get_contact(alice, "bob");
+            assert!(contact.link == link && contact.has_conflict == has_later_move, "{case}: {contact:?}");
+            assert_eq!(contact.mailbox, if is_tip_line { "default" } else { "second" }, "{case}");
+            assert_ne!(find_sender(alice, "forged").unwrap(), "bob", "{case}");
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timestamp_of_a_notice_reverts_nothing_after_a_complete_poll_or_in_a_retired_mailbox() {
+    for is_retired in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        move_alice(&bob.copy_identity(3), "forged").await;
+        let notice = take_envelopes(&network);
+        if is_retired {
+            retire_mailbox(&alice, "default", "second").await;
+        } else {
+            alice.create_mailbox("second").unwrap();
+            alice.move_contact("bob", "second").unwrap();
+            flush_outbox(&alice).await;
+        }
+        bob.run_poll(Full).await;
+        bob.save_text("alice", "acknowledges the move").await;
+        if !is_retired {
+            alice.run_poll(Full).await;
+        }
+        deliver_backlog(&network, &alice, &[take_envelopes(&network), notice].concat()).await;
+        let contact = get_contact(&alice, "bob");
+        assert!(contact.link == bob.get_link(None).unwrap() && contact.has_conflict, "is_retired={is_retired}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backdated_notice_does_not_replace_a_move_that_a_follower_has_concluded() {
+    let (network, alice, bob) = create_mutual_contacts();
+    move_alice(&bob.copy_identity(3), "stolen").await;
+    let backdated_notice = take_envelopes(&network).remove(0);
+    let (link, events) = (retire_mailbox(&bob, "default", "new").await, alice.record_events());
+    timeout(TIMEOUT, alice.follow()).await.unwrap_err();
+    network.lock().nodes.fragments = backdated_notice;
+    timeout(TIMEOUT, alice.follow()).await.unwrap_err();
+    assert_eq!((get_contact(&alice, "bob").link, list_changes(&events)), (link, vec![Moved, Conflict]));
 }
