@@ -2,6 +2,8 @@
 
 - Found by: a model developer, in a recorded history.
 - Symptom: After a contact's two moves, `receive` printed two of its messages under a stranger's name. The history had the right name later.
-- Cause: An envelope proves only the latest move. Until the first notice is opened, nothing connects its sender to the contact.
-- Open: no fix was attempted. The message would have to be withheld until a complete poll, or carry a proof of every move.
-- Test: `conversation_logs::a_message_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name`, which is expected to fail.
+- Cause: An envelope proved only the latest move. Until the first notice was opened, nothing connected its sender to the contact.
+- Fix: A message proves the earlier unacknowledged moves in its padding, with the effect of their repeated notices. Cost: 80 bytes per move, which displace all but three acknowledged ranges, and one key agreement each. Earlier releases ignore the padding.
+- Failed attempt: applying only the proofs after the last visit to the contact's mailbox made the notices of a move there and back a `conflict`.
+- Test: `conversation_logs::a_message_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name`, `a_message_proves_all_unacknowledged_moves`.
+- Open: a last envelope with more than about 900 bytes of text has no room. A further envelope, or saving the notices first, needs a token that the sender may lack. `a_full_envelope_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name` is expected to fail.

@@ -46,6 +46,8 @@ pub struct SealInput<'a> {
     pub sender: &'a dyn Authenticator,
     /// The mailbox by which the recipient knew the sender, if the sender has moved.
     pub previous_sender: Option<&'a dyn Authenticator>,
+    /// The mailboxes before `previous_sender`, the latest first. An envelope carries as many as fit.
+    pub earlier_senders: &'a [SenderKey],
     /// The short-lived key of `sender`.
     pub advertised_key: Option<AdvertisedKey>,
     /// The destination mailbox.
@@ -105,6 +107,8 @@ pub struct OpenedEnvelope {
     pub sender: MailboxKeys,
     /// A mailbox that the sender also holds, and that `sender` replaces.
     pub previous_sender: Option<MailboxKeys>,
+    /// The mailboxes before `previous_sender` that the sender also holds, the latest first.
+    pub earlier_senders: Vec<MailboxKeys>,
     /// The key for replies to `sender`.
     pub advertised_key: Option<AdvertisedKey>,
     /// The payload.
@@ -227,10 +231,10 @@ fn decrypt_envelope(
     keys.insert(keys.len().min(1), recipient.derive_decryption_key());
     let (plaintext, envelope_secret) =
         recipient.cache.try_keys(&keys, |key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
-    let Content { sender, previous_sender, advertised_key, part } =
+    let (Content { sender, previous_sender, advertised_key, part }, earlier_senders) =
         decode_plaintext(&plaintext, &info, coding, recipient)?;
     let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, token.compute_id());
-    Ok(OpenedEnvelope { sender, previous_sender, advertised_key, part, receipt_signer })
+    Ok(OpenedEnvelope { sender, previous_sender, earlier_senders, advertised_key, part, receipt_signer })
 }
 
 fn rebuild_envelope(fragments: &[VerifiedFragment], coding: Coding) -> Result<(&Manifest, Vec<u8>), OpenError> {

@@ -29,6 +29,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
         group: PlacementGroup(0),
         sender: &*MAILBOX,
         previous_sender: Some(&*MAILBOX),
+        earlier_senders: &[],
         advertised_key,
         recipient: MAILBOX.keys(),
         recipient_key: None,

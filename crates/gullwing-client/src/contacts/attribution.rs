@@ -220,10 +220,40 @@ impl Arrival<'_> {
                 announced_at: self.written_at,
                 version_1_time: header.is_none().then_some(self.envelope.part.sent_at),
             };
+            self.apply_earlier_moves(transaction, departure, events)?;
             store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure })?;
             apply_proofs(transaction, previous_id, events)?;
         }
         apply_proofs(transaction, self.get_sender_id(), events)
+    }
+
+    /// Applies the envelope's proofs that lead from a contact to the mailbox of the `latest` departure, like repeated
+    /// notices of those moves.
+    fn apply_earlier_moves(
+        self,
+        transaction: &mut dyn Transaction,
+        latest: Departure,
+        events: &mut Vec<Event>,
+    ) -> Result<(), StoreError> {
+        let OpenedEnvelope { sender, previous_sender, earlier_senders, .. } = self.envelope;
+        if earlier_senders.is_empty() {
+            return Ok(());
+        }
+        let senders = std::iter::once(sender).chain(previous_sender).chain(earlier_senders);
+        let (senders, mut owners) = (Vec::from_iter(senders.zip((0..=latest.move_count).rev())), Vec::new());
+        for (index, (keys, _)) in senders.iter().enumerate() {
+            owners
+                .extend(list_contacts_at(transaction, (*keys).into())?.iter().map(|owner| (owner.is_stranger, index)));
+        }
+        let Some((_, index)) = owners.into_iter().min() else { return Ok(()) };
+        // The notice of a move that was skipped on the way back to the contact's mailbox would be a conflict.
+        let owner_index = senders.iter().rposition(|(keys, _)| *keys == senders[index].0).unwrap_or(index);
+        for index in (1..owner_index).rev().filter(|index| senders[*index].0 != senders[index + 1].0) {
+            let ((&keys, move_count), source_id) = (senders[index], senders[index + 1].0.into());
+            store_proof(transaction, source_id, MoveProof { keys, departure: Departure { move_count, ..latest } })?;
+            apply_proofs(transaction, source_id, events)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn identify_sender(self, transaction: &mut dyn Transaction) -> Result<Sender, StoreError> {

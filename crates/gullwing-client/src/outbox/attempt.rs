@@ -41,6 +41,8 @@ struct PreparedMessage {
     endpoint: Endpoint,
     sender: SenderKey,
     previous_sender: Option<SenderKey>,
+    /// The mailboxes before that one whose moves the contact has not acknowledged, the latest first.
+    earlier_senders: Vec<SenderKey>,
     /// Absent if the sender is erased, and only proves a move.
     key_chain: Option<KeyChain>,
 }
@@ -167,6 +169,16 @@ impl Client {
         };
         let previous_sender =
             previous_sender.map_or(Ok(None), |id| endpoint.find_sender_key(transaction, id, &contact.link.keys))?;
+        let mut earlier_senders = Vec::new();
+        // The recipient numbers the earlier moves from `move_count`, which saturates.
+        if matches!(record.payload, Payload::Content { .. }) && (2..u8::MAX).contains(&move_count) {
+            for index in (endpoint.acknowledged_index..endpoint.count_moves() - 1).rev() {
+                match endpoint.find_sender_key(transaction, endpoint.mailboxes[index], &contact.link.keys)? {
+                    Some(key) => earlier_senders.push(key),
+                    None => break,
+                }
+            }
+        }
         let mut conversation = Conversation::load(transaction, record.position.conversation_id)?;
         if let Payload::Withdrawal { .. } = record.payload {
             // Whoever reads this header has the notice, so its own number does not limit `saved_sequence`.
@@ -212,6 +224,7 @@ impl Client {
             endpoint,
             sender,
             previous_sender,
+            earlier_senders,
             key_chain,
         }))
     }
@@ -278,6 +291,7 @@ impl Client {
                 group,
                 sender: &message.sender,
                 previous_sender: message.previous_sender.as_ref().filter(|_| has_proof).map(|key| key as _),
+                earlier_senders: &message.earlier_senders,
                 advertised_key,
                 recipient,
                 recipient_key: message.endpoint.advertised_key,

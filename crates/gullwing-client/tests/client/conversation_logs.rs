@@ -666,8 +666,10 @@ async fn a_recipient_that_takes_a_move_for_a_new_link_or_a_stranger_revokes_no_c
         if is_replaced {
             bob.add_contact("alice", &link).unwrap();
         }
-        alice.save_text("bob", "second").await;
+        // It leaves no room for the proof of the first move.
+        alice.save_text("bob", &"x".repeat(1000)).await;
         let name = receive_message(&bob).await.contact;
+        assert_eq!(name == "alice", is_replaced);
         assert_eq!(list_missing_ids(&bob).await, []);
         bob.save_text(&name, "reply").await;
         alice.run_poll(Full).await;
@@ -836,16 +838,58 @@ async fn a_restored_contact_follows_the_moves_that_it_has_seen_as_a_strangers() 
     .await;
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the message was reported under another name")]
-async fn a_message_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name() {
+async fn check_overtaken_notice(text: &str) {
     let (network, alice, bob) = create_mutual_contacts();
     move_alice(&bob, "second").await;
     let first_notice = take_envelopes(&network);
     move_alice(&bob, "third").await;
-    bob.save_text("alice", "text").await;
+    bob.save_text("alice", text).await;
     let name = receive_message(&alice).await.contact;
     deliver_envelopes(&network, &alice, &first_notice).await;
-    assert_eq!(find_sender(&alice, "text").unwrap(), "bob");
+    assert_eq!(find_sender(&alice, text).unwrap(), "bob");
     assert_eq!(name, "bob", "the message was reported under another name");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name() {
+    for length in [4, 850, 1500] {
+        check_overtaken_notice(&"x".repeat(length)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message was reported under another name")]
+async fn a_full_envelope_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name() {
+    check_overtaken_notice(&"x".repeat(1000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_proves_all_unacknowledged_moves() {
+    for seed in 0..SCENARIO_COUNT {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (network, alice, bob) = create_mutual_contacts();
+        let mailboxes = ["default", "second", "third", "fourth"];
+        mailboxes[1..].iter().for_each(|name| _ = bob.create_mailbox(name).unwrap());
+        let (mut index, fetched_count, events) = (0, rng.random_range(0..3), alice.record_events());
+        for move_index in 0..5 {
+            index = (index + rng.random_range(1..mailboxes.len())) % mailboxes.len();
+            bob.move_contact("alice", mailboxes[index]).unwrap();
+            flush_outbox(&bob).await;
+            if move_index < fetched_count {
+                alice.run_poll(Full).await;
+            }
+        }
+        let (mut notices, link) = (take_envelopes(&network), bob.get_link(Some(mailboxes[index])).unwrap());
+        notices.shuffle(&mut rng);
+        bob.save_text("alice", "text").await;
+        assert_eq!(receive_message(&alice).await.contact, "bob", "seed={seed}");
+        for notice in notices {
+            deliver_envelopes(&network, &alice, &[notice]).await;
+            assert_eq!(get_contact(&alice, "bob").link, link, "seed={seed}");
+        }
+        assert!(!list_changes(&events).contains(&ContactChangeReason::Conflict), "seed={seed}");
+        bob.save_text("alice", "repeats the proofs").await;
+        assert_eq!(receive_message(&alice).await.contact, "bob", "seed={seed}");
+        assert_eq!(list_changes(&events), [], "seed={seed}");
+    }
 }

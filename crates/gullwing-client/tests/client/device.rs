@@ -107,6 +107,7 @@ impl Device {
                     group: compute_placement_group(epoch, &self.derive_address(epoch), parameters.group_count),
                     sender: &self.recipient,
                     previous_sender: None,
+                    earlier_senders: &[],
                     advertised_key: None,
                     recipient: self.recipient.keys(),
                     recipient_key: None,

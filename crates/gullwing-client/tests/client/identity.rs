@@ -89,6 +89,7 @@ pub fn store_part_from(
         group,
         sender,
         previous_sender: previous_sender.map(|secret| secret as _),
+        earlier_senders: &[],
         advertised_key: None,
         recipient,
         recipient_key: None,

@@ -40,6 +40,7 @@ impl Delivery {
             group: PlacementGroup(0),
             sender: &mailbox,
             previous_sender: None,
+            earlier_senders: &[],
             advertised_key: None,
             recipient: mailbox.keys(),
             recipient_key: None,

@@ -1,7 +1,7 @@
 //! The content of an envelope, and the deniable authentication of its sender.
 //!
 //! ```text
-//! sender MAC (16) | previous sender MAC, or zeros (16) | borsh(Content) | zero padding
+//! sender MAC (16) | previous sender MAC, or zeros (16) | borsh(Content) | earlier senders | zero padding
 //! ```
 //!
 //! A MAC's key is the X25519 agreement of the sender's and the recipient's mailboxes. The recipient could have
@@ -29,6 +29,9 @@ type Mac = [u8; 16];
 const ADVERTISED_KEY_LENGTH: usize = 36;
 const ACKNOWLEDGED_RANGE_LENGTH: usize = 17;
 const PART_HEADER_LENGTH: usize = 33;
+const EARLIER_SENDER_LENGTH: usize = MailboxKeys::LENGTH + size_of::<Mac>();
+/// Earlier senders leave room for this many acknowledged ranges, as a full body does.
+const RESERVED_RANGE_COUNT: usize = 3;
 
 /// The length of a plaintext with a previous sender, an advertised key, an empty body and no conversation header.
 pub(super) const MAX_HEADER_LENGTH: usize = 2 * size_of::<Mac>()
@@ -60,6 +63,19 @@ impl Content {
         }
         let (advertised_key, part) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { sender, previous_sender, advertised_key, part })
+    }
+
+    /// Returns whether this proves a move other than the first, so that earlier senders may follow it.
+    fn has_earlier_moves(&self) -> bool {
+        self.previous_sender.is_some() && self.part.header.as_ref().is_some_and(|header| header.move_count > 1)
+    }
+
+    /// Returns how many earlier senders fit beside this content in `max_length` bytes.
+    fn get_earlier_sender_capacity(&self, max_length: usize) -> usize {
+        let Some(header) = self.part.header.as_ref().filter(|_| self.has_earlier_moves()) else { return 0 };
+        let optional_count = header.acknowledged_ranges.len().saturating_sub(RESERVED_RANGE_COUNT);
+        let length = self.encode().len() - optional_count * ACKNOWLEDGED_RANGE_LENGTH;
+        max_length.saturating_sub(length + 1) / EARLIER_SENDER_LENGTH
     }
 
     /// Drops acknowledged ranges, and then the advertised key, until the encoding has at most `max_length` bytes. A
@@ -99,6 +115,15 @@ fn compute_mac(key: &Secret, digest: &[u8; 32]) -> Mac {
     *hmac::sign(&key, digest).as_ref().first_chunk().expect("HMAC-SHA256 yields 32 bytes")
 }
 
+/// Returns what the MAC of the earlier sender with `index` covers.
+fn compute_earlier_digest(digest: &[u8; 32], index: u8) -> [u8; 32] {
+    compute_hash("gullwing/v1/earlier-sender", &(digest, index))
+}
+
+fn verify_mac(recipient: &MailboxSecret, sender: &MailboxKeys, digest: &[u8; 32], mac: &Mac) -> Result<(), OpenError> {
+    check_condition(compute_mac(&derive_mac_key(recipient, sender), digest).ct_eq(mac).into(), OpenError::SenderForged)
+}
+
 pub(super) fn encode_plaintext(input: &SealInput<'_>, info: &[u8; 32]) -> Vec<u8> {
     let plaintext_length = input.coding.envelope_length() - SEAL_OVERHEAD;
     let sender_key = input.sender.derive_sender_key(input.recipient);
@@ -109,21 +134,30 @@ pub(super) fn encode_plaintext(input: &SealInput<'_>, info: &[u8; 32]) -> Vec<u8
         advertised_key: input.advertised_key,
         part: input.part.clone(),
     };
-    content.truncate_to_length(plaintext_length - size_of::<[Mac; 2]>());
+    let max_length = plaintext_length - size_of::<[Mac; 2]>();
+    let earlier_count = input.earlier_senders.len().min(content.get_earlier_sender_capacity(max_length));
+    content.truncate_to_length(max_length - earlier_count * EARLIER_SENDER_LENGTH - usize::from(earlier_count > 0));
     let digest = content.compute_digest(info, input.recipient);
     let macs = [Some(sender_key), previous_key]
         .map(|key| key.map(|key| compute_mac(&key.mac_key, &digest)).unwrap_or_default());
     let mut plaintext = encode_value(&(macs, content));
+    // A count of 0 is padding, which a full envelope lacks.
+    plaintext.push(earlier_count.try_into().expect("an envelope has room for fewer than 256 earlier senders"));
+    for (index, key) in (0..).zip(&input.earlier_senders[..earlier_count]) {
+        plaintext
+            .extend(encode_value(&(key.sender, compute_mac(&key.mac_key, &compute_earlier_digest(&digest, index)))));
+    }
     plaintext.resize(plaintext_length, 0);
     plaintext
 }
 
+/// Returns the content and the earlier senders.
 pub(super) fn decode_plaintext(
     plaintext: &[u8],
     info: &[u8; 32],
     coding: Coding,
     recipient: &MailboxSecret,
-) -> Result<Content, OpenError> {
+) -> Result<(Content, Vec<MailboxKeys>), OpenError> {
     // The appended byte can only mark the absent header of a full version 1 content.
     let mut reader = plaintext.chain([0].as_slice());
     let macs = <[Mac; 2]>::deserialize_reader(&mut reader).map_err(|_| OpenError::Malformed)?;
@@ -133,12 +167,16 @@ pub(super) fn decode_plaintext(
     check_condition(content.part.is_valid(coding) && !has_unusable_key, OpenError::Malformed)?;
     let digest = content.compute_digest(info, recipient.keys());
     for (sender, mac) in std::iter::once(&content.sender).chain(&content.previous_sender).zip(macs) {
-        check_condition(
-            compute_mac(&derive_mac_key(recipient, sender), &digest).ct_eq(&mac).into(),
-            OpenError::SenderForged,
-        )?;
+        verify_mac(recipient, sender, &digest, &mac)?;
     }
-    Ok(content)
+    let (mut remainder, mut earlier_senders) = (reader.into_inner().0, Vec::new());
+    let earlier_count = remainder.split_off_first().copied().filter(|_| content.has_earlier_moves());
+    for index in 0..earlier_count.unwrap_or(0) {
+        let (sender, mac) = <(MailboxKeys, Mac)>::deserialize(&mut remainder).map_err(|_| OpenError::Malformed)?;
+        verify_mac(recipient, &sender, &compute_earlier_digest(&digest, index), &mac)?;
+        earlier_senders.push(sender);
+    }
+    Ok((content, earlier_senders))
 }
 
 #[cfg(test)]
@@ -185,6 +223,21 @@ mod tests {
         for content in [build_content(&victim, &author), build_content(&author, &victim)] {
             let result = decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient);
             assert_eq!(result.err(), Some(OpenError::SenderForged));
+        }
+    }
+
+    #[test]
+    fn rejects_an_earlier_sender_that_the_author_does_not_hold() {
+        let [author, victim, recipient] = create_mailboxes();
+        let mut content = build_content(&author, &author);
+        content.part.header.as_mut().unwrap().move_count = 2;
+        let digest = compute_earlier_digest(&content.compute_digest(&INFO, recipient.keys()), 0);
+        let mac = compute_mac(&derive_mac_key(&author, recipient.keys()), &digest);
+        for (sender, expected) in [(&author, Ok(vec![*author.keys()])), (&victim, Err(OpenError::SenderForged))] {
+            let plaintext =
+                [encode_as(&author, &content, &recipient), encode_value(&(1u8, sender.keys(), mac))].concat();
+            assert_eq!(decode_plaintext(&plaintext, &INFO, CODING, &recipient).map(|(_, senders)| senders), expected);
+            assert!(decode_plaintext(&plaintext[..plaintext.len() - 1], &INFO, CODING, &recipient).is_err());
         }
     }
 

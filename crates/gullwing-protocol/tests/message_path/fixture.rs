@@ -61,6 +61,7 @@ impl Fixture {
             group: compute_placement_group(EPOCH, &address, self.parameters.group_count),
             sender: &self.sender,
             previous_sender: None,
+            earlier_senders: &[],
             advertised_key: None,
             recipient: self.recipient.keys(),
             recipient_key: None,

@@ -80,6 +80,7 @@ impl Target {
             group: mailbox.group,
             sender: &mailbox.sender,
             previous_sender: None,
+            earlier_senders: &[],
             advertised_key: None,
             recipient: mailbox.secret.keys(),
             recipient_key: None,

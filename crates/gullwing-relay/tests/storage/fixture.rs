@@ -90,6 +90,7 @@ impl Envelope {
             group: GROUP.group,
             coding,
             previous_sender: None,
+            earlier_senders: &[],
             advertised_key: None,
             recipient_key: None,
         };
