@@ -22,9 +22,9 @@ Eight more runs polled for 50 s longer. At a lag of 1.3 to 1.7 s, four had no `l
 No run had a `false_complete`. So most of these messages were late.
 
 Four recipients of the last three runs were traced. After the saves, none of their polls got an answer that listed the message, and all were incomplete. The last polls of each dialed
-destroyed guards, seconds apart, and timed out or were refused by an overloaded guard. The hedge of a dial grows with the device's scheduling delay, while its 10 s timeout does not, which probably explains that.
-`transports::a_busy_device_leaves_two_failed_guards`, expected to fail, shows it for a device that is suspended between polls. Without the suspension, that scripted device gets past three
-failed guards, so the traced recipients also needed the overload. No fix was tried. A lower limit on that hedge is the next step, and needs load tests.
+destroyed guards, seconds apart, and timed out or were refused by an overloaded guard. The hedge of a dial grew with the device's scheduling delay, while its 10 s timeout did not, which probably explains that.
+`transports::a_busy_device_leaves_two_failed_guards` showed it for a device that is suspended between polls. Without the suspension, that scripted device gets past three
+failed guards, so the traced recipients also needed the overload. That is [fixed](busy-device-keeps-failed-guards.md).
 
 **Not shown.** That the remaining messages arrive once the starvation ends. The other losses were not traced, and no run had an idle machine.
 A poll that waits for silent storage relays, not for acknowledgements, also keeps its slot of the poll gate.

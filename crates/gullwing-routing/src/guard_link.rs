@@ -253,6 +253,11 @@ impl GuardLink {
             .min(Timers::MAX_SCHEDULING_ALLOWANCE)
     }
 
+    /// Returns the part of [`Self::get_scheduling_allowance`] that [`Timers::LINK_TIMEOUT`] does not cover.
+    pub fn get_timeout_extension(&self, now: Instant) -> Duration {
+        self.get_scheduling_allowance(now).saturating_sub(Timers::USUAL_SCHEDULING_DELAY * SCHEDULING_DELAY_FACTOR)
+    }
+
     /// Returns whether the link is connecting, and began with a hello alone.
     pub fn has_outstanding_hello(&self) -> bool {
         self.opened_at.is_none() && self.transport == Transport::Datagrams

@@ -42,10 +42,15 @@ pub(crate) enum LinkSelection {
 }
 
 impl Context {
+    /// Returns when `query` times out. A measurement of the device or its network can postpone that.
+    pub fn get_query_deadline(&self, query: &LinkQuery) -> Instant {
+        query.started_at + self.links.get_query_timeout(query.set, self.now)
+    }
+
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due. Fails if no
     /// guard is left, if the query has timed out, or if the backoff after a refusal outlasts it.
     pub fn select_link(&mut self, query: &LinkQuery) -> Result<LinkSelection, RoutingError> {
-        let (now, deadline) = (self.now, query.started_at + Timers::LINK_TIMEOUT);
+        let (now, deadline) = (self.now, self.get_query_deadline(query));
         // The cause of an overdue probe may be a change of the device's network, so that guard is not marked as failed.
         self.has_changed |= self
             .links
@@ -59,7 +64,7 @@ impl Context {
         if let Some(selection @ LinkSelection::Ready(_)) = selection {
             return Ok(selection);
         }
-        if (selection.is_none() || now >= query.started_at + Timers::RECOVERY_DELAY)
+        if (selection.is_none() || now >= query.started_at + self.links.network.get_connection_timeout() / 2)
             && query.excluded_guards.is_empty()
             && retry_time.is_none()
             && !self.refusals.is_overload_confirmed(query.set, now)
@@ -93,7 +98,7 @@ impl Context {
             if let Some(hedge_time) = self.get_hedge_time(&guards, query) {
                 return Some(LinkSelection::Waiting(hedge_time));
             }
-            if now >= query.started_at + Timers::LINK_TIMEOUT {
+            if now >= self.get_query_deadline(query) {
                 // The query fails, so nothing would use a new link.
                 return None;
             }
@@ -110,7 +115,7 @@ impl Context {
                 .filter(|&guard| open_link.is_none_or(|(_, rank)| get_refusal_rank(guard) < rank));
             let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
             if let Some(dial_time) = self.links.dial_pacer.get_next_dial_time(now).filter(|_| open_link.is_none()) {
-                return Some(LinkSelection::Waiting(dial_time.min(query.started_at + Timers::LINK_TIMEOUT)));
+                return Some(LinkSelection::Waiting(dial_time.min(self.get_query_deadline(query))));
             } else if let Some(guard) = next_guard {
                 self.start_link(guard, query);
             } else if !(can_grow && self.samples.try_grow_guards(query.set, self.device_time)) {
@@ -181,6 +186,9 @@ impl Context {
         let preferred_count = guards.iter().take_while(|&&guard| query.set.contains(&self.directory, guard)).count();
         let refusals = self.refusals.get_record(query.set, self.now);
         let may_be_usable = |&guard: &RelayIndex| match self.links.find_link(guard) {
+            Some(link) if link.is_awaited() => {
+                self.now < link.started_at + self.links.get_connection_timeout(link.id, self.now) / 2
+            }
             Some(link) => link.is_responsive(self.now),
             None if refusals.is_some_and(|record| record.is_persistent(guard)) => false,
             None => !self.links.has_recent_failure(guard, self.now),

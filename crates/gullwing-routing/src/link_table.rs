@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::device_network::DeviceNetwork;
 use crate::guard_link::{GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
+use crate::sample::SAMPLE_LENGTH;
 use crate::timers::Timers;
 
 /// The most links to one guard that use only TCP before datagrams are tried again.
@@ -96,12 +97,32 @@ impl LinkTable {
         links.filter(|link| link.is_responsive(now)).min_by_key(|link| link.refused_at)
     }
 
+    /// Returns the time allowed to open link `id`.
+    pub fn get_connection_timeout(&self, id: LinkId, now: Instant) -> Duration {
+        let extension = self.get_link(id).map(|link| link.get_timeout_extension(now));
+        self.network.get_connection_timeout() + extension.unwrap_or_default()
+    }
+
+    /// Returns the time allowed to find a guard of `set`. A busy device postpones each hedge, and must still reach the
+    /// end of the sample.
+    pub fn get_query_timeout(&self, set: GuardSet, now: Instant) -> Duration {
+        let extension = self.iter().filter(|link| link.set == set).map(|link| link.get_timeout_extension(now)).max();
+        self.network.get_connection_timeout() + extension.unwrap_or_default() * SAMPLE_LENGTH as u32
+    }
+
     pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
         self.histories.get(&guard)?.failed_at
     }
 
     pub fn has_recent_failure(&self, guard: RelayIndex, now: Instant) -> bool {
         self.get_failure_time(guard).is_some_and(|time| now < time + Timers::FAILURE_MEMORY)
+    }
+
+    /// Discards the statuses of the links of `set` that have been silent for [`Timers::SEND_LIVENESS`].
+    pub fn discard_idle_statuses(&mut self, set: GuardSet, now: Instant) {
+        for link in self.links.iter_mut().filter(|link| link.set == set) {
+            link.status.take_if(|_| now >= link.last_received_at + Timers::SEND_LIVENESS);
+        }
     }
 
     /// Closes the links that satisfy `should_close`, and returns whether there were any.

@@ -216,12 +216,14 @@ impl Router {
     }
 
     /// Waits until a send guard of `half` is connected and, if it disputes the clock, until the clock is corrected.
+    /// A link that has been silent may have failed, so its guard must first respond to a probe.
     ///
     /// If `accepts_resumption`, a resumed link counts as connected before its guard has responded. That holds only once
     /// between two responses, so the caller risks one seal if the device has silently lost its network.
     pub async fn connect_for_send(&self, half: GuardHalf, accepts_resumption: bool) -> Result<(), RoutingError> {
         let set = GuardSet::new(self.select_class(self.get_current_epoch(), Direction::Send), half);
         let calendar = &self.genesis().parameters.calendar;
+        self.0.update_context(|context| context.links.discard_idle_statuses(set, context.now));
         let connection = async {
             let status = self
                 .0

@@ -16,8 +16,10 @@ pub(crate) struct Timers;
 impl Timers {
     /// The assumed round-trip time to a guard before one was measured: that of a good mobile network.
     pub const LINK_ROUND_TRIP: Duration = Duration::from_millis(150);
-    /// The time allowed for a connection, for an operation's wait for one, and for an overdue probe.
+    /// The time allowed for an overdue probe, and the least for a connection and for an operation's wait for one.
     pub const LINK_TIMEOUT: Duration = Duration::from_secs(10);
+    /// The most time allowed for a connection, on a network whose connections are that slow.
+    pub const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
     /// The longest timeout of a dial or a handshake. With its backoff, it leaves time for the fallback to TCP.
     pub const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(2);
     /// Without a recent round-trip time, only the primary guards are dialed for this long: the link may just be slow.
@@ -108,8 +110,9 @@ impl Timers {
     pub const CLOCK_TOLERANCE: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(10);
     /// For how long after several guards agreed with the clock one guard cannot make the client ask them again.
     pub const CLOCK_CONFIRMATION: Duration = Duration::from_secs(60);
-    /// The time allowed for the next chunk of an update, in addition to the link's probe timeout.
-    pub const CHUNK_TIMEOUT: Duration = Duration::from_secs(1);
+    /// The time allowed for the next chunk of an update, in addition to the link's probe timeout. Links are reliable,
+    /// so an earlier repetition would only queue a second copy on a slow one. The hedge replaces a silent guard.
+    pub const CHUNK_TIMEOUT: Duration = Self::LINK_TIMEOUT;
     /// After this time, plus four of its link's round trips, a download is hedged at spare guards.
     pub const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(2);
     /// The time allowed for each of those, in which it shares a link that may just be slow.
@@ -118,8 +121,6 @@ impl Timers {
     pub const PAGE_DURATION: Duration = Duration::from_secs(2);
     /// The time allowed for a small update.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
-    /// For how long an operation waits for its guards before it starts a directory recovery.
-    pub const RECOVERY_DELAY: Duration = Duration::from_secs(5);
     /// The time between a recovery's dials, which falls through this range while no source responds.
     pub const RECOVERY_DIAL_INTERVAL: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
 }

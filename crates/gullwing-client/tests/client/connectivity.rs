@@ -144,12 +144,25 @@ async fn a_poll_leaves_five_middles_that_respond_but_reach_no_holder() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_send_on_an_idle_link_that_has_silently_failed_costs_no_token() {
+    for idle_s in [1, 5, 600] {
+        assert_offline_send_keeps_token(Duration::from_secs(idle_s)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "a send that reached no relay has spent a token")]
 async fn a_send_on_a_link_that_has_silently_failed_costs_no_token() {
+    assert_offline_send_keeps_token(Duration::ZERO).await;
+}
+
+/// Sends on a link that has failed since its last response `idle_duration` ago, and again in the next epoch.
+async fn assert_offline_send_keeps_token(idle_duration: Duration) {
     let network = TestNetwork::new();
     let device = Device::new(&network, 2);
     device.save_message(0).await;
     network.lock().faults.is_device_offline = true;
+    tokio::time::sleep(idle_duration).await;
     device.send_bytes(1, 10).await.unwrap_err();
     device.router.suspend();
     tokio::time::sleep(crate::network::DAY).await;

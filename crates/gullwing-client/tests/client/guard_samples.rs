@@ -67,7 +67,6 @@ async fn a_process_keeps_the_guards_that_another_has_stored() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no slow connection was completed")]
 async fn a_send_completes_although_each_connection_takes_eleven_seconds() {
     let network = TestNetwork::new();
     let delays = network.genesis.directory.relays.iter().map(|relay| (relay.index, Duration::from_secs(11)));

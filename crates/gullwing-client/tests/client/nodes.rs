@@ -20,8 +20,6 @@ use crate::network::{Faults, TOKEN_SIGNER};
 use crate::storage::StorageState;
 
 const RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
-/// Small enough that every directory update needs several requests.
-const CHUNK_LENGTH: usize = 1;
 
 /// A request cell that reached its middle.
 #[derive(Debug, Clone)]
@@ -41,8 +39,12 @@ pub struct Nodes {
     pub refused_cell_count: usize,
     /// The guard and the `since` of the last directory request.
     pub last_directory_request: Option<(RelayIndex, Timestamp)>,
+    /// The guard of each directory request.
+    pub directory_request_guards: Vec<RelayIndex>,
     /// How many request cells reach their middle before one is lost.
     pub cells_until_loss: Option<usize>,
+    /// The bytes in a directory chunk. By default every update needs several requests.
+    pub chunk_length: usize,
     pub voucher_quota: u64,
     /// Until then the issuer sheds every request.
     pub issuer_overload_end: Timestamp,
@@ -71,7 +73,9 @@ impl Nodes {
             storage,
             refused_cell_count: 0,
             last_directory_request: None,
+            directory_request_guards: Vec::new(),
             cells_until_loss: None,
+            chunk_length: 1,
             voucher_quota: 1000,
             issuer_overload_end: Timestamp(0),
             voucher_refusals: Vec::new(),
@@ -104,10 +108,12 @@ impl Nodes {
             Cell::StatusRequest => vec![(Duration::ZERO, self.build_status(guard, faults, time))],
             Cell::DirectoryRequest { since, first_chunk_index } => {
                 self.last_directory_request = Some((guard, since));
+                self.directory_request_guards.push(guard);
                 let mut update = self.directory.encode_update(since).unwrap();
                 *update.last_mut().unwrap() ^= u8::from(faults.forging_guard == Some(guard));
-                let (version, chunk_count) = (self.directory.version(), update.len().div_ceil(CHUNK_LENGTH) as u16);
-                let chunks = (0..).zip(update.chunks(CHUNK_LENGTH).map(Bytes::copy_from_slice));
+                let (version, chunk_count) =
+                    (self.directory.version(), update.len().div_ceil(self.chunk_length) as u16);
+                let chunks = (0..).zip(update.chunks(self.chunk_length).map(Bytes::copy_from_slice));
                 let cells = chunks.map(|(chunk_index, bytes)| Cell::DirectoryChunk {
                     version,
                     chunk_index,
@@ -118,8 +124,8 @@ impl Nodes {
             }
             Cell::PageRequest { request_id, query, length, first_chunk_index } => {
                 let page = self.directory.directory().encode_page(query, length.into());
-                let (version, chunk_count) = (self.directory.version(), page.len().div_ceil(CHUNK_LENGTH) as u16);
-                let chunks = (0..).zip(page.chunks(CHUNK_LENGTH).map(Bytes::copy_from_slice));
+                let (version, chunk_count) = (self.directory.version(), page.len().div_ceil(self.chunk_length) as u16);
+                let chunks = (0..).zip(page.chunks(self.chunk_length).map(Bytes::copy_from_slice));
                 let build_cell =
                     |(chunk_index, bytes)| Cell::PageChunk { request_id, version, chunk_index, chunk_count, bytes };
                 chunks

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gullwing_client::PollMode;
 use gullwing_client::routing::{CircuitKey, Overlap};
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::directory::{Direction, IssuerEntry, IssuerIndex};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::token_signer::TokenSigner;
@@ -13,7 +14,7 @@ use gullwing_transport::onion::ChannelId;
 use tokio::time::sleep;
 
 use crate::device::{Device, find_route};
-use crate::network::{FIRST_EPOCH, HOUR, TestNetwork};
+use crate::network::{DatagramDelivery, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::create_conversation;
 
 fn take_channel_ids(network: &TestNetwork) -> BTreeSet<ChannelId> {
@@ -159,13 +160,33 @@ async fn the_issuer_key_of_a_single_sender_does_not_link_two_addresses() {
 #[should_panic(expected = "the send used a guard of the correspondent's half")]
 async fn a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed() {
     let (route, network) = (find_route().await, TestNetwork::new());
-    let directory = &network.genesis.directory;
-    let get_half = |index| directory.get_relay(index).map(|relay| (relay.class, relay.guard_half));
-    let relays = directory.relays.iter().map(|relay| relay.index);
-    let own_guards: BTreeSet<_> = relays.filter(|&index| get_half(index) == get_half(route.guard)).collect();
+    let own_guards = list_same_half(&network, route.guard);
     network.lock().faults.stopped_guards = own_guards.clone();
     // A send that fails also keeps to its half.
     Device::new(&network, 1).send_bytes(0, 10).await.ok();
     let guards: BTreeSet<_> = network.lock().nodes.observations.iter().map(|observation| observation.guard).collect();
     assert!(guards.is_subset(&own_guards), "the send used a guard of the correspondent's half");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_keeps_to_its_half_of_a_small_class_whose_guards_are_only_late() {
+    let route = find_route().await;
+    for (datagrams, delay_s) in itertools::iproduct!([DatagramDelivery::Unsupported, DatagramDelivery::Complete], 1..=4)
+    {
+        let network = TestNetwork::new();
+        let own_guards = list_same_half(&network, route.guard);
+        network.lock().faults.datagrams = datagrams;
+        network.lock().faults.handshake_delays =
+            own_guards.iter().map(|&guard| (guard, Duration::from_secs(delay_s))).collect();
+        Device::new(&network, 1).save_message(0).await;
+        let state = network.lock();
+        let guards: BTreeSet<_> = state.connections.iter().chain(&state.hellos).copied().collect();
+        assert!(guards.is_subset(&own_guards), "the send dialed the correspondent's half: delay_s={delay_s}");
+    }
+}
+
+fn list_same_half(network: &TestNetwork, guard: RelayIndex) -> BTreeSet<RelayIndex> {
+    let directory = &network.genesis.directory;
+    let get_half = |index| directory.get_relay(index).map(|relay| (relay.class, relay.guard_half));
+    directory.relays.iter().map(|relay| relay.index).filter(|&index| get_half(index) == get_half(guard)).collect()
 }

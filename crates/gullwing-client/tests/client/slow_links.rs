@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::{PollMode, SendStatus};
+use itertools::Itertools as _;
 use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
 use crate::network::{DatagramDelivery, TestNetwork};
 use crate::receive::assert_acknowledged;
 use crate::storage::StorageFault;
-use crate::user::create_conversation;
+use crate::user::{User, create_conversation};
 
 fn limit_link(network: &TestNetwork, bit_rate: u32, delay_ms: u64) {
     let faults = &mut network.lock().faults;
@@ -184,18 +185,43 @@ async fn interrupted_directory_downloads_add_up_to_an_update() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the update never completes")]
-async fn three_polls_complete_a_directory_update_over_tcp_at_10_kbit_per_second() {
+async fn one_poll_completes_a_directory_update_over_tcp_at_10_kbit_per_second() {
     let (network, _alice, bob) = crate::user::create_conversation();
     limit_link(&network, 10_000, 0);
+    // A full cell with the headers of TLS, TCP and IP, which the simulated link omits.
+    network.lock().nodes.chunk_length = 1_550;
     sleep(Duration::from_secs(30)).await;
     network.publish_changes(|relay, time| relay.updated_at = time);
-    let (old_directory, mut answer_count) = (bob.export_directory(), 0);
+    let old_directory = bob.export_directory();
     assert!(old_directory.len() < 25_000, "one poll is too short for byte_count={}", old_directory.len());
-    for _ in 0..3 {
-        answer_count += bob.poll(gullwing_client::PollMode::Full, Duration::from_secs(20)).await.unwrap().answer_count;
-        bob.suspend();
-        sleep(Duration::from_secs(20)).await;
+    let report = bob.poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
+    assert!(report.is_complete && bob.export_directory() != old_directory, "the update never completes");
+    let guards = &network.lock().nodes.directory_request_guards;
+    assert!(guards.iter().all_unique(), "a request was repeated: guards={guards:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_adapt_to_slow_connections_across_suspensions_and_restarts() {
+    for (mode, delay_s, is_restarted) in
+        itertools::iproduct!([PollMode::Routine, PollMode::Full], [11, 20, 45], [false, true])
+    {
+        let (network, alice, mut bob) = create_conversation();
+        let relays = network.genesis.directory.relays.iter();
+        for poll_index in 0..8 {
+            network.lock().faults.handshake_delays.clear();
+            alice.save_text("bob", "text").await;
+            network.lock().faults.handshake_delays =
+                relays.clone().map(|relay| (relay.index, Duration::from_secs(delay_s))).collect();
+            let report = bob.poll(mode, Duration::from_secs(delay_s + 15)).await.unwrap();
+            assert!(
+                poll_index == 0 || !report.delivered.is_empty(),
+                "mode={mode:?}, delay_s={delay_s}, is_restarted={is_restarted}, poll_index={poll_index}"
+            );
+            bob.suspend();
+            if is_restarted {
+                bob = User::open(&network, bob.store.clone(), poll_index);
+            }
+            sleep(Duration::from_secs(60)).await;
+        }
     }
-    assert!(answer_count > 0 && bob.export_directory() != old_directory, "the update never completes");
 }

@@ -246,7 +246,6 @@ async fn receive_on_busy_device(silent_count: usize) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a busy device has not left its failed guards")]
 async fn a_busy_device_leaves_two_failed_guards() {
     assert!(receive_on_busy_device(0).await, "the delay alone prevents a poll");
     assert!(receive_on_busy_device(2).await, "a busy device has not left its failed guards");

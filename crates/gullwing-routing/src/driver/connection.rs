@@ -42,7 +42,10 @@ impl Dialer<'_> {
             return Ok(link);
         }
         let greeting = read_cell(&mut link.stream).await?;
-        let received_at = self.shared.update_context(|context| context.get_clock_reading());
+        let received_at = self.shared.update_context(|context| {
+            context.links.network.record_connection(lookup_started_at, context.now);
+            context.get_clock_reading()
+        });
         if self.keeps_other_dials() {
             self.wait_for_preferred_guard(started_at).await;
         }

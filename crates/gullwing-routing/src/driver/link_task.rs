@@ -8,12 +8,12 @@ use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{Link, write_frames};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until};
 
 use super::connection::{Dialer, read_cell};
 use super::shared::Shared;
-use crate::guard_link::LinkPlan;
-use crate::timers::Timers;
+use crate::context::Context;
+use crate::guard_link::{LinkId, LinkPlan};
 
 pub(super) async fn run_link(
     shared: Arc<Shared>,
@@ -53,9 +53,14 @@ async fn transfer_cells(
     frames: mpsc::Receiver<Bytes>,
 ) -> io::Result<()> {
     // An open link does not keep the memory of this future.
-    let open_link =
-        Box::pin(timeout(Timers::LINK_TIMEOUT, Dialer { shared, plan, node }.open_link(ticket.map(|ticket| *ticket))));
-    let Link { sink, mut stream, .. } = open_link.await??;
+    let open_link = Box::pin(async {
+        tokio::select! {
+            biased;
+            result = Dialer { shared, plan, node }.open_link(ticket.map(|ticket| *ticket)) => result,
+            () = wait_for_connection_timeout(shared, plan.id) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    });
+    let Link { sink, mut stream, .. } = open_link.await?;
     save_changes(shared);
     let read_cells = async {
         loop {
@@ -76,8 +81,17 @@ async fn transfer_cells(
     }
 }
 
+/// Waits for the timeout of link `id`, which can grow during the wait.
+async fn wait_for_connection_timeout(shared: &Shared, id: LinkId) {
+    let started_at = Instant::now();
+    let get_deadline = |context: &Context| started_at + context.links.get_connection_timeout(id, Instant::now());
+    while let Some(deadline) = Some(shared.read_context(get_deadline)).filter(|&time| Instant::now() < time) {
+        sleep_until(deadline).await;
+    }
+}
+
 /// Stores the guard samples and what is known about the device's network, if they have changed. Both rarely do.
-fn save_changes(shared: &Shared) {
+pub(super) fn save_changes(shared: &Shared) {
     let (samples, profile) =
         shared.update_context(|context| (context.samples.take_modified(), context.links.network.take_modified()));
     let results =

@@ -10,9 +10,10 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_transport::directory_download::{download_from_mirror, download_from_relay};
 use gullwing_transport::link::{Link, LinkProtocol};
 use rand::seq::SliceRandom as _;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::download::get_download_timeout;
+use super::link_task::save_changes;
 use super::shared::Shared;
 use crate::context::Context;
 use crate::overlap::RelayContact;
@@ -22,6 +23,8 @@ use crate::timers::Timers;
 const MAX_CONCURRENT_DIAL_COUNT: usize = 128;
 /// The relays that are tried before the mirrors, which are few and serve every client.
 const LEADING_RELAY_COUNT: usize = 4;
+/// The first dials, which get the longest timeout. Only a completed connection tells a slow network from a dead one.
+const MEASURING_DIAL_COUNT: usize = 2;
 /// A recovery ends once this many sources had only a stale directory, as during an outage of the validators.
 const MAX_STALE_SOURCE_COUNT: usize = 8;
 
@@ -59,12 +62,15 @@ impl Shared {
     pub(super) async fn recover_directory(&self, dial_count: usize) {
         let sources = self.update_context(|context| self.list_sources(context));
         let (mut sources, mut connections, mut downloads) =
-            (sources.iter().take(dial_count), FuturesUnordered::new(), FuturesUnordered::new());
+            (sources.iter().take(dial_count).enumerate(), FuturesUnordered::new(), FuturesUnordered::new());
         let (mut dial_interval, mut stale_source_count) = (*Timers::RECOVERY_DIAL_INTERVAL.end(), 0);
         while stale_source_count < MAX_STALE_SOURCE_COUNT {
             if connections.len() < MAX_CONCURRENT_DIAL_COUNT {
-                connections
-                    .extend(sources.next().map(|source| timeout(Timers::LINK_TIMEOUT, self.connect_to_source(source))));
+                connections.extend(
+                    sources
+                        .next()
+                        .map(|(index, source)| timeout(self.get_dial_timeout(index), self.connect_to_source(source))),
+                );
             }
             let download_wait = match timeout(dial_interval, connections.next()).await {
                 Ok(Some(Ok(Ok((source, link))))) => {
@@ -88,12 +94,24 @@ impl Shared {
         }
     }
 
+    /// Returns the time allowed to connect to the source at `index`.
+    fn get_dial_timeout(&self, index: usize) -> Duration {
+        match index {
+            ..MEASURING_DIAL_COUNT => Timers::MAX_CONNECTION_TIMEOUT,
+            _ => self.read_context(|context| context.links.network.get_connection_timeout()),
+        }
+    }
+
     async fn connect_to_source<'a>(&self, source: &'a DirectorySource) -> io::Result<(&'a DirectorySource, Link)> {
         let protocol = if source.relay.is_some() { LinkProtocol::Cells } else { LinkProtocol::Ledger };
+        let started_at = Instant::now();
         let handshake =
             self.network.dial_isolated(source.id, &source.address, protocol, self.derive_isolation_key(None)).await?;
         self.record_source_contact(source);
-        Ok((source, handshake.await?))
+        let link = handshake.await?;
+        self.update_context(|context| context.links.network.record_connection(started_at, context.now));
+        save_changes(self);
+        Ok((source, link))
     }
 
     /// A relay that serves the directory sees the client's IP address, as a guard does.

@@ -23,7 +23,6 @@ use crate::guard_set::GuardSet;
 use crate::options::RoutingOptions;
 use crate::refusals::Priority;
 use crate::state::State;
-use crate::timers::Timers;
 
 pub(crate) struct Shared {
     pub clock: Arc<dyn Clock>,
@@ -151,7 +150,7 @@ impl Shared {
             let mut retry_time = started_at;
             let change = self.changes.notified();
             let status = self.update_context(|context| match context.select_link(&query)? {
-                LinkSelection::Ready(_) if context.now >= started_at + Timers::LINK_TIMEOUT => {
+                LinkSelection::Ready(_) if context.now >= context.get_query_deadline(&query) => {
                     Err(RoutingError::NoGuard)
                 }
                 LinkSelection::Waiting(time) => {
@@ -164,8 +163,9 @@ impl Shared {
                     link.status.take_if(|status| {
                         status.received_at.instant <= started_at && is_outdated(&status.received_at, &now)
                     });
-                    retry_time = now.instant + link.get_probe_timeout();
-                    Ok(link.get_or_request_status(now.instant))
+                    let status = link.get_or_request_status(now.instant);
+                    retry_time = link.get_probe_deadline().unwrap_or(now.instant + link.get_probe_timeout());
+                    Ok(status)
                 }
             })?;
             if let Some(status) = status {
