@@ -1,6 +1,5 @@
 //! A committee whose application records every payload.
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use bytes::Bytes;
 use gullwing_consensus::{Application, Committee, Config, Engine, EngineError, KeyShare, SnapshotStore, Status};
+use gullwing_runtime::ports::allocate_address;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -99,8 +99,7 @@ impl TestCommittee {
 
     pub async fn start_with_hosts(listen_host: &str, advertised_hosts: [&str; VALIDATOR_COUNT]) -> Self {
         let key_shares = generate_key_shares().await;
-        let listeners = [(); VALIDATOR_COUNT].map(|()| TcpListener::bind((listen_host, 0)).unwrap());
-        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        let ports = [(); VALIDATOR_COUNT].map(|()| allocate_address(listen_host.parse().unwrap()).unwrap().port());
         let mut committee = Self {
             validators: Default::default(),
             snapshot_stores: Default::default(),
