@@ -147,6 +147,9 @@ impl Ledger {
         }
         state.start_block(timestamp.max(Timestamp(base.timestamp.0 + 1)));
         state.apply_restart();
+        if newest.is_some() {
+            state.cancel_unlisted_registrations(&base, parameters);
+        }
         let directory = state.build_directory(&base, parameters);
         assert_eq!(state.compute_supply(parameters), supply, "the restart changed the supply");
         self.view = self.view.trust_successor(directory, None);

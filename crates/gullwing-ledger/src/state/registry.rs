@@ -139,6 +139,14 @@ impl Registry {
         }
     }
 
+    /// Removes the relays that have not retired and have no entry in `directory`, and so neither a placement nor an
+    /// unsettled receipt. Their ids can register again. Returns each bond's owner.
+    pub(crate) fn remove_unlisted_relays(&mut self, directory: &Directory) -> Vec<AccountId> {
+        let is_unlisted =
+            |_: &NodeId, relay: &mut Registration| relay.retired_at.is_none() && relay.get_entry(directory).is_none();
+        self.relays.extract_if(.., is_unlisted).map(|(_, relay)| relay.operator).collect()
+    }
+
     pub(crate) fn is_id_used(&self, id: &NodeId) -> bool {
         self.relays.contains_key(id) || self.removed_ids.contains(id)
     }

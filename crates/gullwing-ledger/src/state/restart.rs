@@ -32,6 +32,14 @@ impl State {
         self.registry.import_entries(&directory.relays, self.membership.members.len());
     }
 
+    /// Returns the bond of each relay for which the newest `directory` cannot show whether a lost block retired it. A relay
+    /// that has not retired registers again by itself.
+    pub(crate) fn cancel_unlisted_registrations(&mut self, directory: &Directory, parameters: &Parameters) {
+        for operator in self.registry.remove_unlisted_relays(directory) {
+            self.accounts.add_units(operator, parameters.relay_bond);
+        }
+    }
+
     /// A directory has only the sum of an issuer's escrows, so the missing keys get equal parts of what is missing.
     fn import_issuer(&mut self, issuer: &IssuerEntry, parameters: &Parameters) {
         self.issuers.insert(issuer.index, issuer.node.clone());

@@ -110,16 +110,45 @@ fn a_restart_takes_no_time_from_a_claim_window() {
     assert_eq!(network.query_state(Query::Summary).summary.settlements, settlements);
 }
 
-/// A known issue: no directory has a trace of a relay that was never listed.
-#[test]
-#[should_panic(expected = "the restart undid the retirement")]
-fn a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed() {
-    let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(30));
-    network.register_relay(relay, Party::Operator(30));
-    let mut lost = network.clone();
+/// Retires the relay `index` in lost blocks, restarts the ledger, and waits for as long as a bond can be held.
+fn assert_bond_returns_after_lost_retirement(mut network: Network, index: u32) {
+    let (mut lost, relay) = (network.clone(), Party::Relay(index));
     lost.apply_action(relay, Action::RetireRelay { relay: relay.derive_id() }).unwrap();
     lost.apply_action(relay, Action::CompleteHandOver).unwrap();
     lost.advance_time(MINUTE);
+    assert!(lost.ledger.directory().find_relay(&relay.derive_id()).is_none());
     network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()));
-    assert_eq!(network.query_relay(relay).state, RelayState::Retired, "the restart undid the retirement");
+    (0..25 * 8).for_each(|_| network.advance_time(EPOCH / 8));
+    let balance = network.sum_balances([Party::Operator(index)]);
+    assert_eq!(balance, network.genesis.parameters.relay_bond, "the restart undid the retirement");
+    let validator = network.genesis.validators[0].id;
+    assert!(network.ledger.list_attestations(&validator).all(|(node, _)| node.id != relay.derive_id()));
+}
+
+#[test]
+fn a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed() {
+    let mut network = Network::new(build_plan(24));
+    network.register_relay(Party::Relay(30), Party::Operator(30));
+    assert_bond_returns_after_lost_retirement(network, 30);
+}
+
+#[test]
+fn a_restart_keeps_the_retirement_of_a_relay_whose_entry_has_expired() {
+    let mut network = Network::new(build_plan(25));
+    network.attest_relays(0..4, &[(Party::Relay(0).derive_id(), false)]);
+    (0..25 * 8).for_each(|_| network.advance_time(EPOCH / 8));
+    assert_bond_returns_after_lost_retirement(network, 0);
+}
+
+#[test]
+fn an_unlisted_relay_registers_again_after_a_restart_without_another_grant() {
+    let (mut network, relay, operator) = (Network::new(build_plan(24)), Party::Relay(30), Party::Operator(30));
+    network.register_relay(relay, operator);
+    let newest = network.ledger.directory().directory().clone();
+    network.ledger.apply_restart_block(network.ledger.timestamp() + MINUTE, Some(&newest));
+    network.apply_action(operator, network.build_registration(relay, operator)).unwrap();
+    network.attest_relays(0..4, &[(relay.derive_id(), true)]);
+    network.publish_beacons();
+    network.advance_time(MINUTE);
+    assert_eq!((network.query_relay(relay).state, network.sum_balances([operator])), (RelayState::Active, 0));
 }
