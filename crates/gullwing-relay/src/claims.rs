@@ -64,22 +64,35 @@ pub async fn finish_claims(mut context: ClaimsContext) {
     ledger.adopt_directory(&sender.borrow());
     let mut worker = ClaimWorker::new(context);
     worker.request_pass();
+    let (time_sender, mut certified_times) = watch::channel(sender.borrow().timestamp());
     let settle_receipts = async {
         loop {
             worker.run_step().await;
-            let certified_time = sender.borrow().timestamp();
-            if let Err(error) = store.replica().run_expiry(certified_time).await {
-                tracing::warn!(%error, "cannot erase the expired records");
-            }
+            time_sender.send_replace(sender.borrow().timestamp());
             if store.list_receipt_keys().is_empty() {
                 break;
             }
             worker.wait_for_work().await;
         }
+        worker.finish_disk_tasks().await;
+        drop(time_sender);
+    };
+    // Expiry waits for the disk, so it must not delay the worker.
+    let erase_expired_records = async {
+        loop {
+            let is_last = certified_times.changed().await.is_err();
+            let certified_time = *certified_times.borrow_and_update();
+            if let Err(error) = store.replica().run_expiry(certified_time).await {
+                tracing::warn!(%error, "cannot erase the expired records");
+            }
+            if is_last {
+                break;
+            }
+        }
     };
     let log_error = |error| tracing::warn!(%error, "cannot fetch the directory");
     tokio::select! {
         () = ledger.follow_directory(&sender, DIRECTORY_RETRY_DELAY, log_error) => {}
-        () = settle_receipts => {}
+        _ = futures::future::join(settle_receipts, erase_expired_records) => {}
     }
 }

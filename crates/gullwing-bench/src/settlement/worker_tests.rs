@@ -358,9 +358,8 @@ async fn claims_for_a_retired_relay() {
     scenario.assert_settled_credit(FULL_CREDIT).await;
 }
 
-/// A known issue: the window lasts 8 s here, and the claim waits for its copy of the receipts to be durable.
+/// The window lasts 8 s here, and no synchronization finishes before the settlement.
 #[tokio::test]
-#[should_panic(expected = "the overloaded relay was not paid")]
 async fn pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window() {
     let (control, started_at) = (Scenario::start().await, Instant::now());
     assert_eq!(control.measure_credit(Duration::ZERO, TIMEOUT).await, FULL_CREDIT, "the control was not paid");

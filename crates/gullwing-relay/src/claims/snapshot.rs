@@ -104,6 +104,12 @@ impl ClaimSnapshot {
         Ok(snapshot)
     }
 
+    /// Returns the receipts of `key_id` that `store` has now, without writing anything.
+    pub(super) fn from_store(store: Arc<dyn Store>, key_id: IssuerKeyId) -> Self {
+        let record_count = count_receipts(&*store, &key_id);
+        Self { store, key_id, record_count, copy: None, has_failed_copy: true, omitted_positions: Vec::new() }
+    }
+
     async fn create_copy(&mut self, disk: &dyn Disk, record_length: usize) -> Result<RecordFile, StoreError> {
         let temporary_name = get_temporary_name(&self.key_id);
         let copy = RecordFile::open(disk, &temporary_name, record_length)?;

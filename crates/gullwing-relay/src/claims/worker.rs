@@ -1,5 +1,6 @@
 //! The schedule of passes, and what each pass does for one issuer key.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::ledger_client::LedgerError;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::ClaimsContext;
 use super::snapshot::{ClaimSnapshot, count_receipts, remove_snapshot};
@@ -28,6 +31,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// The most audit responses that await finality at once, of about 200 kB each.
 const MAX_CONCURRENT_RESPONSES: usize = 4;
+/// A pass waits for a [`DiskTask`] for at most an epoch divided by this. Every window lasts at least an epoch.
+const DISK_TIMEOUT_DIVISOR: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 enum ClaimError {
@@ -51,6 +56,13 @@ enum Progress {
     Submitted,
 }
 
+/// The writes for one issuer key. They continue in the background once they are late, so that a stalled disk costs no
+/// window and no synchronization is cancelled.
+struct DiskTask {
+    handle: AbortOnDropHandle<Result<Option<ClaimSnapshot>, StoreError>>,
+    deadline: Instant,
+}
+
 pub(super) struct ClaimWorker {
     context: ClaimsContext,
     id: NodeId,
@@ -60,6 +72,7 @@ pub(super) struct ClaimWorker {
     /// Set while the last pass failed or submitted something.
     retry_delay: Option<Duration>,
     backoff: Backoff,
+    disk_tasks: BTreeMap<IssuerKeyId, DiskTask>,
 }
 
 impl ClaimWorker {
@@ -72,6 +85,7 @@ impl ClaimWorker {
             next_pass_at: None,
             retry_delay: None,
             backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+            disk_tasks: BTreeMap::new(),
         }
     }
 
@@ -115,6 +129,15 @@ impl ClaimWorker {
             status.last_error = last_error;
         });
         self.publish_receipt_counts();
+    }
+
+    /// Waits for the writes that were late.
+    pub(super) async fn finish_disk_tasks(&mut self) {
+        while let Some((key_id, task)) = self.disk_tasks.pop_first() {
+            if let Ok(Err(error)) = task.handle.await {
+                tracing::warn!(%key_id, %error, "the late writes for a claim have failed");
+            }
+        }
     }
 
     fn publish_receipt_counts(&self) {
@@ -167,7 +190,9 @@ impl ClaimWorker {
             });
         }
         let mut outcome = Ok(Progress::Waiting);
-        for key_id in self.list_due_keys() {
+        let due_keys = self.list_due_keys();
+        self.disk_tasks.retain(|key_id, task| due_keys.contains(key_id) || !task.handle.is_finished());
+        for key_id in due_keys {
             match self.advance_key(key_id, &answer).await {
                 Ok(Progress::Waiting) => {}
                 result => outcome = outcome.and(result),
@@ -197,19 +222,49 @@ impl ClaimWorker {
         Ok(self.context.ledger.submit_transaction(&transaction).await?)
     }
 
-    async fn open_snapshot(&self, key_id: IssuerKeyId) -> Result<ClaimSnapshot, StoreError> {
-        ClaimSnapshot::open(Arc::clone(&self.context.store), &*self.context.disk, key_id, &self.view).await
+    /// Starts `operation` unless `key_id` still has a task, and returns that task's result, or `None` if it is late.
+    async fn run_disk_task(
+        &mut self,
+        key_id: IssuerKeyId,
+        operation: impl Future<Output = Result<Option<ClaimSnapshot>, StoreError>> + Send + 'static,
+    ) -> Result<Option<ClaimSnapshot>, StoreError> {
+        // Tasks behind a stalled one share its deadline, so that the waits for several keys do not add up.
+        let timeout = self.view.parameters().calendar.epoch_duration() / DISK_TIMEOUT_DIVISOR;
+        let running_tasks = self.disk_tasks.values().filter(|task| !task.handle.is_finished());
+        let deadline = running_tasks.map(|task| task.deadline).fold(Instant::now() + timeout, Ord::min);
+        let spawn_task = || DiskTask { handle: AbortOnDropHandle::new(tokio::spawn(operation)), deadline };
+        let task = self.disk_tasks.entry(key_id).or_insert_with(spawn_task);
+        let Ok(result) = timeout_at(task.deadline, &mut task.handle).await else {
+            tracing::warn!(%key_id, "the writes for a claim are late; continuing without them");
+            return Ok(None);
+        };
+        self.disk_tasks.remove(&key_id);
+        result.map_err(std::io::Error::from)?
     }
 
-    async fn publish_claim(&self, key_id: IssuerKeyId) -> Result<Progress, ClaimError> {
-        let mut snapshot = self.open_snapshot(key_id).await?;
-        if let Err(error) = snapshot.record_omissions(&*self.context.disk).await {
-            tracing::warn!(%key_id, %error, "cannot record which receipts a claim omits");
-        }
+    /// Returns the durable snapshot of `key_id`, or a view of the store if that is late.
+    async fn open_snapshot(&mut self, key_id: IssuerKeyId, is_published: bool) -> Result<ClaimSnapshot, StoreError> {
+        let (store, disk, view) =
+            (Arc::clone(&self.context.store), Arc::clone(&self.context.disk), Arc::clone(&self.view));
+        let operation = async move {
+            let mut snapshot = ClaimSnapshot::open(store, &*disk, key_id, &view).await?;
+            if !is_published && let Err(error) = snapshot.record_omissions(&*disk).await {
+                tracing::warn!(%key_id, %error, "cannot record which receipts a claim omits");
+            }
+            Ok(Some(snapshot))
+        };
+        let snapshot = self.run_disk_task(key_id, operation).await?;
+        Ok(snapshot.unwrap_or_else(|| ClaimSnapshot::from_store(Arc::clone(&self.context.store), key_id)))
+    }
+
+    async fn publish_claim(&mut self, key_id: IssuerKeyId) -> Result<Progress, ClaimError> {
+        let snapshot = self.open_snapshot(key_id, false).await?;
         let root = snapshot.build_trie(&self.id, &self.view).await?.root();
         if root.leaf_count == 0 {
             // The disk may have been unreadable, so the next pass makes a new copy.
-            remove_snapshot(&*self.context.disk, &key_id).await.map_err(StoreError::from)?;
+            let disk = Arc::clone(&self.context.disk);
+            self.run_disk_task(key_id, async move { Ok(remove_snapshot(&*disk, &key_id).await.map(|()| None)?) })
+                .await?;
             return Ok(Progress::Waiting);
         }
         self.submit_action(Action::Claim { key_id, root }).await?;
@@ -219,7 +274,7 @@ impl ClaimWorker {
 
     async fn respond_to_audit(&mut self, claim: &ClaimReport, challenge: Challenge) -> Result<Progress, ClaimError> {
         let key_id = claim.key_id;
-        let mut snapshot = self.open_snapshot(key_id).await?;
+        let mut snapshot = self.open_snapshot(key_id, true).await?;
         let trie = snapshot.rebuild_trie(&self.id, &self.view, claim.root).await?;
         if trie.root() != claim.root {
             let (leaf_count, expected_count) = (trie.root().leaf_count, claim.root.leaf_count);
@@ -240,7 +295,11 @@ impl ClaimWorker {
 
     /// Removes the receipts of a key that was not in the ledger at `ledger_time`, unless that state may be older
     /// than the key. A key is published before its own epoch expires, and no receipt has an earlier epoch.
-    async fn remove_settled_receipts(&self, key_id: &IssuerKeyId, ledger_time: Timestamp) -> Result<(), StoreError> {
+    async fn remove_settled_receipts(
+        &mut self,
+        key_id: &IssuerKeyId,
+        ledger_time: Timestamp,
+    ) -> Result<(), StoreError> {
         let store = &self.context.store;
         let positions = 0..count_receipts(&**store, key_id);
         let read_record =
@@ -248,8 +307,12 @@ impl ClaimWorker {
         let first_record = positions.map(read_record).find_map(Result::transpose).transpose()?;
         let calendar = self.view.parameters().calendar;
         if first_record.is_none_or(|(_, record)| calendar.get_expiry(record.manifest.epoch) <= ledger_time) {
-            remove_snapshot(&*self.context.disk, key_id).await?;
-            store.remove_receipts(key_id).await?;
+            let (store, disk, key_id) = (Arc::clone(store), Arc::clone(&self.context.disk), *key_id);
+            let operation = async move {
+                remove_snapshot(&*disk, &key_id).await?;
+                store.remove_receipts(&key_id).await.map(|()| None)
+            };
+            self.run_disk_task(key_id, operation).await?;
         }
         Ok(())
     }
