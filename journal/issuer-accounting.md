@@ -11,8 +11,8 @@ Cells are lost and requests are retried end to end, also after either side has r
 3. *A hash per blinded token.* Chosen. RSA signing is deterministic, so a repeat yields no second token, and no response is stored.
 
 At 250 million tokens a day, 16-byte hashes for a key's 7 epochs would take 28 GB. The digest is therefore 8 bytes, keyed
-so that collisions cannot be searched for, and only two generations of 2^22 are kept per key. With the whole fleet on one
-issuer that is 24 to 48 minutes of retries. A later retry is debited again, which costs a client at most its unanswered batches.
+so that collisions cannot be searched for, and only two generations of 2^22 per key are in memory. Earlier ones are
+[on disk](bugs/late-retry-is-debited-twice.md).
 
 ## How far escrow runs ahead
 

@@ -29,6 +29,7 @@ mod consensus {
 #[path = "../../crates/gullwing-issuer/src"]
 mod issuer {
     pub mod accounts;
+    pub mod archive;
     pub mod journal;
 }
 

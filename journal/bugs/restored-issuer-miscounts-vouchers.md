@@ -9,15 +9,26 @@ Found by a model tester. Line numbers are those of 5404910.
 - Runs: 2 of 2 for each variant.
 - Cause: issuer/src/checkpoint.rs records one total for all vouchers, every 30 s.
 
-Open. Each part is a limit that L10 or L13 states. The options were assessed on paper, and none was built.
+## Fixed: a restore after a shutdown
 
-The last 30 s: after a restore, the disk and the ledger equal those of an issuer that signed nothing, so no rule can tell the two apart. A
-checkpoint before each signature would publish the time of every redemption and stop issuance with the validators. A second copy of the
-journal is restored with the rest of the disk. Expected-to-fail test:
-`keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint`.
+The issuer now stores a checkpoint after it has closed its links. It does so without new debits too, so that the ledger does not show whether
+there were any. A shutdown takes up to 3 s longer, and `localnet` stops its validators last. Test:
+`keeps_a_voucher_spent_after_a_shutdown_and_a_restore`.
 
-Withholding from every voucher is what L13 promises. Sparing the others needs a count per voucher on the ledger (see
-`journal/issuer-accounting.md`).
+## No fix is possible: a restore after a crash
 
-A retry after 4 million other tokens of its key is debited again. Keeping every digest would take 14 GB at 250 million tokens a day.
-Expected-to-fail test: `recognizes_a_retry_after_two_generations_of_other_tokens`.
+Take two histories from one disk and one checkpoint. In the first the issuer crashes. In the second it signs a voucher's whole quota, crashes, and
+its disk is restored. Disk and ledger are then equal in both. L10 requires it to serve that voucher in the first, so it does in the second.
+Only a record outside the disk, made before each response, separates them. These were assessed on paper:
+
+| Record | What it breaks |
+| --- | --- |
+| A checkpoint before each response | L11: issuance continues without validators. The ledger would also show the time of each redemption. |
+| Responses that wait for the next scheduled checkpoint | L11 too. They would leave at a public time of their issuer, which tells a guard its client's sponsor. |
+| A checkpoint that counts an allowance in advance | L10: every crash would withhold the unused allowance from every voucher. |
+| A second file | Nothing, but it is restored with the disk. |
+
+Expected-to-fail test: `keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint`.
+
+Withholding the lost debits from every voucher is what L13 promises. Sparing the others needs a count per voucher on the ledger. Its length would
+show how many vouchers are in use, unless it is padded to all of them: 48 MB every 30 s at four million.

@@ -1,17 +1,15 @@
 //! What each voucher has spent, and what each key has signed and escrowed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::time::Epoch;
 use serde::Serialize;
 
+use super::archive::Segment;
 use crate::VoucherId;
-
-/// A retry is free while its token is among the last one to two generations of its key. A full generation
-/// takes about 60 MB.
-const RETRY_GENERATION_SIZE: usize = 1 << 22;
 
 /// The entries of `spent_counts` for debits whose vouchers are unknown. No secret has either hash.
 const LOST_ID: VoucherId = VoucherId([0; 32]);
@@ -44,6 +42,8 @@ pub(crate) enum Change {
     Confirmation,
     /// The network has admitted the issuer.
     Admission { network_id: NetworkId },
+    /// A key's previous generation of digests is durable in its archive, and a new generation starts.
+    Rotation { epoch: Epoch },
 }
 
 /// The totals of one key.
@@ -76,6 +76,8 @@ pub(crate) struct Accounts {
     unconfirmed_runs: Vec<(RunId, u64)>,
     revoked_ids: BTreeSet<VoucherId>,
     pub(crate) network_id: Option<NetworkId>,
+    /// Each key's generations of digests that precede its `recent_digests`, oldest first.
+    archives: BTreeMap<Epoch, Vec<Arc<Segment>>>,
     /// The sum of `spent_counts`.
     #[borsh(skip)]
     debited_count: u64,
@@ -114,17 +116,22 @@ impl Accounts {
         match change {
             Change::Debit { voucher_id, epoch, digests } => {
                 self.add_current_debits(*voucher_id, digests.len() as u64);
-                let KeyAccount { usage, recent_digests: [current, previous] } = self.keys.entry(*epoch).or_default();
+                let KeyAccount { usage, recent_digests: [current, _] } = self.keys.entry(*epoch).or_default();
                 usage.signed_token_count += digests.len() as u64;
-                if current.len() >= RETRY_GENERATION_SIZE {
-                    *previous = std::mem::take(current);
-                }
                 current.extend(digests);
             }
             Change::Escrow { epoch, token_count } => {
                 self.keys.entry(*epoch).or_default().usage.escrowed_token_count = *token_count;
             }
-            Change::Expiry { epoch } => drop(self.keys.remove(epoch)),
+            Change::Expiry { epoch } => drop((self.keys.remove(epoch), self.archives.remove(epoch))),
+            Change::Rotation { epoch } => {
+                let offset = self.get_archive_length(*epoch);
+                let [current, previous] = &mut self.keys.entry(*epoch).or_default().recent_digests;
+                let archived = std::mem::replace(previous, std::mem::take(current));
+                if !archived.is_empty() {
+                    self.archives.entry(*epoch).or_default().push(Arc::new(Segment::new(offset, &archived)));
+                }
+            }
             Change::Loss { token_count } => {
                 self.add_debits(LOST_ID, *token_count);
                 // Any key may have signed them.
@@ -175,6 +182,20 @@ impl Accounts {
         self.spent_counts.get(voucher_id).copied().unwrap_or(0)
     }
 
+    /// Returns the current and the previous generation of the digests of the key of `epoch`.
+    pub(crate) fn get_recent_digests(&self, epoch: Epoch) -> Option<&[BTreeSet<TokenDigest>; 2]> {
+        self.keys.get(&epoch).map(|key| &key.recent_digests)
+    }
+
+    pub(crate) fn get_segments(&self, epoch: Epoch) -> &[Arc<Segment>] {
+        self.archives.get(&epoch).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn get_archive_length(&self, epoch: Epoch) -> u64 {
+        self.get_segments(epoch).last().map_or(0, |segment| segment.end_offset)
+    }
+
+    /// Returns whether `digest` is in a recent generation. [`Self::get_segments`] has the earlier ones.
     pub(crate) fn is_debited(&self, epoch: Epoch, digest: TokenDigest) -> bool {
         self.keys.get(&epoch).is_some_and(|key| key.recent_digests.iter().any(|digests| digests.contains(&digest)))
     }
@@ -208,16 +229,5 @@ mod tests {
             }
         }
         assert_eq!([1, 2, 3, 9].map(|run_number| accounts.count_debits_through([run_number; 8])), [1, 11, 111, 1]);
-    }
-
-    /// A known issue.
-    #[test]
-    #[should_panic(expected = "a late retry is debited again")]
-    fn recognizes_a_retry_after_two_generations_of_other_tokens() {
-        let (accounts, size) = (&mut Accounts::default(), RETRY_GENERATION_SIZE as u64);
-        for digests in [0..size, size..2 * size, 2 * size..2 * size + 1] {
-            record_debits(accounts, digests);
-        }
-        assert!(accounts.is_debited(Epoch(0), 0), "a late retry is debited again");
     }
 }

@@ -47,10 +47,12 @@ pub(crate) struct EscrowWorker {
     pub(crate) node: NodeDescriptor,
     pub(crate) reserve_token_count: u64,
     pub(crate) cipher: CheckpointCipher,
+    /// The number of debits in this run's newest certified checkpoint.
+    pub(crate) published_count: Option<u64>,
 }
 
 impl EscrowWorker {
-    pub(crate) async fn run(mut self) {
+    pub(crate) async fn run(&mut self) {
         let max_delay = self.get_refresh_interval().min(self.service.genesis.parameters.calendar.epoch_duration() / 4);
         let (started_at, mut backoff) = (Instant::now(), Backoff::new(CHECK_INTERVAL, max_delay));
         loop {
@@ -111,7 +113,9 @@ impl EscrowWorker {
                 self.read_ledger().await
             };
             last_failure = match attempt.await {
-                Ok(_) if self.service.caught_up.initialized() => return Ok(()),
+                Ok(_) if self.published_count >= Some(self.service.journal.lock_state().accounts().debited_count()) => {
+                    return Ok(());
+                }
                 Ok(_) => "the ledger does not show the new checkpoint".to_owned(),
                 Err(error @ EscrowError::Ledger(LedgerError::Rejected(_))) => error.to_string(),
                 Err(error) => return Err(IssuerError::Checkpoint(error.to_string())),
@@ -146,7 +150,7 @@ impl EscrowWorker {
     }
 
     /// Durably adopts the certified escrow of each key and an earlier run's checkpoint, and erases the expired keys.
-    async fn read_ledger(&self) -> Result<IssuerReport, EscrowError> {
+    async fn read_ledger(&mut self) -> Result<IssuerReport, EscrowError> {
         let summary = self.ledger.query_state(Query::Summary).await?.summary;
         let report = summary
             .issuers
@@ -167,6 +171,7 @@ impl EscrowWorker {
         // Only this run's checkpoint proves that the response is recent, and that it replaced the one read before.
         match report.checkpoint {
             Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => {
+                self.published_count = self.published_count.max(self.cipher.open_count(checkpoint));
                 self.service
                     .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
                 if !self.service.journal.lock_state().accounts().is_run_confirmed() {

@@ -5,15 +5,18 @@
 //! frame: length (4) | payload | checksum (32)
 //! ```
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_protocol::time::Epoch;
 use gullwing_runtime::disk::{Disk, File, read_file, replace_file};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::accounts::{Accounts, AccountsV1, Change};
+use super::archive;
+use crate::accounts::{Accounts, AccountsV1, Change, TokenDigest};
 
 pub(crate) const FILE_NAME: &str = "accounts";
 const MAGIC: [u8; 8] = *b"GWISSUER";
@@ -23,6 +26,8 @@ const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
 const COMPACTION_SLACK: u64 = 1 << 20;
 /// Exceeds the longest frame of changes. A longer unreadable tail is damage, not an interrupted write.
 const MAX_TORN_LENGTH: usize = 256 << 10;
+/// The number of digests from which a generation is rotated. They take about 60 MB of memory.
+const RETRY_GENERATION_SIZE: usize = 1 << 22;
 
 /// The accounts, with the changes that are not yet written.
 #[derive(Default)]
@@ -83,6 +88,82 @@ impl Journal {
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, JournalState> {
         self.state.lock()
+    }
+
+    /// Removes from `digests` those that were debited under the key of `epoch`. The rest stay undebited while the
+    /// returned lock is held.
+    pub(crate) fn remove_debited_digests(
+        &self,
+        epoch: Epoch,
+        digests: &mut BTreeSet<TokenDigest>,
+    ) -> MutexGuard<'_, JournalState> {
+        let mut searched_count = 0;
+        // The archive is read without the lock, so a rotation can add a segment meanwhile.
+        loop {
+            let state = self.state.lock();
+            let segments = state.accounts.get_segments(epoch).get(searched_count..).unwrap_or_default().to_vec();
+            if segments.is_empty() {
+                digests.retain(|&digest| !state.accounts.is_debited(epoch, digest));
+                return state;
+            }
+            drop(state);
+            searched_count += segments.len();
+            // A refusal would let one bad sector stop issuance.
+            let log_error = |error: &io::Error| {
+                tracing::warn!(%error, %epoch, "cannot read the archived digests, so a late retry may be debited again");
+            };
+            let Ok(file) = self.disk.open_file(&archive::get_file_name(epoch)).inspect_err(log_error) else { continue };
+            let mut last_error = None;
+            for segment in segments {
+                digests.retain(|&digest| {
+                    segment.contains_digest(&*file, digest).map_err(|error| last_error = Some(error)) != Ok(true)
+                });
+            }
+            last_error.inspect(log_error);
+        }
+    }
+
+    /// Starts a new generation for each key whose current one is full, after archiving the previous one. Calls must not
+    /// overlap.
+    pub(crate) async fn rotate_full_generations(&self) -> io::Result<()> {
+        let usage = self.state.lock().accounts.list_usage();
+        for epoch in usage.into_keys() {
+            let digest_count = self.state.lock().accounts.get_recent_digests(epoch).map(|[current, _]| current.len());
+            if digest_count >= Some(RETRY_GENERATION_SIZE) {
+                self.rotate_generation(epoch).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn rotate_generation(&self, epoch: Epoch) -> io::Result<()> {
+        let (bytes, offset, file) = {
+            let accounts = &self.state.lock().accounts;
+            let Some([_, previous]) = accounts.get_recent_digests(epoch) else { return Ok(()) };
+            let file = self.disk.open_file(&archive::get_file_name(epoch))?;
+            (archive::encode_segment(previous), accounts.get_archive_length(epoch), file)
+        };
+        // A partial segment must not take the space that debits need.
+        file.write_all_at(&bytes, offset).inspect_err(|_| drop(file.set_length(offset)))?;
+        file.sync_data().await?;
+        self.disk.sync_directory().await?;
+        {
+            let mut state = self.state.lock();
+            if state.accounts.get_recent_digests(epoch).is_some() {
+                state.record_change(Change::Rotation { epoch });
+            }
+        }
+        self.commit_changes().await
+    }
+
+    /// Removes the archive and the account of the key of `epoch`.
+    pub(crate) fn remove_key(&self, epoch: Epoch) -> io::Result<()> {
+        let mut state = self.state.lock();
+        match self.disk.remove_file(&archive::get_file_name(epoch)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => state.record_change(Change::Expiry { epoch }),
+        }
+        Ok(())
     }
 
     /// Makes every change recorded before this call durable. Concurrent calls share one synchronization.

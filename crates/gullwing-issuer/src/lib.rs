@@ -4,6 +4,7 @@
 //! enough escrow on the ledger to pay for every token that it has signed.
 
 mod accounts;
+mod archive;
 mod checkpoint;
 mod config;
 mod credentials;

@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::genesis::Genesis;
@@ -32,6 +33,11 @@ use crate::escrow::EscrowWorker;
 use crate::links::serve_links;
 use crate::service::Service;
 use crate::{Credentials, IssuerConfig, IssuerError};
+
+/// How often the generations of digests are checked for a rotation.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
+/// The longest that a shutdown waits for the ledger to store the last checkpoint.
+const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Everything that an issuer's logic depends on.
 pub struct IssuerInputs {
@@ -88,6 +94,7 @@ fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker 
         node: build_descriptor(&inputs.identity, &inputs.config.advertised_address),
         reserve_token_count: inputs.config.reserve_token_count,
         cipher: CheckpointCipher::new(&inputs.identity, run_id),
+        published_count: None,
     }
 }
 
@@ -145,10 +152,10 @@ async fn run_service(
 
     let (directory_sender, directory) = (service.directory.clone(), service.directory.subscribe());
     let retry_delay = get_heartbeat_interval(&inputs.genesis.parameters);
-    let escrow_worker = start_run(&service, &mut inputs);
+    let mut escrow_worker = start_run(&service, &mut inputs);
     let ledger = escrow_worker.ledger.clone();
     let mut tasks = JoinSet::new();
-    tasks.spawn(escrow_worker.run());
+    tasks.spawn(archive_digests(Arc::clone(&service)));
     tasks.spawn(serve_links(Arc::clone(&service), links, directory, inputs.rng));
     tasks.spawn(async move {
         let log_error = |error| tracing::debug!(%error, "cannot update the directory");
@@ -157,7 +164,22 @@ async fn run_service(
     if let Some(listener) = inputs.monitoring_listener {
         tasks.spawn(serve_monitoring(listener, service));
     }
-    shutdown.cancelled().await;
+    shutdown.run_until_cancelled(escrow_worker.run()).await;
     tasks.shutdown().await;
+    // It is stored without new debits too, or it would show whether there were any.
+    if !matches!(tokio::time::timeout(FINAL_CHECKPOINT_TIMEOUT, escrow_worker.publish_checkpoint()).await, Ok(Ok(()))) {
+        tracing::warn!(
+            "cannot store the last checkpoint, so a restore from an earlier copy would miss the newest debits"
+        );
+    }
     Ok(())
+}
+
+async fn archive_digests(service: Arc<Service>) {
+    loop {
+        if let Err(error) = service.journal.rotate_full_generations().await {
+            tracing::warn!(%error, "cannot archive the digests of earlier tokens");
+        }
+        tokio::time::sleep(ROTATION_INTERVAL).await;
+    }
 }

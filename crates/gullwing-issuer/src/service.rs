@@ -173,7 +173,7 @@ impl Service {
         for epoch in usage.into_keys().filter(|&epoch| self.is_key_expired(epoch, certified_time)) {
             self.signers.write().retain(|_, signer| signer.public_key().epoch != epoch);
             self.credentials.remove_signer(epoch)?;
-            self.journal.lock_state().record_change(Change::Expiry { epoch });
+            self.journal.remove_key(epoch).map_err(IssuerError::Journal)?;
         }
         Ok(())
     }
@@ -237,9 +237,8 @@ impl Service {
         blinded_tokens: &[BlindedToken],
     ) -> Result<u64, Refusal> {
         let mut digests: BTreeSet<_> = blinded_tokens.iter().map(|token| self.compute_digest(token)).collect();
-        let mut state = self.journal.lock_state();
+        let mut state = self.journal.remove_debited_digests(epoch, &mut digests);
         let accounts = state.accounts();
-        digests.retain(|&digest| !accounts.is_debited(epoch, digest));
         let debit_count = digests.len() as u64;
         let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id));
         let remaining_count = unspent_count.checked_sub(debit_count).ok_or(Refusal::VoucherExhausted)?;

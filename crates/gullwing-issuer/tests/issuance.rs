@@ -303,7 +303,45 @@ async fn is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch() {
     assert!(issuer.fetch_page("/health").await.contains("is exhausted"));
 }
 
-/// A known issue: neither the copy nor the ledger has a trace of the debits since the last checkpoint.
+#[tokio::test]
+async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
+    let (issuer, key, identity) = (TestIssuer::new(), SoloKey::generate(&mut rand::make_rng()), derive_identity(99));
+    let (network_path, path) =
+        (issuer.directory.path().join(NETWORK_FILE_NAME), issuer.directory.path().join("vouchers/accounts"));
+    let mut genesis = read_genesis(&network_path).unwrap();
+    let address = gullwing_runtime::ports::allocate_address([127, 0, 0, 1].into()).unwrap().to_string();
+    (genesis.validators[0].id, genesis.validators[0].address) = (NodeId(identity.public_key()), address.clone());
+    genesis.group_key = key.get_group_key();
+    std::fs::write(network_path, genesis.to_toml()).unwrap();
+    let Host { clock, sockets } = Host::default();
+    let inputs = ServiceInputs {
+        genesis: Arc::new(genesis),
+        listen_address: address,
+        clock,
+        network: Arc::new(TlsNetwork::for_node(Arc::clone(&sockets), &identity)),
+        identity,
+        probes: ProbeInputs::new(sockets),
+        executor: Arc::new(SerialExecutor),
+    };
+    let _validator = AbortOnDropHandle::new(tokio::spawn(async { Sequencer::new(key).run(inputs).await.unwrap() }));
+
+    let (voucher, tokens, shutdown) = (issuer.create_voucher(5), issuer.blind_tokens(9), CancellationToken::new());
+    let spend_voucher = async {
+        assert_eq!(issuer.redeem_voucher(voucher, &tokens[..1]).await, Ok(4));
+        let copy = std::fs::read(&path).unwrap();
+        assert_eq!(issuer.redeem_voucher(voucher, &tokens[1..5]).await, Ok(0));
+        shutdown.cancel();
+        copy
+    };
+    let (result, copy) =
+        tokio::join!(run_issuer(issuer.directory.path(), Host::default(), shutdown.clone()), spend_voucher);
+    result.unwrap();
+    std::fs::write(path, copy).unwrap();
+    let _node = issuer.start_node();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[5..]).await, Err(Refusal::Overloaded));
+}
+
+/// A known issue: after a crash, neither the copy nor the ledger has a trace of the debits since the last checkpoint.
 #[tokio::test]
 #[should_panic(expected = "the spent voucher paid again")]
 async fn keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint() {

@@ -183,16 +183,21 @@ impl LocalNetwork {
         std::future::pending().await
     }
 
-    /// Sends SIGTERM to every node, and kills those that still run after `STOP_TIMEOUT`.
+    /// Sends SIGTERM to every node, and kills those that still run after `STOP_TIMEOUT`. The validators are last,
+    /// because they store each issuer's final checkpoint.
     pub async fn stop(mut self) {
-        join_all(self.processes.iter_mut().map(|process| async move {
-            let Some(pid) = process.id().and_then(|id| Pid::from_raw(id.cast_signed())) else { return };
-            // A paused process handles SIGTERM only once it continues. Errors mean that it has already exited.
-            let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
-            if timeout(STOP_TIMEOUT, process.wait()).await.is_err() {
-                let _ = process.kill().await;
-            }
-        }))
-        .await;
+        let (validators, others): (Vec<_>, Vec<_>) =
+            self.nodes.iter().zip(&mut self.processes).partition(|(local, _)| local.node.role == Role::Validator);
+        for group in [others, validators] {
+            join_all(group.into_iter().map(|(_, process)| async move {
+                let Some(pid) = process.id().and_then(|id| Pid::from_raw(id.cast_signed())) else { return };
+                // A paused process handles SIGTERM only once it continues. Errors mean that it has already exited.
+                let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
+                if timeout(STOP_TIMEOUT, process.wait()).await.is_err() {
+                    let _ = process.kill().await;
+                }
+            }))
+            .await;
+        }
     }
 }

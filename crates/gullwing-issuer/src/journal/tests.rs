@@ -46,6 +46,73 @@ async fn committed_debits_survive_cancellation_disk_errors_and_power_loss() {
     assert!(committed_count > 300);
 }
 
+fn record_debits(journal: &Journal, digests: impl IntoIterator<Item = u64>) {
+    let digests = digests.into_iter().collect();
+    journal.lock_state().record_change(Change::Debit { voucher_id: VOUCHER_ID, epoch: Epoch(3), digests });
+}
+
+fn count_new_digests(journal: &Journal, digests: impl IntoIterator<Item = u64>) -> usize {
+    let mut digests = digests.into_iter().collect();
+    drop(journal.remove_debited_digests(Epoch(3), &mut digests));
+    digests.len()
+}
+
+#[tokio::test]
+async fn recognizes_a_retry_after_two_generations_of_other_tokens() {
+    let (disk, size) = (Arc::new(MemoryDisk::default()), RETRY_GENERATION_SIZE as u64);
+    let journal = Journal::open(disk.clone()).unwrap();
+    for digests in [0..size, size..2 * size, 2 * size..2 * size + 1] {
+        record_debits(&journal, digests);
+        journal.rotate_full_generations().await.unwrap();
+    }
+    assert!(!journal.lock_state().accounts().is_debited(Epoch(3), 0), "the first generation is still in memory");
+    assert_eq!(count_new_digests(&journal, [0, size - 1, size, 2 * size]), 0, "a late retry is debited again");
+    assert_eq!(count_new_digests(&journal, [2 * size + 1]), 1);
+    journal.remove_key(Epoch(3)).unwrap();
+    assert_eq!(disk.list_files().unwrap(), [FILE_NAME]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn committed_digests_survive_interrupted_rotations() {
+    for seed in 0..8 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (mut disk, mut committed_digests) = (Arc::new(MemoryDisk::default()), Vec::new());
+        for _ in 0..12 {
+            disk.set_sync_latency(Duration::from_millis(10));
+            let journal = Journal::open(disk.clone()).unwrap();
+            assert_eq!(count_new_digests(&journal, committed_digests.clone()), 0, "seed={seed}");
+            for _ in 0..3 {
+                let digests: Vec<u64> = (0..rng.random_range(1..700)).map(|_| rng.random()).collect();
+                assert_eq!(count_new_digests(&journal, digests.clone()), digests.len(), "seed={seed}");
+                record_debits(&journal, digests.clone());
+                if rng.random_bool(0.7) && journal.commit_changes().await.is_ok() {
+                    committed_digests.extend(digests);
+                }
+                disk.set_capacity(rng.random_bool(0.1).then_some(0));
+                disk.fail_next_syncs(rng.random_bool(0.1).into());
+                let rotation_timeout = Duration::from_millis(rng.random_range(0..80));
+                timeout(rotation_timeout, journal.rotate_generation(Epoch(3))).await.ok();
+            }
+            disk = Arc::new(disk.copy_after_power_loss(&mut rng));
+        }
+        assert!(Journal::open(disk).unwrap().lock_state().accounts().get_segments(Epoch(3)).len() > 1, "seed={seed}");
+    }
+}
+
+#[tokio::test]
+async fn a_lost_archive_costs_only_its_own_digests() {
+    let disk = Arc::new(MemoryDisk::default());
+    let journal = Journal::open(disk.clone()).unwrap();
+    for digest in 1..=4 {
+        record_debit(&journal, digest);
+        journal.rotate_generation(Epoch(3)).await.unwrap();
+        if digest == 2 {
+            disk.remove_file(&archive::get_file_name(Epoch(3))).unwrap();
+        }
+    }
+    assert_eq!([1, 2, 3, 4, 5].map(|digest| count_new_digests(&journal, [digest])), [1, 0, 0, 0, 1]);
+}
+
 #[test]
 fn opens_the_sample_file_and_rejects_a_newer_version() {
     let accounts = decode_file(SAMPLE_FILE).unwrap();
