@@ -20,7 +20,7 @@ A vote in view v needs a certificate of v − 1, whose signers held one of v −
 certified view plus 2. A validator that is behind abstains through that view. If the chain stalls for 10 s, the committee needs it,
 and it falls back on its journal and on its own signed votes, which the peers return. A validator whose disk is within two views of the
 quorum uses that fallback at once, which is what makes a restart of all validators fast. The fallback cannot see a lost vote that no
-responding peer remembers. Such a validator is one of the f faults, and cannot fork the chain alone.
+responding peer remembers, so it [casts only the votes that progress needs](bugs/old-disk-votes-twice.md). Such a validator is one of the f faults, and cannot fork the chain alone.
 
 **A trap in the chosen option**, found by reading the voter: it journals only the first attempt at a nullify vote. If the gate refuses
 that attempt and allows the retry, the vote is never journalled. After another restart of everyone, honest validators could finalize a view that

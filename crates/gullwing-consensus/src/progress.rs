@@ -37,6 +37,8 @@ pub(crate) struct Progress {
     pub(crate) finalized_view: u64,
     /// The lowest view in which this process may vote, or `None` until it has caught up.
     pub(crate) first_voting_view: Option<u64>,
+    /// The highest view in which an earlier process may have cast a vote that this one does not know.
+    pub(crate) last_unsafe_view: u64,
     pub(crate) first_vote_height: Option<u64>,
     pub(crate) first_proposal_view: Option<u64>,
     pub(crate) snapshot_transfer_count: u64,

@@ -40,6 +40,11 @@ impl commonware_consensus::Application<Runtime> for Proposer {
         _: (),
     ) -> Option<Digested<Block>> {
         self.progress.wait_until(can_accept_block).await;
+        let view = context.round.view().get();
+        // An earlier process may have proposed another block. Without a proposal, Simplex nullifies the view at once.
+        if view <= self.progress.get().last_unsafe_view {
+            return None;
+        }
         let parent = ancestry.next().await?;
         let unapplied_count = parent.inner().height.saturating_sub(self.progress.get().applied.height + 1);
         let mut ancestors = vec![parent.inner().payload.clone()];
@@ -48,7 +53,6 @@ impl commonware_consensus::Application<Runtime> for Proposer {
         }
         let payload = self.application.build_payload(&ancestors).await;
         assert!(payload.len() <= MAX_PAYLOAD_LENGTH, "payload length {} exceeds {MAX_PAYLOAD_LENGTH}", payload.len());
-        let view = context.round.view().get();
         if self.progress.get().first_proposal_view.is_none() {
             self.progress.update(|progress| progress.first_proposal_view = Some(view));
         }

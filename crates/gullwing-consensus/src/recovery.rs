@@ -71,12 +71,15 @@ impl Recovery {
 
         // A disk that is behind may lack votes, so the validator abstains from every view that they could be in.
         // That would deadlock a committee that needs its vote, as after a restart of all validators. It then
-        // relies on its journal and on the votes that the quorum returned.
+        // relies on its journal and on the votes that the quorum returned, and casts only the votes that end those views.
         let last_unsafe_view = views.certified + VOTE_LEAD;
         let is_disk_current = stored_view + VOTE_LEAD >= views.finalized;
         let can_abstain = !is_disk_current && self.follow_chain(last_unsafe_view).await;
         let first_voting_view = if can_abstain { last_unsafe_view + 1 } else { views.finalized + 1 };
-        self.progress.update(|progress| progress.first_voting_view = Some(first_voting_view));
+        self.progress.update(|progress| {
+            progress.first_voting_view = Some(first_voting_view);
+            progress.last_unsafe_view = last_unsafe_view;
+        });
         tracing::info!(first_voting_view, height = self.progress.get().applied.height, "caught up, voting");
     }
 

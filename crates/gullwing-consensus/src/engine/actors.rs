@@ -179,7 +179,8 @@ impl Actors {
             page_cache: self.page_cache.clone(),
             write_buffer: IO_BUFFER_LENGTH,
         };
-        let result = remove_foreign_votes(self.runtime.child("vote_check"), journal_config, &self.scheme).await;
+        let result =
+            remove_foreign_votes(self.runtime.child("vote_check"), journal_config, &self.scheme, &recorder).await;
         result.map_err(io::Error::other)?;
         let blocker = ReportingBlocker { oracle: self.oracle.clone(), progress: proposer.progress.clone() };
         // `Inline` verifies a block before the notarize vote. `Deferred` would require a deterministic verdict, which

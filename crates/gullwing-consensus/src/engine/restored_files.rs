@@ -4,13 +4,14 @@ use std::path::Path;
 use std::{fs, io};
 
 use commonware_codec::Read;
-use commonware_consensus::simplex::types::{Artifact, Attributable as _};
+use commonware_consensus::simplex::types::{Artifact, Attributable as _, Certificate};
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::ReadOptions;
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 
+use crate::recovery::EvidenceRecorder;
 use crate::scheme::GatedScheme;
 
 type Entry = Artifact<GatedScheme, Digest>;
@@ -31,11 +32,12 @@ pub(super) fn remove_archive_metadata(directory: &Path) -> io::Result<()> {
 }
 
 /// Removes the votes that `scheme` did not sign, on which Simplex would panic. The certificates stay, because the
-/// committee may have no other copy of them.
+/// committee may have no other copy of them. They go to `recorder`, whose first report can precede Simplex's replay.
 pub(super) async fn remove_foreign_votes(
     runtime: Runtime,
     config: Config<<Entry as Read>::Cfg>,
     scheme: &GatedScheme,
+    recorder: &EvidenceRecorder,
 ) -> Result<(), Error> {
     let buffer_length = config.write_buffer;
     let journal = Journal::<_, Entry>::init(runtime, config).await?;
@@ -43,6 +45,13 @@ pub(super) async fn remove_foreign_votes(
     let (mut kept_entries, mut foreign_count) = (Vec::new(), 0);
     while let Some(result) = replay.next().await {
         let (section, _, _, entry) = result?;
+        let certificate = match &entry {
+            Artifact::Notarization(certificate) => Some(Certificate::Notarization(certificate.clone())),
+            Artifact::Nullification(certificate) => Some(Certificate::Nullification(certificate.clone())),
+            Artifact::Finalization(certificate) => Some(Certificate::Finalization(certificate.clone())),
+            _ => None,
+        };
+        certificate.inspect(|certificate| recorder.record_certificate(certificate));
         let signer = match &entry {
             Artifact::Notarize(vote) => Some(vote.signer()),
             Artifact::Nullify(vote) => Some(vote.signer()),

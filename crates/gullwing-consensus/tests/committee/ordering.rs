@@ -105,9 +105,8 @@ async fn has_second_proposal(committee: &mut TestCommittee, is_disk_lost: bool) 
     second[0] == first[0] && second != first && second_view == first_view
 }
 
-/// A known issue: no running peer has the lost vote.
+/// No running peer has the lost vote.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the validator voted for two blocks in one view")]
 async fn refuses_a_second_vote_in_one_view_after_the_loss_of_its_disk() {
     let mut committee = TestCommittee::start().await;
     committee.stop_validators().await;
