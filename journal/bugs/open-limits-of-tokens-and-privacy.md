@@ -16,3 +16,18 @@ Model reviews found these. Each test is expected to fail. Only the first and the
 | A flood exceeds the bandwidth limit | No relay can limit what arrives. Charging its refusals would let one client use up the limit of all, and anonymous clients can reconnect | `a_flood_of_requests_gets_no_more_than_the_bandwidth_limit` |
 | Repeated floods unlist a relay for days | To a validator it looks like a relay that forwards only while it is unlisted, which the growing exclusion exists to stop | `lists_a_relay_again_soon_after_a_second_flood` |
 | A guard recognizes probes | It sees every connection's address. Only a proxy that clients use too hides a validator's | `unlists_a_guard_that_serves_only_the_address_of_the_probes` |
+
+## Why invented traffic and token reuse stay open
+
+**Invented traffic has no fix.** A voucher holder can run an honest sender, recipient and relay, and really deliver each message. The ledger, the issuer and every other
+relay then see what they see when three strangers do so, and L2 requires payment in that case. Telling them apart means linking a sender or recipient to
+an operator, which B3 and B5 exclude. No credit is minted, and the sponsor loses at most the quota that it gave away.
+
+**Reuse has no safe fix.** Two relays that share no state cannot both know of a token's first use. These designs were assessed on paper:
+
+| Design | What it breaks |
+| --- | --- |
+| Bind the token to its group or manifest at issuance | Tokens could not be fetched in advance. Each send would need the issuer, which would learn when each voucher writes. |
+| Record each token on the ledger | B10, and sending while the validators are down. |
+| Ask relays that are drawn by the token's id | If their silence refuses the put, or their word is trusted, relays outside the group can block a send. If not, a flood or partition permits reuse. They also learn the time and holders of envelopes that they do not store. |
+| Pay the relays of both uses | Pay is capped by the key's escrow, so one reused token would dilute the pay for all the others. |

@@ -3,6 +3,13 @@
 - **Found by:** A model developer, at 5404910.
 - **Symptom:** No quorum has shares of one term.
 - **Cause:** Two current shares are below the threshold.
-- **Fix:** None is possible: if old shares could stand in, a resharing would protect nothing.
+- **Fix:** None is possible, as shown below.
 - **Cost:** None.
 - **Test:** `the_ledger_resumes_after_two_validators_are_restored_from_before_a_resharing`, expected to fail.
+
+The shares of two terms lie on two polynomials of degree 2 that have only the group secret in common. That makes five unknowns, and two shares of each
+give four equations, which every value of the secret satisfies. So the four disks do not determine the key.
+
+Anything that is stored to change that, such as the previous share or an encrypted copy of each new share at the peers, makes two old disks and two
+current ones sufficient to sign. Whoever seizes those four can run the same recovery. That breaks O15 and the rule that shares of different terms
+do not combine. A new group key needs a new `network.toml` at every client, which is a new founding.
