@@ -12,6 +12,7 @@ mod follower;
 mod probe_responder;
 #[cfg(test)]
 mod resumption_tests;
+mod seeded_network;
 #[cfg(test)]
 mod slow_link_tests;
 mod sockets;

@@ -88,14 +88,17 @@ impl LedgerClient {
         catch_up_timeout: Duration,
     ) -> Self {
         let directory = DirectoryView::from_genesis(&genesis);
-        let mut draw_cursor = || AtomicUsize::new(rng.random::<u16>().into());
+        let cursors: [u16; 3] = std::array::from_fn(|_| rng.random());
+        // Like the cursors, the order of a search only spreads the load.
+        let search_seed = cursors.iter().fold(0, |seed, &cursor| seed << u16::BITS | u64::from(cursor));
+        let [submission_cursor, query_cursor, directory_cursor] = cursors.map(|cursor| AtomicUsize::new(cursor.into()));
         Self(Arc::new(Shared {
             network_id: *directory.network_id(),
-            committee: KnownCommittee::new(directory, network),
+            committee: KnownCommittee::new(directory, network, search_seed),
             genesis,
-            submission_cursor: draw_cursor(),
-            query_cursor: draw_cursor(),
-            directory_cursor: draw_cursor(),
+            submission_cursor,
+            query_cursor,
+            directory_cursor,
             certified_height: AtomicU64::new(0),
             submitted_height: AtomicU64::new(0),
             catch_up_timeout,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt as _;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::{Genesis, Parameters};
+use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::placement::{Placement, compute_placement_group};
 use gullwing_protocol::signature::{NodeId, SigningKey};
@@ -36,6 +37,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::DAY;
 use super::directory::{Population, certify_directory, serve_link};
 use super::probe_responder::respond_to_probes;
+use super::seeded_network::SeededNetwork;
 use super::sockets::MeteredSockets;
 use crate::simulate::credentials::MemoryCredentials;
 use crate::simulate::keys::WorldKeys;
@@ -265,7 +267,10 @@ impl Fleet {
     }
 
     fn create_node_network(&self, machine: Machine, identity: &SigningKey) -> Arc<dyn Network> {
-        Arc::new(TlsNetwork::for_node(self.create_sockets(machine, Arc::default()), identity))
+        let network = TlsNetwork::for_node(self.create_sockets(machine, Arc::default()), identity);
+        // The time gives a restarted relay new session ids.
+        let seed = compute_hash("gullwing/v1/simulated-session-ids", &(identity.public_key(), self.clock.now()));
+        Arc::new(SeededNetwork { network, seed })
     }
 
     fn create_environment(&self, machine: Machine, identity: &SigningKey) -> ServerEnvironment {

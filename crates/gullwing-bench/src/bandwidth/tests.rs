@@ -22,6 +22,11 @@ fn a_phone_with_packet_loss_stays_within_its_byte_budget() {
     let BandwidthReport { idle, active } = measure_bandwidth(&options).unwrap();
     assert!(idle.total_bytes <= 30_500, "{idle:?}");
     assert!(active.poll_bytes <= 84_500 && active.send_bytes <= 95_000, "{active:?}");
+    assert_eq!(
+        measure_bandwidth(&options).unwrap().active.bytes_by_kind,
+        active.bytes_by_kind,
+        "the seed does not replay"
+    );
 }
 
 #[test]

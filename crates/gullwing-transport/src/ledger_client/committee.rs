@@ -10,6 +10,8 @@ use std::time::Duration;
 use futures::{StreamExt as _, stream};
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_runtime::backoff::Backoff;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -39,16 +41,18 @@ pub(super) struct KnownCommittee {
     /// The earliest time of the next search. Locked during a search.
     next_search: tokio::sync::Mutex<Instant>,
     search_backoff: parking_lot::Mutex<Backoff>,
+    search_rng: parking_lot::Mutex<StdRng>,
 }
 
 impl KnownCommittee {
-    pub(super) fn new(directory: Arc<DirectoryView>, network: Arc<dyn Network>) -> Self {
+    pub(super) fn new(directory: Arc<DirectoryView>, network: Arc<dyn Network>, search_seed: u64) -> Self {
         let committee = Self {
             network,
             directory: Arc::clone(&directory).into(),
             connections: watch::Sender::default(),
             next_search: Instant::now().into(),
             search_backoff: SEARCH_BACKOFF.into(),
+            search_rng: StdRng::seed_from_u64(search_seed).into(),
         };
         committee.update_connections(&directory);
         committee
@@ -93,7 +97,7 @@ impl KnownCommittee {
         }
         let (base, connections) = (Arc::clone(&self.directory.lock()), self.get_connections());
         let mut relays: Vec<_> = base.directory().relays.iter().collect();
-        relays.shuffle(&mut rand::rng());
+        relays.shuffle(&mut *self.search_rng.lock());
         relays.sort_by_key(|relay| !relay.is_active());
         let requests: Vec<_> = relays
             .iter()
@@ -111,7 +115,7 @@ impl KnownCommittee {
             }
         };
         let _ = timeout(SEARCH_TIMEOUT, search).await;
-        *next_search = Instant::now() + self.search_backoff.lock().next_delay(&mut rand::rng());
+        *next_search = Instant::now() + self.search_backoff.lock().next_delay(&mut *self.search_rng.lock());
     }
 
     async fn query_relay(&self, network: &dyn Network, base: &DirectoryView, relay: &NodeDescriptor) -> io::Result<()> {
