@@ -225,3 +225,16 @@ async fn polls_adapt_to_slow_connections_across_suspensions_and_restarts() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_download_ends_with_its_link_and_dials_no_spare_guard() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 0);
+    sleep(Duration::from_secs(30)).await;
+    network.publish_directory(&[]);
+    network.lock().faults.datagrams = DatagramDelivery::ResetAfterHandshake;
+    // The greeting starts a download in the background, and the reset follows it.
+    tokio::time::timeout(Duration::from_millis(200), device.router.synchronize()).await.unwrap_err();
+    tokio::time::timeout(Duration::from_secs(1), device.router.wait_for_synchronization()).await.unwrap();
+    assert_eq!(take_guard_count(&network), 1);
+}

@@ -1,8 +1,10 @@
 //! The download of a directory update from a guard, and from its spares if that is late.
 
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::{StreamExt as _, stream};
+use futures::future::maybe_done;
+use futures::{Stream, StreamExt as _, stream};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::Cell;
@@ -129,6 +131,16 @@ impl Shared {
         })
     }
 
+    /// Returns the chunks of `receiver`, until none is left and link `link_id` is closed.
+    fn receive_chunks(&self, link_id: LinkId, receiver: &mut mpsc::Receiver<Cell>) -> impl Stream<Item = Cell> + Unpin {
+        let mut closure =
+            Box::pin(maybe_done(self.wait_until(move |context| context.links.get_link(link_id).is_none())));
+        stream::poll_fn(move |context| match receiver.poll_recv(context) {
+            Poll::Pending => closure.as_mut().poll(context).map(|()| None),
+            chunk => chunk,
+        })
+    }
+
     /// Returns the guard's version and the update to it. An interruption loses all of it, so `log` records a slow one.
     async fn download_whole_update(
         &self,
@@ -138,7 +150,7 @@ impl Shared {
         receiver: &mut mpsc::Receiver<Cell>,
     ) -> Result<(u64, Vec<u8>), RoutingError> {
         let mut slow_time = Some(Instant::now() + Timers::PAGE_DURATION);
-        let chunks = stream::poll_fn(|context| receiver.poll_recv(context)).inspect(|_| {
+        let chunks = self.receive_chunks(link_id, receiver).inspect(|_| {
             if slow_time.take_if(|time| *time <= Instant::now()).is_some()
                 && let Err(error) = log.record_slow_update()
             {
@@ -160,7 +172,7 @@ impl Shared {
         while log.needs_page {
             let (query, started_at) = (log.partial.get_query(), Instant::now());
             let request_id = self.update_context(|context| context.rng.random());
-            let chunks = stream::poll_fn(|context| receiver.poll_recv(context));
+            let chunks = self.receive_chunks(link_id, receiver);
             let result = download_page(request_id, query, length, |cell| self.request_chunks(link_id, cell), chunks);
             let Ok(page) = result.await else {
                 if (log.partial.get_pass_count(), query.position) == (0, 0) {
