@@ -12,7 +12,7 @@ use std::{fmt, io};
 use gullwing_ledger::Rejection;
 use gullwing_ledger::api::{Request, Response, get_directory_poll_timeout, get_heartbeat_interval};
 use gullwing_ledger::report::{Answer, Query};
-use gullwing_ledger::transaction::Transaction;
+use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::signature::NodeId;
@@ -135,16 +135,24 @@ impl LedgerClient {
     /// Returns once a validator reports that a finalized block, now or earlier, applied `transaction`. A faulty
     /// validator can report that falsely, so confirm an effect that matters with [`Self::query_state`].
     pub async fn submit_transaction(&self, transaction: &Transaction) -> Result<(), LedgerError> {
-        let mut rejecting_validators = BTreeSet::new();
+        let (mut rejecting_validators, mut confirming_validators) = (BTreeSet::new(), BTreeSet::new());
+        let is_one_third = |validators: &BTreeSet<_>| 3 * validators.len() >= self.0.committee.get_connections().len();
         let request = Request::Submit(Box::new(transaction.clone()));
         let check_response = |validator, response| match response {
-            Response::Outcome { height, result: Ok(()) | Err(Rejection::AlreadyApplied) } => {
+            Response::Outcome { height, result: result @ (Ok(()) | Err(Rejection::AlreadyApplied)) } => {
+                // A validator that is behind does not know that a later decision has replaced a vote's effect.
+                if result.is_err() && matches!(transaction.action, Action::Vote(_)) {
+                    confirming_validators.insert(validator);
+                    if !is_one_third(&confirming_validators) {
+                        return Err(io::Error::other(Rejection::AlreadyApplied));
+                    }
+                }
                 self.0.submitted_height.fetch_max(height, Ordering::Relaxed);
                 Ok(Ok(()))
             }
             Response::Outcome { result: Err(rejection), .. } => {
                 rejecting_validators.insert(validator);
-                match 3 * rejecting_validators.len() >= self.0.committee.get_connections().len() {
+                match is_one_third(&rejecting_validators) {
                     true => Ok(Err(LedgerError::Rejected(rejection))),
                     false => Err(io::Error::other(rejection)),
                 }

@@ -184,6 +184,29 @@ async fn fails_over_from_dead_and_lying_validators() {
     }
 }
 
+async fn reject_requests(rejection: Rejection, mut link: Link) -> io::Result<()> {
+    while let Some(bytes) = link.stream.try_next().await? {
+        let Frame::<Request> { request_id, .. } = borsh::from_slice(&bytes)?;
+        let body = Response::Outcome { height: 0, result: Err(rejection.clone()) };
+        link.sink.send(encode_value(&Frame { request_id, body }).into()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_lagging_validator_does_not_confirm_a_superseded_vote() {
+    let fixture = Fixture::new(4);
+    for (index, validator) in fixture.genesis.validators.iter().enumerate() {
+        let rejection = if index == 0 { Rejection::AlreadyApplied } else { Rejection::UsedNonce };
+        let links = build_network(index as _).listen(&validator.address, LinkProtocol::Ledger, None).await.unwrap();
+        tokio::spawn(links.map(move |link| tokio::spawn(reject_requests(rejection.clone(), link))).count());
+    }
+    // Each submission starts with another validator.
+    for _ in 0..4 {
+        assert!(matches!(fixture.submit_grant(0, 1).await, Err(LedgerError::Rejected(Rejection::UsedNonce))));
+    }
+}
+
 /// A network on which no name lookup returns. It counts them.
 #[derive(Clone, Default)]
 struct SilentResolver(Arc<std::sync::atomic::AtomicUsize>);
