@@ -4,4 +4,4 @@
 - Symptom: The bindings' handler never got a pending event.
 - Cause: A wildcard arm of the conversion dropped it.
 - Fix: The conversion is total.
-- Test: `converts_a_pending_event`, which does not compile without the fix. A first test in Python wrongly expected the event for the parts of a saved long message.
+- Test: `passes_a_pending_event_to_the_handler`, which does not compile without the fix. A first test in Python wrongly expected the event for the parts of a saved long message.

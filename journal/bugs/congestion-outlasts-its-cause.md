@@ -33,7 +33,7 @@ Percent of the calls that succeeded in each minute after the trigger, with seed 
 | 36 relays, five sites of 440 kbit/s, full queues | at most 1 | 1, 50, 76, 94, 100 |
 
 With 64% of those rates, 10 to 64% of the calls already failed before the trigger, and the sixth minute had 87, 47 and 0%. The simulator only
-estimates TCP's retransmissions, and the fleet was not run again. `recovers_on_a_link_that_is_two_thirds_full_in_normal_use` is expected to fail.
+estimates TCP's retransmissions, and the fleet was not run again. `recovers_on_a_link_that_is_two_thirds_full_in_normal_use` is expected to fail. It needs no trigger: 11% of the calls of its first minute succeed.
 
 On real processes, the script's last 30 s had 79 of 79 successful calls. With 60 relays and a 300 s epoch, 14 of 33 polls failed around the
 rollover, and at most 8% of the polls in each later 30 s (one run each).

@@ -176,10 +176,19 @@ mod tests {
 
     use super::*;
 
+    impl EventHandler for Mutex<Vec<Event>> {
+        fn on_event(&self, event: Event) -> Result<(), CallbackError> {
+            self.lock().push(event);
+            Ok(())
+        }
+    }
+
     #[test]
-    fn converts_a_pending_event() {
+    fn passes_a_pending_event_to_the_handler() {
+        let (dispatcher, events) = (Dispatcher::default(), Arc::new(Mutex::new(Vec::new())));
+        *dispatcher.handler.lock() = Some(events.clone());
         let pending = PendingMessage { id: None, epoch: Default::default(), available_count: 2, required_count: 3 };
-        let event = convert_event(gullwing_client::Event::Pending(pending), &NetworkId([0; 32]));
-        assert!(matches!(event, Event::Pending { id: None, available_count: 2, required_count: 3 }));
+        dispatcher.dispatch_event(gullwing_client::Event::Pending(pending), &NetworkId([0; 32]));
+        assert!(matches!(events.lock()[..], [Event::Pending { id: None, available_count: 2, required_count: 3 }]));
     }
 }

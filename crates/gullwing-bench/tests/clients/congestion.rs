@@ -110,7 +110,8 @@ impl Fixture {
         sleep_until(start_time + TRIGGER_TIME - MINUTE).await;
         let queues = Arc::clone(&fixture.queues);
         fixture.world.network.add_tap(SiteLinks { queues, bit_rate, flight_counts: BTreeMap::new() });
-        sleep(MINUTE).await;
+        let success_percent = fixture.measure_success_percent().await;
+        assert!(success_percent >= MIN_SUCCESS_PERCENT, "success_percent={success_percent} before the trigger");
         fixture
     }
 
@@ -190,7 +191,7 @@ fn recovers_after_the_queues_of_five_sites_were_full() {
 }
 
 #[test]
-#[should_panic(expected = "the network has not recovered")]
+#[should_panic(expected = "before the trigger")]
 fn recovers_on_a_link_that_is_two_thirds_full_in_normal_use() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 1, 800_000, DAY / 2).await;

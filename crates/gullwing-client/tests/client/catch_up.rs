@@ -300,6 +300,19 @@ async fn a_reply_avoids_the_phase_that_stored_the_message() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reply_to_messages_from_both_phases_avoids_the_phase_of_the_newer_one() {
+    let (network, alice, bob) = create_conversation();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    save_daily_texts(&alice, 2).await;
+    assert_eq!(bob.receive_texts(Immediate).await.len(), 2);
+    for sender in [&bob, &User::open(&network, bob.store.clone(), rand::random())] {
+        sender.save_text("alice", "reply").await;
+        let guard = network.lock().nodes.observations.last().unwrap().guard;
+        assert_ne!(network.genesis.directory.get_relay(guard).unwrap().class.phase, (FIRST_EPOCH + 1).phase());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reply_avoids_the_phase_that_stored_a_message_near_expiry() {
     let (network, alice, bob) = create_conversation();
     bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();

@@ -613,6 +613,15 @@ async fn clearing_the_history_or_removing_the_contact_erases_its_partial_message
 
 #[tokio::test(start_paused = true)]
 async fn the_earlier_of_two_waiting_moves_is_followed_and_the_outbox_waits_for_the_user() {
+    check_competing_moves(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_earlier_of_two_moves_is_followed_if_a_second_poll_fetches_it() {
+    check_competing_moves(true).await;
+}
+
+async fn check_competing_moves(needs_second_poll: bool) {
     let (network, alice, thief) = create_mutual_contacts();
     let bob = thief.copy_identity(3);
     let link = retire_mailbox(&bob, "default", "new").await;
@@ -621,17 +630,23 @@ async fn the_earlier_of_two_waiting_moves_is_followed_and_the_outbox_waits_for_t
     network.publish_directory(&[]);
     move_alice(&thief, "stolen").await;
     thief.save_text("alice", "forged").await;
-    // The holders of the earlier notice respond only to the second poll.
+    // The holders of the earlier notice respond late.
     network.set_silent_relays(&Vec::from_iter(notice.keys().copied()));
     let events = alice.record_events();
     for (relay, fragments) in notice {
         network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
     }
-    assert_eq!(alice.receive_texts(Full).await, ["forged"]);
+    if needs_second_poll {
+        assert_eq!(alice.receive_texts(Full).await, ["forged"]);
+    }
     alice.mint_tokens(1);
     alice.enqueue_message("bob", b"secret").unwrap();
+    let mut poll = std::pin::pin!(alice.poll(Full, 10 * TIMEOUT));
+    if !needs_second_poll {
+        assert!(tokio::time::timeout(TIMEOUT / 1000, &mut poll).await.is_err());
+    }
     network.set_silent_relays(&[]);
-    assert!(alice.run_poll(Full).await.is_complete);
+    assert!(poll.await.unwrap().is_complete);
 
     assert_eq!(list_changes(&events).last(), Some(&Conflict));
     assert_eq!(get_contact(&alice, "bob").link, link);

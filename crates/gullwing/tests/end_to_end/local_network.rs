@@ -87,10 +87,13 @@ fn resumes_without_a_retired_relay_an_ejected_relay_and_a_suspended_issuer() {
     network.wait_for_exit(relays[0]);
     network.stop();
     network.resume();
-    wait_until("the message arrives", || {
-        bob.get_output(&["receive"]);
-        bob.list_received_texts() == ["hello"]
+    wait_until("the message is printed", || {
+        let output = bob.get_output(&["receive"]);
+        // A poll is incomplete until the relays have caught up.
+        let expected_code = if output.status.success() { 0 } else { 3 };
+        parse_records(&output, expected_code).iter().any(|record| record["text"] == "hello")
     });
+    assert_eq!(bob.list_received_texts(), ["hello"]);
     assert!(bob.receive_texts().is_empty());
 }
 

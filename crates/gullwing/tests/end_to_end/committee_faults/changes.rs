@@ -255,6 +255,8 @@ fn restart_from_common_height(committee: &mut TestCommittee) -> bool {
         has_lapsed = (height + 1..height + 10).any(|later| error.contains(&format!("has lost: height={later},")));
         has_lapsed || committee.ids.iter().all(|&id| committee.network.get_node(id).check_health().is_ok())
     });
+    let log = fs::read_to_string(committee.get_data_directory(0).join(gullwing::localnet::LOG_FILE_NAME)).unwrap();
+    assert!(!has_lapsed || log.contains("the request for a restart lapses"));
     !has_lapsed
 }
 
