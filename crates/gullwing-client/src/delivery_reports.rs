@@ -253,28 +253,26 @@ fn take_missing_messages(
     Ok(messages)
 }
 
-/// Returns the number of records that wait for [`Client::conclude_moves`].
-fn count_move_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+/// Returns the number of records that wait for the next complete poll.
+fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
     let tables = [
+        PENDING_RETIREMENTS.name(),
         UNREVIEWED_MAILBOXES.name(),
         RECENT_DEPARTURES.name(),
         ENDPOINT_LOGS.name(),
+        RECOVERED_IDS.name(),
         UNREPORTED_SAVES.name(),
         UNREPORTED_REVERSIONS.name(),
+        AWAITS_VERSION_1_MESSAGES.name(),
     ];
     tables.into_iter().map(|table| transaction.count_records(table)).sum()
 }
 
-/// Returns the number of records that wait for the next complete poll.
-fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
-    let tables = [PENDING_RETIREMENTS.name(), RECOVERED_IDS.name(), AWAITS_VERSION_1_MESSAGES.name()];
-    let move_count = count_move_records(transaction);
-    tables.into_iter().map(|table| transaction.count_records(table)).chain([move_count]).sum()
-}
-
 impl Client {
-    /// Makes the moves of a fully opened backlog final, and returns their remaining events.
-    fn conclude_moves(&self, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+    /// Processes the records that wait for the end of a backlog, which makes its moves final. Returns their events.
+    fn process_waiting_records(&self, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+        // A notice can also leave the outbox because the user removed it or its contact.
+        complete_retirements(transaction, &self.parameters().calendar, self.router().now())?;
         let (oldest_epoch, mut events) = (self.get_oldest_retained_epoch(), report_unfollowed_moves(transaction)?);
         repeat_notices_after_moves(self, transaction, &events)?;
         for id in UNREPORTED_SAVES.delete_matching(transaction, |_, _| true)? {
@@ -283,14 +281,16 @@ impl Client {
             events.extend(message.map(Event::DeliveryChanged));
         }
         events.extend(take_reversion_events(self, transaction)?);
+        AWAITS_VERSION_1_MESSAGES.delete(transaction, &())?;
+        events.extend(take_recovered_messages(transaction)?.into_iter().map(Event::Delivered));
         Ok(events)
     }
 
     /// Records that a follower has opened the backlog of every mailbox.
     pub(crate) fn conclude_backlog(&self) -> Result<(), StoreError> {
-        if self.store().read(count_move_records)? > 0 {
+        if self.store().read(count_waiting_records)? > 0 {
             self.emit_events(self.store().write(|transaction| {
-                let events = self.conclude_moves(transaction)?;
+                let events = self.process_waiting_records(transaction)?;
                 append_events(self, transaction, events)
             })?);
         }
@@ -311,16 +311,14 @@ impl Client {
         let (now, oldest_epoch) = (self.router().now(), self.get_oldest_retained_epoch());
         let events = self.store().write(|transaction| {
             LAST_COMPLETE_POLL.put(transaction, &(), &now)?;
-            // A notice can also leave the outbox because the user removed it or its contact.
-            complete_retirements(transaction, &self.parameters().calendar, now)?;
             let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
-            events.extend(self.conclude_moves(transaction)?);
-            AWAITS_VERSION_1_MESSAGES.delete(transaction, &())?;
-            for delivery in take_recovered_messages(transaction)? {
-                report.delivered.push(delivery.clone());
-                events.push(Event::Delivered(delivery));
+            events.extend(self.process_waiting_records(transaction)?);
+            for event in &events {
+                if let Event::Delivered(delivery) = event {
+                    report.delivered.push(delivery.clone());
+                }
             }
             for (id, _) in
                 AWAITED_CONFIRMATIONS.list(transaction)?.into_iter().filter(|(_, epoch)| *epoch < oldest_epoch)

@@ -310,10 +310,18 @@ impl TokenWallet {
             let error = first_error.or(has_open_batch.then_some(TokenError::Refused(Refusal::VoucherExhausted)));
             return Err(error.unwrap_or(TokenError::VoucherExhausted { missing_count, remaining_count }));
         }
-        for (voucher, quota) in quotas {
+        for (index, &(voucher, quota)) in quotas.iter().enumerate() {
             let token_count = quota.min(missing_count as u64) as usize;
-            self.fetch_tokens(voucher, token_count).await?;
-            missing_count -= token_count;
+            match self.fetch_tokens(voucher, token_count).await {
+                // A final refusal leaves no open batch, so the next round's `fetch_quota` would not skip this voucher.
+                Err(TokenError::Refused(refusal)) if refusal != Refusal::Overloaded => {
+                    missing_count = target_count - self.count_tokens(target_count)?;
+                    if sum_quotas(&quotas[index + 1..]) < missing_count as u64 {
+                        return Err(TokenError::Refused(refusal));
+                    }
+                }
+                result => missing_count -= result.map(|()| token_count)?,
+            }
         }
         Ok(())
     }

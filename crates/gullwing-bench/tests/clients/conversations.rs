@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gullwing_bench::simulate::world::Backup;
 use gullwing_client::{DeliveryState, Event, SendOptions};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{TIMEOUT, run_all_seeds};
 
@@ -44,5 +44,23 @@ fn a_message_whose_holders_all_lose_their_disks_is_reported_and_sent_again() {
         assert_eq!(events.find_event(REACTION_TIMEOUT, select_id).await, Some(report.id));
         fixture.bob.send("alice", b"reply", TIMEOUT).await.unwrap();
         assert_eq!(events.receive_text(REACTION_TIMEOUT).await.as_deref(), Some("lost"));
+    });
+}
+
+#[test]
+fn a_follower_concludes_a_move_before_its_next_round() {
+    run_all_seeds(async |fixture| {
+        fixture.save_text("unconfirmed", TIMEOUT).await;
+        let (sender, events) = std::sync::mpsc::channel();
+        fixture.alice.set_event_handler(move |event| drop(sender.send(event)));
+        let announce_move = async {
+            sleep(Duration::from_secs(20)).await;
+            fixture.bob.create_mailbox("new").unwrap();
+            fixture.bob.move_contact("alice", "new").unwrap();
+            fixture.bob.retry_outbox(TIMEOUT).await.unwrap();
+        };
+        tokio::join!(timeout(Duration::from_secs(35), fixture.alice.follow()), announce_move).0.unwrap_err();
+        let get_state = |event| if let Event::DeliveryChanged(message) = event { message.delivery } else { None };
+        assert_eq!(events.try_iter().find_map(get_state), Some(DeliveryState::FormerMailbox));
     });
 }

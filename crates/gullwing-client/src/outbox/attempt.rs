@@ -214,7 +214,9 @@ impl Client {
         };
         let mut parts = split_message(record.seed, kind, sent_at, &body, self.parameters().coding)?;
         parts.iter_mut().for_each(|part| part.header = Some(header.clone()));
-        let written_at = record.get_clock_readings();
+        // The timestamp of a notice orders its move, so it is corrected too.
+        let written_at =
+            if kind == MessageKind::Control { Some(self.read_clocks()) } else { record.get_clock_readings() };
         Ok(Some(PreparedMessage {
             id,
             parts,

@@ -20,6 +20,7 @@ use super::plan::Purpose;
 use super::report::PollMode;
 use super::round::Round;
 use super::time_limit::TimeLimit;
+use crate::contacts::UNREVIEWED_MAILBOXES;
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::store::StoreError;
 use crate::{Client, ClientError};
@@ -27,6 +28,9 @@ use crate::{Client, ClientError};
 /// How often the mailboxes and the calendar are checked. The calendar can jump, and another process can create a
 /// mailbox.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often a follower checks whether it has opened every waiting envelope.
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The time between two rounds of a private mailbox. A subscription that a relay has lost is then restored, and a hint
 /// seen, within two minutes.
@@ -94,12 +98,13 @@ impl Client {
             replace_brief_follow_flag(self, false)?;
             std::future::pending().await
         };
-        let follower = Follower { client: self, urgency_end, listing_expiries: Mutex::default() };
+        let follower = Follower { client: self, urgency_end, round_periods: Mutex::default() };
         tokio::select! {
             biased;
             result = clear_brief_flag => result,
             result = follower.follow_mailboxes() => result,
             result = follower.follow_deferrals() => result,
+            result = follower.follow_backlogs() => result,
             result = self.follow_outbox() => result,
             result = self.follow_unlogged_deliveries() => result,
             result = self.follow_delivery_reports() => result,
@@ -111,11 +116,40 @@ struct Follower<'a> {
     client: &'a Client,
     /// Until then, no message waits for a deferred visit.
     urgency_end: Instant,
-    /// Until when the last round of each mailbox is recent. `None` if it may have missed a message, or there was none.
-    listing_expiries: Mutex<BTreeMap<MailboxId, Option<Timestamp>>>,
+    /// For each mailbox, the time from the start of its last round for which that round is current. `None` if it may have
+    /// missed a message, or there was none.
+    round_periods: Mutex<BTreeMap<MailboxId, Option<Range<Timestamp>>>>,
 }
 
 impl Follower<'_> {
+    /// Returns the earliest start and end of the mailboxes' periods, unless a message may have been missed.
+    fn find_complete_period(&self) -> Result<Option<Range<Timestamp>>, StoreError> {
+        if self.client.list_deferred_visits()?.iter().any(|visit| visit.may_hide_messages) {
+            return Ok(None);
+        }
+        let periods: Option<Vec<_>> = self.round_periods.lock().values().cloned().collect();
+        Ok(periods.into_iter().flatten().reduce(|left, right| left.start.min(right.start)..left.end.min(right.end)))
+    }
+
+    /// Ends each backlog as a complete poll would. After a suspension no period is current, so every mailbox is listed first.
+    async fn follow_backlogs(&self) -> Result<Infallible, StoreError> {
+        let mut unreviewed_since = None;
+        loop {
+            sleep(BACKLOG_CHECK_INTERVAL).await;
+            let now = self.client.router().now();
+            // An unfollowed move is a conflict only if no other mailbox has a notice of it.
+            let unreviewed_count = self.client.store().read(|transaction| UNREVIEWED_MAILBOXES.count(transaction))?;
+            unreviewed_since = unreviewed_since.or(Some(now)).filter(|_| unreviewed_count > 0);
+            if let Some(period) = self.find_complete_period()?
+                && period.contains(&now)
+                && unreviewed_since.is_none_or(|time| time <= period.start)
+            {
+                self.client.conclude_backlog()?;
+                unreviewed_since = None;
+            }
+        }
+    }
+
     async fn follow_mailboxes(&self) -> Result<Infallible, StoreError> {
         let list_mailboxes = || {
             let mailboxes = self.client.store().read(|transaction| MAILBOXES.list(transaction))?.into_iter();
@@ -127,8 +161,11 @@ impl Follower<'_> {
     async fn follow_deferrals(&self) -> Result<Infallible, StoreError> {
         let list_visits =
             || Ok(self.client.list_deferred_visits()?.into_iter().map(|visit| (visit.address, visit)).collect());
-        let run_visit = |visit| async move {
-            self.client.run_deferred_visit(&visit, PollMode::Routine, FETCH_TIMEOUT).await.map(drop)
+        let run_visit = |visit: DeferredVisit| async move {
+            if !self.client.run_deferred_visit(&visit, PollMode::Routine, FETCH_TIMEOUT).await?.is_complete {
+                self.round_periods.lock().entry(visit.address.mailbox_id).and_modify(|period| *period = None);
+            }
+            Ok(())
         };
         supervise_jobs(list_visits, run_visit).await
     }
@@ -141,7 +178,7 @@ impl Follower<'_> {
         // After an event that all mailboxes share, only one starts at once.
         let draw_start_delay = || if is_oldest { Duration::ZERO } else { self.draw_start_delay() };
         let (mut start_time, mut subscribed_epoch) = (Instant::now() + draw_start_delay(), None);
-        self.listing_expiries.lock().insert(id, None);
+        self.round_periods.lock().insert(id, None);
         while let Some(mailbox) = client.store().read(|transaction| MAILBOXES.get(transaction, &id))? {
             wait_for_start(start_time, draw_start_delay).await;
             let (started_at, newest_epoch) = (Instant::now(), calendar.get_newest_open_epoch(client.router().now()));
@@ -165,7 +202,7 @@ impl Follower<'_> {
             let restart_time = Instant::now() + draw_start_delay();
             start_time = retry_time.max(if needs_retry { restart_time } else { restart_time.min(end_time) });
         }
-        self.listing_expiries.lock().remove(&id);
+        self.round_periods.lock().remove(&id);
         Ok(())
     }
 
@@ -179,8 +216,11 @@ impl Follower<'_> {
         let client = self.client;
         client.report_lost_envelopes(0)?;
         client.erase_expired_state()?;
-        let expiry = client.router().now() + 2 * interval;
-        let report = round.fetch_messages(TimeLimit::new(FETCH_TIMEOUT, true)).await?;
+        let start_time = client.router().now();
+        if let Some(Some(period)) = self.round_periods.lock().get_mut(&id) {
+            period.end = period.start;
+        }
+        let mut report = round.fetch_messages(TimeLimit::new(FETCH_TIMEOUT, true)).await?;
         if report.answer_count > 0 || round.needs_retry() {
             client.record_connection_state(report.answer_count > 0);
         }
@@ -191,17 +231,13 @@ impl Follower<'_> {
         if report.answer_count > 0 {
             client.repeat_future_saves()?;
             let is_urgent = |visit: &DeferredVisit| visit.may_hide_messages && Instant::now() < self.urgency_end;
-            client.run_urgent_visits(is_urgent, FETCH_TIMEOUT).await?;
+            report = report.merge(client.run_urgent_visits(is_urgent, FETCH_TIMEOUT).await?);
+            client.complete_pending_retirements()?;
         }
-        let may_hide_messages = client.list_deferred_visits()?.iter().any(|visit| visit.may_hide_messages);
-        self.listing_expiries.lock().insert(id, (report.is_complete && !is_stale).then_some(expiry));
-        let first_expiry = self.listing_expiries.lock().values().copied().min().flatten();
-        if let Some(first_expiry) = first_expiry.filter(|_| !may_hide_messages) {
+        let period = (report.is_complete && !is_stale).then_some(start_time..start_time + interval);
+        self.round_periods.lock().insert(id, period);
+        if self.find_complete_period()?.is_some() {
             client.record_complete_visit()?;
-            // After a suspension, an earlier notice may wait in a mailbox whose next round has yet to end.
-            if client.router().now() < first_expiry {
-                client.conclude_backlog()?;
-            }
         }
         Ok(is_stale || round.needs_retry())
     }

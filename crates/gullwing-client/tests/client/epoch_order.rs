@@ -1,9 +1,11 @@
 //! A lost phone's message that waits together with the earlier notice of its owner's move.
 
+use std::time::Duration;
+
 use gullwing_client::ContactChangeReason::{Conflict, Moved};
 use gullwing_client::DeliveryState::{Confirmed, FormerMailbox};
-use gullwing_client::Event;
 use gullwing_client::PollMode::{Full, Immediate, Routine};
+use gullwing_client::{Event, Retirement};
 use itertools::iproduct;
 use tokio::time::{sleep, timeout};
 
@@ -222,4 +224,27 @@ async fn a_backdated_notice_does_not_replace_a_move_that_a_follower_has_conclude
     network.lock().nodes.fragments = backdated_notice;
     timeout(TIMEOUT, alice.follow()).await.unwrap_err();
     assert_eq!((get_contact(&alice, "bob").link, list_changes(&events)), (link, vec![Moved, Conflict]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_completes_a_retirement() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    bob.add_contact("tip-line", &alice.create_mailbox("tips").unwrap()).unwrap();
+    alice.retire_mailbox("tips", None, Retirement::Immediate).unwrap();
+    timeout(TIMEOUT, alice.follow()).await.unwrap_err();
+    sleep(2 * DAY).await;
+    bob.save_text("tip-line", "too late").await;
+    assert_eq!(alice.receive_texts(Full).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_does_not_backdate_a_notice() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    sleep(2 * HOUR).await;
+    let thief = bob.copy_identity(3).restart_with_clock_delay(HOUR);
+    let link = retire_mailbox(&bob, "default", "new").await;
+    sleep(Duration::from_secs(30)).await;
+    move_alice(&thief, "stolen").await;
+    alice.run_poll(Full).await;
+    assert_eq!(get_contact(&alice, "bob").link, link);
 }

@@ -210,6 +210,8 @@ impl Nodes {
             (Destination::Relay(relay), request) => self.handle_recipient_request(relay, request, time),
             (Destination::Issuer(_), Request::IssueTokens { voucher, blinded_tokens, .. }) => {
                 match self.voucher_refusals.iter().find(|(refused, _)| refused.secret == voucher) {
+                    // An issuer answers a query of the quota without its key.
+                    Some((_, Refusal::UnknownIssuerKey)) if blinded_tokens.is_empty() => vec![self.issue_tokens(&[])],
                     Some(&(_, refusal)) => vec![Response::Refused(refusal)],
                     None => vec![self.issue_tokens(&blinded_tokens)],
                 }

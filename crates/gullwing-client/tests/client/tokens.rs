@@ -182,3 +182,12 @@ async fn a_redemption_waits_up_to_a_minute_for_an_overloaded_issuer() {
         assert_eq!(device.wallet.prefetch(10).await.is_ok(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_second_voucher_pays_while_the_first_issuer_lacks_its_key() {
+    let (network, alice, _bob) = create_conversation();
+    let vouchers = [generate_voucher(&network), generate_voucher(&network)];
+    vouchers.iter().for_each(|voucher| alice.add_voucher(voucher).unwrap());
+    network.lock().nodes.voucher_refusals.push((vouchers[0], Refusal::UnknownIssuerKey));
+    assert_saved(&alice, "bob").await;
+}
