@@ -13,7 +13,8 @@ remain, and the two can withhold their terms. If they only claim fragments, gran
 64 bytes where a slot has 4, and a signature in every probe's response, so they were not built.
 
 For the outage no fix is possible either. The half that remains sees exactly what each side of an even partition sees, and a requester
-that reaches both sides would get one index from each.
+that reaches both sides would get one index from each. A tie-break by rank does not help: without the requester the sides have four and five
+members, so letting the four repair would stop the five, and with them some repairs after only four failures.
 
 **Tests.** `two_colluding_operators_cannot_block_a_repair` and
 `repairs_without_validators_after_half_of_the_members_leave_together`, both expected to fail.

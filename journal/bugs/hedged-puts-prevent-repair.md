@@ -26,7 +26,7 @@ The client's record of a seal has one more field.
 
 **Tests.** `failed_puts_leave_two_spare_relays_for_repairs` and `a_repeated_put_of_a_committed_fragment_waits_for_no_synchronization`.
 
-**Still open.** Disks that stall for over 25 s, long outages of holders, and repairs that fail after their grants can still bind every
-candidate. Simulator seeds 10041, 10085, 10133, 10137 and 10231 ended so, with at least k indexes, and delivered. A takeover cannot tell failing
-helpers from a failing candidate, and delaying it would break the 90 s of a repair past full candidates. Rebinding gives a relay
-two indexes. `repairs_after_the_terms_of_an_earlier_repair_were_lost_for_minutes` is expected to fail.
+**Still open.** Puts that stall for over 25 s, and repeated outages of holders, can still bind every candidate. Simulator seeds 10041, 10085, 10133,
+10137 and 10231 ended so, with at least k indexes, and delivered. That was before [failed repairs](failed-repairs-bind-every-candidate.md) stopped doing it.
+An outage looks like a departure, so it must be repaired within 90 s, and rebinding the returned holder gives a relay two indexes.
+`repairs_after_five_successive_holders_of_one_index_have_returned` is expected to fail.

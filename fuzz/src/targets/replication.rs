@@ -27,6 +27,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
             helpers: vec![(RelayIndex(1), 2)],
             nonce: [0; 16],
             overrides_claims: true,
+            is_dry_run: false,
         }),
     ]
     .map(|request| Message::Request { id: 1, group: (&manifest.public).into(), request });

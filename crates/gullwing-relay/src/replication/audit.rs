@@ -91,7 +91,7 @@ pub(super) async fn audit_token(group_view: &GroupView<'_>, mut probe: Probe, su
     probe.holders.shuffle(&mut *node.rng.lock());
     probe.holders.sort_by_key(|holder| !suspected_peers.contains(&holder.relay));
     let test_helpers = async |helpers: &[&Holder]| {
-        let result = request_shard(node, group, prefix, fragment.index, helpers, true).await;
+        let result = request_shard(node, group, prefix, fragment.index, helpers, true, false).await;
         let is_correct = result.is_ok_and(|shard| shard == fragment.data);
         for holder in helpers.iter().filter(|_| is_correct) {
             node.suspicions.lock().failure_counts.remove(&(group, holder.relay));

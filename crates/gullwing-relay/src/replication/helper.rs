@@ -100,15 +100,14 @@ pub(super) async fn compute_term(
     let operator_count = participants().map(|(relay, _)| relay.operator).collect::<BTreeSet<_>>().len();
     if helpers.len() != node.required_count()
         || operator_count != helpers.len() + 1
+        || missing_index >= node.fragment_count()
         || !node.has_fragment(group, prefix)
     {
         return None;
     }
 
     let grant = Grant::new(prefix, &requester.operator, missing_index);
-    let probe =
-        probe_with_tentative_grant(node, group, prefix, (missing_index < node.fragment_count()).then_some(grant)?)
-            .await;
+    let probe = probe_with_tentative_grant(node, group, prefix, grant).await;
     // Nothing is awaited from the end of the probe until the grant is stored, so no other request can interleave.
     let HeldFragment { fragment, grants: stored_grants, .. } =
         node.replica().read_held_fragment(group, prefix).ok()??;
@@ -127,6 +126,11 @@ pub(super) async fn compute_term(
         || !participants().all(|(relay, index)| probe.is_allowed(&grants, &relay.operator, index))
     {
         return None;
+    }
+    if request.is_dry_run {
+        // Rewriting the unchanged grants tests the disk as a new grant would.
+        node.replica().set_grants(group, prefix, &stored_grants).ok()?;
+        return node.commit_in_group().await.ok().map(|()| vec![0; fragment.data.len()]);
     }
 
     let helpers = helpers.iter().map(|(relay, index)| (relay.node.id, *index)).collect();

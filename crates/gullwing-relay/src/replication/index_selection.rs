@@ -60,9 +60,14 @@ fn find_last_grantee_activity(
 /// Returns whether another candidate has a grant of `index`, for which a helper still reserves it. Asking the other
 /// helpers would then bind two candidates to one index.
 pub(super) fn is_repair_in_progress(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], index: u8) -> bool {
+    probe.is_index_reserved(index) && is_takeover(group_view, probe, grants, index)
+}
+
+/// Returns whether another candidate has a grant of `index` but no fragment, and this relay has no such grant.
+pub(super) fn is_takeover(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], index: u8) -> bool {
     let has_grant = |member: &&Member| grants.contains(&Grant::new(probe.prefix, &member.operator, index));
     let grantees: Vec<_> = list_candidates(group_view, probe).filter(has_grant).collect();
-    probe.is_index_reserved(index) && !grantees.is_empty() && grantees.iter().all(|member| !member.is_local)
+    !grantees.is_empty() && grantees.iter().all(|member| !member.is_local)
 }
 
 fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl Iterator<Item = &'a Member> {

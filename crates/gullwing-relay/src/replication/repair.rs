@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::group_view::GroupView;
 use super::index_scan::Defect;
-use super::index_selection::{is_repair_in_progress, select_index};
+use super::index_selection::{is_repair_in_progress, is_takeover, select_index};
 use super::node::Node;
 use super::probe::{Holder, Probe, probe_token};
 use super::wire::{Request, Response, TermRequest};
@@ -76,6 +76,7 @@ pub(super) async fn request_shard(
     missing_index: u8,
     helpers: &[&Holder],
     overrides_claims: bool,
+    is_dry_run: bool,
 ) -> Result<Vec<u8>, Vec<RelayIndex>> {
     let nonce = node.rng.lock().random();
     let request = TermRequest {
@@ -84,6 +85,7 @@ pub(super) async fn request_shard(
         helpers: helpers.iter().map(|holder| (holder.relay, holder.index)).collect(),
         nonce,
         overrides_claims,
+        is_dry_run,
     };
     let responses = join_all(
         helpers.iter().map(|holder| node.rpc.call_peer(holder.relay, group, Request::GetTerm(request.clone()))),
@@ -152,6 +154,8 @@ impl RepairBatch<'_> {
         {
             return Ok(());
         }
+        // If the helpers caused the earlier failure, each takeover would bind one more candidate to `index` in vain.
+        let needs_dry_run = is_takeover(self.group_view, &probe, &grants, index);
         // Every helper refuses a set that has a relay of this operator, a holder of `index`, or a barred operator.
         let local_member = self.group_view.members.iter().find(|member| member.is_local);
         let mut holders = std::mem::take(&mut probe.holders);
@@ -165,7 +169,7 @@ impl RepairBatch<'_> {
         probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
         // With a grant of one index and a fragment of another, this relay could never be a helper.
         node.replica().reserve_index(group, prefix, index).await;
-        if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims).await
+        if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims, needs_dry_run).await
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {
             node.replica().set_grants(group, prefix, &grants)?;
@@ -175,7 +179,13 @@ impl RepairBatch<'_> {
         Ok(())
     }
 
-    async fn rebuild_fragment(&self, probe: &Probe, index: u8, overrides_claims: bool) -> Option<Fragment> {
+    async fn rebuild_fragment(
+        &self,
+        probe: &Probe,
+        index: u8,
+        overrides_claims: bool,
+        needs_dry_run: bool,
+    ) -> Option<Fragment> {
         let GroupView { node, group, .. } = *self.group_view;
         let mut unavailable_helpers = BTreeSet::new();
         let mut helper_sets = list_helper_sets(&probe.holders, node.required_count());
@@ -187,7 +197,12 @@ impl RepairBatch<'_> {
             let helpers =
                 helper_sets.find(|set| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay)))?;
             let manifest_source = helpers[probe.prefix.0 as usize % helpers.len()].relay;
-            let shard = request_shard(node, group, probe.prefix, index, &helpers, overrides_claims).await;
+            let send_requests =
+                |is_dry_run| request_shard(node, group, probe.prefix, index, &helpers, overrides_claims, is_dry_run);
+            let mut shard = send_requests(needs_dry_run).await;
+            if needs_dry_run && shard.is_ok() {
+                shard = send_requests(false).await;
+            }
             let manifest = match shard {
                 Ok(_) => node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.prefix)).await,
                 Err(_) => None,

@@ -94,6 +94,9 @@ pub struct TermRequest {
     /// Whether the requester needs the index even if another member claims it. That claim may be false, so a helper
     /// then refuses only if no index at all is missing.
     pub overrides_claims: bool,
+    /// Whether the helper only shows that it would answer: it makes every check and a commit, but records no grant,
+    /// and returns zeros in place of its term.
+    pub is_dry_run: bool,
 }
 
 /// An index that a token has lacked for several rounds.

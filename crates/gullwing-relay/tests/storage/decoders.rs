@@ -33,7 +33,14 @@ fn list_sample_messages(envelope: &Envelope) -> Vec<Message> {
         Request::FindTombstones(vec![prefix; 20]),
         Request::ProbeToken(prefix),
         Request::GetManifest(prefix),
-        Request::GetTerm(TermRequest { prefix, missing_index: 4, helpers, nonce: [0; 16], overrides_claims: false }),
+        Request::GetTerm(TermRequest {
+            prefix,
+            missing_index: 4,
+            helpers,
+            nonce: [0; 16],
+            overrides_claims: false,
+            is_dry_run: false,
+        }),
         Request::StartRound { is_exhaustive: true },
     ];
     let responses = [

@@ -58,6 +58,7 @@ async fn obtain_shard(
         helpers: helpers.map(|(rank, index)| (get_ranked_relay(rank), index)).into(),
         nonce: [0; 16],
         overrides_claims: true,
+        is_dry_run: false,
     });
     let packet =
         pack_messages(Header::default(), &[Message::Request { id: REQUEST_ID, group: GROUP, request }]).remove(0);

@@ -100,6 +100,7 @@ async fn candidates_that_start_together_and_are_refused_can_take_other_indexes()
         helpers,
         nonce: [0; 16],
         overrides_claims: false,
+        is_dry_run: false,
     };
     let messages = [Message::Request { id: 0, group: GROUP, request: Request::GetTerm(request) }];
     for candidate in 5..9 {
@@ -606,7 +607,6 @@ async fn repairs_without_validators_after_half_of_the_members_leave_together() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "failed repairs have bound every candidate to one index")]
 async fn repairs_after_the_terms_of_an_earlier_repair_were_lost_for_minutes() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     cluster.set_filter(|_, _, message| !matches!(message, Message::Response { response: Response::Term(_), .. }));
@@ -616,6 +616,24 @@ async fn repairs_after_the_terms_of_an_earlier_repair_were_lost_for_minutes() {
     cluster.stop_relay(1);
     sleep_seconds(300).await;
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "failed repairs have bound every candidate to one index");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outages have bound every candidate to one index")]
+async fn repairs_after_five_successive_holders_of_one_index_have_returned() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let mut disks = Vec::new();
+    for rank in [0, 5, 6, 7, 8] {
+        disks.push((rank, cluster.stop_relay(rank)));
+        sleep_seconds(300).await;
+        assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "rank={rank}");
+    }
+    for (rank, disk) in disks {
+        cluster.start_relay(rank, disk).await;
+    }
+    cluster.stop_relay(1);
+    sleep_seconds(300).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "outages have bound every candidate to one index");
 }
 
 async fn is_stranding_detected(cluster: &Cluster) -> bool {
