@@ -395,3 +395,15 @@ async fn stores_each_message_once_after_a_crash_at_any_transaction() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn holders_with_unreadable_slots_serve_their_whole_backlog_and_leave_the_poll_incomplete() {
+    let (network, alice, bob) = create_conversation();
+    for index in 0..200 {
+        let holders = alice.save_text("bob", &index.to_string()).await.into_iter();
+        network.lock().nodes.storage.faults.extend(holders.map(|relay| (relay, StorageFault::RefusesLowRanges)));
+    }
+    network.publish_directory(&[]);
+    let report = bob.run_poll(gullwing_client::PollMode::Full).await;
+    assert_eq!((report.delivered.len(), report.is_complete), (200, false));
+}

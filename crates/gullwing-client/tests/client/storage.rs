@@ -21,6 +21,8 @@ const INVENTED_COUNT: usize = 400;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StorageFault {
     ReturnsEmptyPages,
+    /// Ends the ranges in the first quarter of the token ids with a refusal, as after read errors.
+    RefusesLowRanges,
     CorruptsFragments,
     /// Serves the right shard with another signature of the manifest and of the token.
     CorruptsSignatures,
@@ -187,6 +189,7 @@ impl Nodes {
             Some(
                 StorageFault::DropsAcknowledgements
                 | StorageFault::RefusesAcknowledgements
+                | StorageFault::RefusesLowRanges
                 | StorageFault::EvictsChannels,
             )
             | None => {}
@@ -204,6 +207,12 @@ impl Nodes {
         let page = page.iter().map(|fragment| form.convert_fragment(fragment, coding));
         let page: Vec<_> =
             page.chain(padding.map(|index| form.build_cover(index, coding))).map(Response::Fragment).collect();
+        if matches!(self.storage.faults.get(&relay), Some(StorageFault::RefusesLowRanges))
+            && start.0[0] < 64
+            && next_start.is_none_or(|start| start.0[0] > last_byte)
+        {
+            return page.into_iter().chain([Response::Refused(Refusal::CatchingUp)]).collect();
+        }
         let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final, hint_age_s };
         // The summary precedes its page, as it can after reordering.
         [summary].into_iter().chain(page).collect()

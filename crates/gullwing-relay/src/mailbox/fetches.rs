@@ -54,7 +54,8 @@ impl MailboxService {
         let fragment_count = fragment_count + padding.len() as u16;
         padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
         // The client gets what is readable, but must not count this relay as one that has listed the mailbox.
-        if page.has_unreadable_fragments && page.next_start.is_none() {
+        // Ranges are fetched in parallel, so the last one may have ended before another meets the unreadable slot.
+        if page.has_unreadable_fragments && page.next_start.is_none_or(|start| start.0[0] > last_byte) {
             return Err(Refusal::CatchingUp);
         }
         let next_start = page.next_start.map(TokenPrefix::from);

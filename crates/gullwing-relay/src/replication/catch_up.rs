@@ -122,6 +122,7 @@ impl<'a> CatchUp<'a> {
     fn initialize_intact_epoch(&self, entry: &RelayEntry, directory: &DirectoryView) {
         if directory.version() > 0 {
             let start_time = self.process_start_time.max(directory.timestamp() - self.started_at.elapsed());
+            self.node.replica().update_start_time(start_time);
             self.node.replica().initialize_intact_epoch(self.find_first_intact_epoch(entry, start_time));
         }
     }

@@ -98,7 +98,7 @@ async fn move_journal_records(store: &SlotStore) -> Result<(), StoreError> {
             remaining_count -= count;
             slot_count -= unreadable_slots.len();
             state.journal_slots.retain(|(slot_number, _)| !unreadable_slots.contains(slot_number));
-            unreadable_slots.into_iter().for_each(|slot_number| state.quarantine_unknown_slot(slot_number));
+            unreadable_slots.into_iter().for_each(|slot_number| state.quarantine_unindexed_slot(slot_number));
         }
     }
     for (epoch, (mut log, records)) in tombstone_tails {

@@ -3,7 +3,7 @@
 //! A read error can be transient, so such a slot is neither erased nor reused. It leaves the index, so that repair
 //! replaces its fragment, and the maintenance reads it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::mailbox::MailboxAddress;
@@ -22,6 +22,10 @@ type SlotKey = (Option<u32>, u32);
 pub(super) struct Quarantine {
     /// The epoch and the token of each slot that was indexed. Any other slot stays until it has been read.
     slots: BTreeMap<SlotKey, Option<(Epoch, TokenPrefix)>>,
+    /// The numbers of those `slots` that were unreadable at the start, and so may have a fragment of any mailbox.
+    unknown_slots: BTreeSet<u32>,
+    /// The newest epoch that accepted puts at the start, once it is known. No unknown slot was written since.
+    pub start_epoch: Option<Epoch>,
     retries: RetrySchedule<SlotKey>,
 }
 
@@ -30,19 +34,19 @@ impl Quarantine {
         self.slots.len()
     }
 
-    /// Returns whether an unreadable slot may have a fragment of the mailbox with `mailbox_tag`.
-    pub(crate) fn may_contain_mailbox(&self, mailbox_tag: u32) -> bool {
-        self.contains_mailbox(None) || self.contains_mailbox(Some(mailbox_tag))
-    }
-
-    /// Returns whether an unreadable slot was indexed with `mailbox_tag`, or without one if that is absent.
-    pub(crate) fn contains_mailbox(&self, mailbox_tag: Option<u32>) -> bool {
-        self.slots.range((mailbox_tag, 0)..=(mailbox_tag, u32::MAX)).next().is_some()
+    /// Returns whether an unreadable slot may have a fragment of the mailbox of `epoch` with `mailbox_tag`.
+    pub(crate) fn may_contain_mailbox(&self, epoch: Epoch, mailbox_tag: u32) -> bool {
+        let tag = Some(mailbox_tag);
+        self.has_unknown_slots(epoch) || self.slots.range((tag, 0)..=(tag, u32::MAX)).next().is_some()
     }
 
     /// Returns whether an unreadable slot may have a fragment of `epoch`.
     pub(crate) fn may_contain_epoch(&self, epoch: Epoch) -> bool {
-        self.slots.values().any(|slot| slot.is_none_or(|(other, _)| other == epoch))
+        self.has_unknown_slots(epoch) || self.slots.values().flatten().any(|&(other, _)| other == epoch)
+    }
+
+    fn has_unknown_slots(&self, epoch: Epoch) -> bool {
+        !self.unknown_slots.is_empty() && self.start_epoch.is_none_or(|start_epoch| epoch <= start_epoch)
     }
 }
 
@@ -56,8 +60,14 @@ impl State {
         self.quarantine.slots.insert((Some(mailbox_tag), slot_number), group.map(|group| (group.epoch, prefix)));
     }
 
-    /// Like [`Self::quarantine_slot`], for a slot that is not in the index.
+    /// Like [`Self::quarantine_slot`], for a slot that the start could not read.
     pub(crate) fn quarantine_unknown_slot(&mut self, slot_number: u32) {
+        self.quarantine.unknown_slots.insert(slot_number);
+        self.quarantine_unindexed_slot(slot_number);
+    }
+
+    /// Like [`Self::quarantine_slot`], for a slot that is not in the index, such as that of a journal record.
+    pub(crate) fn quarantine_unindexed_slot(&mut self, slot_number: u32) {
         self.damaged_record_count += 1;
         self.quarantine.slots.insert((None, slot_number), None);
     }
@@ -97,6 +107,7 @@ impl State {
                 .is_ok_and(|slot| self.restore_slot(slot_number, &slot, mailbox_tag.is_some()))
             {
                 self.quarantine.slots.remove(&key);
+                self.quarantine.unknown_slots.remove(&slot_number);
             }
         });
         self.quarantine.retries = retries;

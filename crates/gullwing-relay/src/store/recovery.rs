@@ -109,7 +109,7 @@ pub(super) async fn recover_state(
     for (slot_number, _) in std::mem::take(&mut state.journal_slots) {
         match state.slots.read_slot(slot_number).map(|slot| slot.decode()) {
             Ok(Some(SlotRecord::Journal(record))) => state.replay_journal_record(slot_number, *record, false),
-            _ => state.quarantine_unknown_slot(slot_number),
+            _ => state.quarantine_unindexed_slot(slot_number),
         }
     }
     state.retry_unreadable_slots();

@@ -123,6 +123,10 @@ pub trait Replica: Send + Sync {
     /// before this call and the next [`Replica::run_maintenance`].
     fn initialize_intact_epoch(&self, epoch: Epoch);
 
+    /// Raises the estimate of when the store was opened to `start_time`. A slot that was unreadable then has no fragment
+    /// of an epoch that opened later. Before the first call, it may have one of any epoch.
+    fn update_start_time(&self, start_time: Timestamp);
+
     /// Divides the capacity of a busy store among `issuers`, by escrow.
     fn set_issuers(&self, issuers: &[IssuerEntry]);
 
@@ -267,6 +271,12 @@ impl Replica for SlotStore {
 
     fn initialize_intact_epoch(&self, epoch: Epoch) {
         self.state.lock().metadata.first_intact_epoch.get_or_insert(epoch);
+    }
+
+    fn update_start_time(&self, start_time: Timestamp) {
+        let mut state = self.state.lock();
+        let epoch = state.parameters.calendar.get_newest_open_epoch(start_time);
+        state.quarantine.start_epoch = state.quarantine.start_epoch.max(Some(epoch));
     }
 
     fn set_issuers(&self, issuers: &[IssuerEntry]) {

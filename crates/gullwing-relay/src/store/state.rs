@@ -216,11 +216,12 @@ impl State {
             page_length += token_fragments.len();
         }
         let mailbox_tag = self.fragments.mailbox_hasher.compute_tag(address);
+        let has_unreadable_fragments = self.quarantine.may_contain_mailbox(epoch, mailbox_tag);
         Page {
             next_start: fragments.get(page_length).map(|(token_id, _)| *token_id),
             fragments: fragments.into_iter().take(page_length).map(|(_, fragment)| fragment).collect(),
-            is_final: self.durable_metadata.is_final(epoch) && !self.quarantine.may_contain_mailbox(mailbox_tag),
-            has_unreadable_fragments: self.quarantine.contains_mailbox(Some(mailbox_tag)),
+            is_final: self.durable_metadata.is_final(epoch) && !has_unreadable_fragments,
+            has_unreadable_fragments,
         }
     }
 

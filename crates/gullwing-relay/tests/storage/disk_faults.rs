@@ -459,7 +459,6 @@ async fn the_tombstones_of_two_peers_erase_an_unreadable_fragment() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the page counts as an answer")]
 async fn a_page_reports_a_fragment_that_was_unreadable_at_the_start() {
     let envelopes = seal_envelopes(1, 30);
     let (disk, _) = create_faulty_store(&envelopes).await;
@@ -467,4 +466,23 @@ async fn a_page_reports_a_fragment_that_was_unreadable_at_the_start() {
     let page = read_mailbox(&disk.open_store().await.unwrap(), &envelopes[0].address);
     assert!(page.fragments.len() < envelopes.len());
     assert!(page.has_unreadable_fragments, "the page counts as an answer");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_that_was_unreadable_at_the_start_affects_no_epoch_that_opens_later() {
+    let (mut cluster, envelopes) = crate::cluster::Cluster::start_with_envelopes(1).await;
+    let disk = cluster.stop_relay(0);
+    disk.set_reads_failing(true);
+    cluster.start_relay(0, disk).await;
+    tokio::time::sleep(Duration::from_secs(61)).await;
+    assert!(cluster.relays[&0].catch_up.is_complete());
+    // The relay trusts no start time before it has a certified directory.
+    cluster.publish_directory(|_| {}).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let address = seal_envelopes(2, 1)[0].address;
+    let is_reported = |epoch| {
+        let page = cluster.relays[&0].store.read_page(epoch, &address, &envelopes[0].id, 8);
+        page.unwrap().has_unreadable_fragments
+    };
+    assert_eq!([EPOCH - 1, EPOCH, EPOCH + 1].map(is_reported), [true, true, false]);
 }

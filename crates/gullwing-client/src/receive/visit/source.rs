@@ -106,6 +106,8 @@ pub(crate) struct Source {
     /// When each compact fragment of its first page arrived.
     pub arrival_times: Vec<Instant>,
     invalid_page_count: u8,
+    /// Whether a range of this listing has ended with `CatchingUp`. The source fails once its other ranges have ended.
+    has_refused_range: bool,
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one response may be intact in the next.
     is_final: bool,
@@ -137,6 +139,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         page_count: 0,
         arrival_times: Vec::new(),
         invalid_page_count: 0,
+        has_refused_range: false,
         is_final: true,
         has_unknown_key: false,
     };
@@ -148,6 +151,7 @@ impl Source {
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
         self.cancel_requests(exchange, SourceState::Asked);
         (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
+        self.has_refused_range = false;
     }
 
     fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {
@@ -231,7 +235,7 @@ impl Source {
                 self.is_final &= is_final;
                 self.page_count += 1;
                 let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
-                    self.ranges.remove(index);
+                    self.end_range(index);
                     return;
                 };
                 self.has_backlog = true;
@@ -245,7 +249,19 @@ impl Source {
             EventKind::Completed(Response::Refused(Refusal::Overloaded)) => {
                 self.cancel_requests(exchange, SourceState::Overloaded)
             }
+            // A relay with an unreadable slot still serves the readable fragments of its other ranges.
+            EventKind::Completed(Response::Refused(Refusal::CatchingUp)) => {
+                self.has_refused_range = true;
+                self.end_range(index);
+            }
             _ => self.cancel_requests(exchange, SourceState::Failed),
+        }
+    }
+
+    fn end_range(&mut self, index: usize) {
+        self.ranges.remove(index);
+        if self.has_refused_range && self.ranges.is_empty() {
+            self.state = SourceState::Failed;
         }
     }
 
