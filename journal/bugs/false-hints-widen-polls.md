@@ -11,6 +11,7 @@ message by those 10 minutes, which breaks the promise that the poll after a hint
 Every backoff has that effect, because a fetch returns only the age of the newest hint, which is the same for a true and a false one.
 
 **Open.** A hint could name its sender, so that a false one costs one fetch. That changes `FetchEnd` and the relays' hint table, and was not tried.
-One of the first relays could still name every member.
+One of the first relays could still name every member, and no rule can ignore it: it may be the only honest one of the three that
+are asked, or the only one that a true hint has reached. It can also widen a poll without any hint, by serving an invented compact fragment.
 
 **Test.** `possible_holders::false_hints_do_not_widen_every_routine_poll`, expected to fail.

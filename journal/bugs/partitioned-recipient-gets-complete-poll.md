@@ -6,14 +6,16 @@
 
 **Cause.** A stale directory made no poll incomplete if the guards agreed with it.
 
-**Fix.** A poll is incomplete if the directory is over 60 intervals old, an open address accepted puts after it, and that phase has k active relays
+**Fix.** A poll is incomplete if the next directory version was 45 s overdue at its start, an open address accepted puts after it, and that phase has k active relays
 that are not members. Reports of missing messages continue, so that an outage of the validators does not stop them.
 
 **Cost.** The client cannot distinguish that partition from an outage of the validators. If a phase has at least k more relays than a list, `receive` exits with 3 during both.
 
 **Rejected.** The guard's list of silent relays as evidence of a partition: a receive guard knows only of the relays to which it has forwarded.
 
-**Open.** The first 60 intervals, and relays that join on the other side of a small network. Every directory is somewhat old, so no threshold closes the gap.
+**First attempt.** The threshold was that of a stale directory, 60 intervals, which left a gap of an hour.
 
-**Tests.** `possible_holders::a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list`, and
-`a_poll_is_incomplete_just_after_a_partition_from_the_validators`, expected to fail.
+**Open.** The first 105 s, of which the validators need 45 s to unlist a relay, and relays that join on the other side of a small network. Every directory is somewhat old, so no threshold closes the gap.
+
+**Tests.** `possible_holders::a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list` and
+`a_poll_is_incomplete_just_after_a_partition_from_the_validators`. `a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval` is expected to fail.

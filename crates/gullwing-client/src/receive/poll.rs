@@ -19,6 +19,10 @@ use crate::mailboxes::MAILBOXES;
 use crate::store::StoreError;
 use crate::{Client, ClientError, incoming};
 
+/// The time from when a directory version is due until guards have it. It covers a block's delay, a view change and the
+/// clock tolerance.
+const PUBLICATION_MARGIN: Duration = Duration::from_secs(45);
+
 impl Client {
     /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event handler
     /// gets each message as soon as it is committed.
@@ -31,14 +35,14 @@ impl Client {
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        let deadline = compute_deadline(timeout);
+        let (started_at, deadline) = (Instant::now(), compute_deadline(timeout));
         let mut reception = std::pin::pin!(maybe_done(self.receive_and_search_gaps(mode, timeout)));
         // A waiting notice of a move must redirect the pending messages before they go to the former mailbox.
         timeout_at(compute_deadline(timeout / 2), &mut reception).await.ok();
         let outbox_timeout = deadline.saturating_duration_since(Instant::now());
         let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
         let mut report = reception.take_output().expect("the reception has ended")?;
-        if report.is_complete && self.may_have_unknown_holders()? {
+        if report.is_complete && self.may_have_unknown_holders(started_at)? {
             report.is_complete = false;
             report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
         }
@@ -167,10 +171,11 @@ impl Client {
         })
     }
 
-    /// Returns whether the directory is stale, and a current one could list holders that no poll asks. The client
-    /// cannot distinguish a partition from an outage of the validators.
-    fn may_have_unknown_holders(&self) -> Result<bool, StoreError> {
-        Ok(self.router().is_directory_stale()
+    /// Returns whether the directory was overdue at `started_at`, and a current one could list holders that no poll
+    /// asks. The client cannot distinguish a partition from an outage of the validators.
+    fn may_have_unknown_holders(&self, started_at: Instant) -> Result<bool, StoreError> {
+        let due_time = self.router().get_directory().timestamp() + self.parameters().directory_interval();
+        Ok(self.router().now() - started_at.elapsed() > due_time + PUBLICATION_MARGIN
             && load_plans(self, Purpose::Poll(PollMode::Full), |_| true)?.iter().any(Plan::may_have_unknown_holders))
     }
 

@@ -19,6 +19,7 @@ async fn a_poll_is_incomplete_while_the_holders_can_rebuild_a_delivered_message(
         let report = bob.run_poll(mode).await;
         assert_eq!((report.delivered.len(), report.is_complete), (1, false), "{mode:?}");
         network.lock().nodes.storage.faults.clear();
+        network.publish_directory(&[]);
         assert!(bob.run_poll(mode).await.is_complete);
         assert_acknowledged(&network, 1);
     }

@@ -175,6 +175,7 @@ async fn a_catch_up_survives_an_outage_during_its_wait() {
     bob.run_poll(Full).await;
     assert_eq!(poll_until_wait(&network, &bob, Full).await.expect("an offline device does not wait").answer_count, 0);
     network.lock().faults.is_device_offline = false;
+    network.publish_directory(&[]);
     assert!(bob.run_poll(Full).await.is_complete);
     assert_eq!(bob.list_received_texts(), texts);
     assert_acknowledged(&network, texts.len());

@@ -690,6 +690,7 @@ pub async fn deliver_backlog(network: &TestNetwork, recipient: &User, envelopes:
     }
     network.set_storage_fault(&[], StorageFault::RefusesFetches);
     network.lock().nodes.fragments.clear();
+    network.publish_directory(&[]);
     let report = recipient.run_poll(Full).await;
     assert!(report.is_complete, "{report:?}");
 }

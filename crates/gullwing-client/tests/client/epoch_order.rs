@@ -61,6 +61,7 @@ async fn poll_newer_epoch_first(network: &TestNetwork, user: &User) {
     assert_eq!(user.run_poll(Full).await.delivered.len(), 1);
     network.set_silent_relays(&[]);
     sleep(HOUR / 4).await;
+    network.publish_directory(&[]);
     assert!(user.run_poll(Full).await.is_complete);
 }
 

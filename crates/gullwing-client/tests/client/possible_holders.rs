@@ -185,12 +185,18 @@ async fn a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_t
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed a message behind a recent partition")]
 async fn a_poll_is_incomplete_just_after_a_partition_from_the_validators() {
     assert!(
         !poll_in_partition(TIMEOUT).await.is_complete,
         "a complete poll missed a message behind a recent partition"
     );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll missed a message before the next directory was due")]
+async fn a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval() {
+    let report = poll_in_partition(Duration::from_secs(50)).await;
+    assert!(!report.is_complete, "a complete poll missed a message before the next directory was due");
 }
 
 /// Returns the relays from which the polls of [`FIRST_EPOCH`] take their guards and middles.
