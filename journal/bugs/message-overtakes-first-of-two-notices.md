@@ -2,6 +2,7 @@
 
 - Found by: a model developer, in a recorded history.
 - Symptom: After a contact's two moves, `receive` printed two of its messages under a stranger's name. The history had the right name later.
+- Also found by a model tester: after crossed moves with three unsent notices, the message stayed with the stranger and no reply confirmed it.
 - Cause: An envelope proved only the latest move. Until the first notice was opened, nothing connected its sender to the contact.
 - Fix: A message proves the earlier unacknowledged moves in its padding, with the effect of their repeated notices. Cost: 80 bytes per move, which displace all but three acknowledged ranges, and one key agreement each. Earlier releases ignore the padding.
 - Failed attempt: applying only the proofs after the last visit to the contact's mailbox made the notices of a move there and back a `conflict`.

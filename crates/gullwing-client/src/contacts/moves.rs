@@ -132,13 +132,26 @@ pub(super) fn apply_proofs(
     mailbox_id: MailboxId,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
+    apply_adjoining_proofs(transaction, mailbox_id, false, events)
+}
+
+/// Like [`apply_proofs`]. Unless `is_backlog_complete`, a proof that skips a move waits for that move's notice.
+fn apply_adjoining_proofs(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    is_backlog_complete: bool,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
     let mut source_ids = vec![mailbox_id];
     while let Some(source_id) = source_ids.pop() {
         let Some(mut proofs) = PENDING_PROOFS.get(transaction, &source_id)? else { continue };
         proofs.sort_by_key(|proof| proof.departure.move_count);
         let mut pending_proofs = Vec::new();
         for proof in proofs {
-            if proof.apply(transaction, source_id, events)? {
+            if !is_backlog_complete && proof.skips_move(transaction, source_id)? {
+                UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
+                pending_proofs.push(proof);
+            } else if proof.apply(transaction, source_id, events)? {
                 source_ids.extend(PROOF_SOURCES.get(transaction, &source_id)?.into_iter().flatten());
                 source_ids.extend([(&proof.keys).into(), source_id]);
             } else {
@@ -186,7 +199,7 @@ pub(crate) fn delete_proofs(
 pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
     let mut events = Vec::new();
     while let Some((source_id, ())) = UNREVIEWED_MAILBOXES.list_first(transaction, 1)?.pop() {
-        apply_proofs(transaction, source_id, &mut events)?;
+        apply_adjoining_proofs(transaction, source_id, true, &mut events)?;
         UNREVIEWED_MAILBOXES.delete(transaction, &source_id)?;
         for proof in PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default() {
             if let Some((contact, former)) = find_former_owner(transaction, source_id)?
@@ -208,6 +221,27 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
 }
 
 impl MoveProof {
+    /// Returns whether `move_count` shows unknown moves since the last one of the named owner of `source_id` in this
+    /// conversation. They led back to `source_id`, so their notices would compete with this one if it were followed first.
+    fn skips_move(&self, transaction: &mut dyn Transaction, source_id: MailboxId) -> Result<bool, StoreError> {
+        let Some(contact) = find_move_target(transaction, source_id)?.filter(|contact| !contact.is_stranger) else {
+            return Ok(false);
+        };
+        let (conversation_id, mut known_count) = (contact.get_conversation_id_at(self.departure.local_mailbox), None);
+        for id in &contact.former_mailboxes {
+            let Some(FormerMailbox { departures, .. }) = FORMER_MAILBOXES.get(transaction, id)? else { continue };
+            // A replaced link and a version 1 move have no count.
+            if departures.iter().all(|departure| departure.move_count == 0) {
+                return Ok(false);
+            }
+            let departures = departures.iter();
+            let departures = departures
+                .filter(|departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation_id);
+            known_count = known_count.max(departures.map(|departure| departure.move_count).max());
+        }
+        Ok(known_count.is_some_and(|count| count.saturating_add(1) < self.departure.move_count))
+    }
+
     /// Draws the consequences of this move from `source_id`. Returns false if it may have further ones later.
     fn apply(
         &self,

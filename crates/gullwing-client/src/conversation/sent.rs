@@ -51,6 +51,8 @@ pub(crate) struct SentLog {
     pub confirmation_id: Option<MessageId>,
     /// An earlier confirmation, which was already due when that one was queued.
     pub overdue_confirmation_id: Option<MessageId>,
+    /// The hash of the epoch, both mailboxes and the acknowledged ranges of the latest saved control message.
+    pub acknowledgement_hash: Option<[u8; 32]>,
 }
 
 impl SentLog {

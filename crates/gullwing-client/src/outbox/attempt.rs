@@ -5,6 +5,7 @@ use std::time::Duration;
 use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
@@ -53,6 +54,12 @@ impl PreparedMessage {
         let has_ranges = |part: &MessagePart| part.header.iter().any(|header| !header.acknowledged_ranges.is_empty());
         self.endpoint.acknowledged_index < self.endpoint.count_moves()
             && self.parts.iter().all(|part| has_ranges(part) && !has_room_for_proof(part, coding))
+    }
+
+    /// Covers `epoch`, because a control message of an earlier epoch can expire before this message does.
+    fn compute_acknowledgement_hash(&self, epoch: Epoch) -> [u8; 32] {
+        let ranges = self.parts[0].header.as_ref().map(|header| &header.acknowledged_ranges);
+        compute_hash("gullwing/v3/saved-acknowledgements", &(epoch, self.sender.sender, self.contact.link.keys, ranges))
     }
 
     fn is_queued(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
@@ -138,9 +145,15 @@ impl Client {
                     return Ok(None);
                 }
                 self.record_save(transaction, &report, epoch)?;
-                if message.may_lack_acknowledgements(self.parameters().coding) {
+                let is_control = message.parts[0].kind == MessageKind::Control;
+                if is_control || message.may_lack_acknowledgements(self.parameters().coding) {
                     let mut conversation = Conversation::load(transaction, message.position.conversation_id)?;
-                    queue_confirmation(self, transaction, &message.contact, &mut conversation)?;
+                    let hash = Some(message.compute_acknowledgement_hash(epoch));
+                    if is_control {
+                        conversation.sent.acknowledgement_hash = hash;
+                    } else if conversation.sent.acknowledgement_hash != hash {
+                        queue_confirmation(self, transaction, &message.contact, &mut conversation)?;
+                    }
                     conversation.save(transaction)?;
                 }
                 append_events(self, transaction, vec![Event::Saved(report.clone())]).map(Some)

@@ -894,3 +894,51 @@ async fn a_message_proves_all_unacknowledged_moves() {
         assert_eq!(list_changes(&events), [], "seed={seed}");
     }
 }
+
+/// Lets Bob move through `mailboxes`, and checks every copy of Alice after the backlog of his notices.
+async fn check_move_sequence(mailboxes: &[&str]) {
+    let (network, alice, bob) = create_mutual_contacts();
+    for mailbox in mailboxes {
+        bob.get_link(Some(mailbox)).or_else(|_| bob.create_mailbox(mailbox)).unwrap();
+        bob.move_contact("alice", mailbox).unwrap();
+        flush_outbox(&bob).await;
+    }
+    let link = bob.get_link(mailboxes.last().copied()).unwrap();
+    check_backlog_orders(&network, &alice, async |alice, changes, seed| {
+        let is_followed = get_contact(alice, "bob").link == link && !changes.contains(&ContactChangeReason::Conflict);
+        assert!(is_followed, "the moves were not followed: mailboxes={mailboxes:?}, seed={seed}, changes={changes:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_moves_with_returns_are_followed_in_every_order() {
+    for mailboxes in std::iter::repeat_n(["b", "c", "d", "e"], 3).multi_cartesian_product() {
+        let mailboxes = [&["b", "c"][..], &mailboxes].concat();
+        if mailboxes.iter().dedup().count() == mailboxes.len() {
+            check_move_sequence(&mailboxes).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the moves were not followed")]
+async fn moves_that_return_to_the_first_mailbox_are_followed_in_every_order() {
+    for mailboxes in [["b", "c", "default", "d", "e"], ["b", "default", "c", "b", "d"]] {
+        check_move_sequence(&mailboxes).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_envelope_after_a_move_queues_a_confirmation_only_for_new_ranges() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    for expected_count in [0, 1] {
+        alice.save_text("bob", "question").await;
+        bob.run_poll(Full).await;
+        if expected_count == 0 {
+            move_alice(&bob, "new").await;
+        }
+        bob.save_text("alice", &"x".repeat(1024)).await;
+        assert_eq!(bob.list_outbox().unwrap().len(), expected_count);
+    }
+}
