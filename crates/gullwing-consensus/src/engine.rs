@@ -57,6 +57,8 @@ pub struct Config {
     pub listen_address: String,
     /// The `host:port` of every validator, including this one.
     pub addresses: BTreeMap<ValidatorKey, String>,
+    /// The most unfinished handshakes at `listen_address`, if that is below the default of 512.
+    pub max_handshake_count: usize,
     /// An existing directory for votes and blocks.
     pub storage_directory: PathBuf,
     /// The storage of the last snapshot.
@@ -181,6 +183,7 @@ impl Engine {
             namespace: [HANDSHAKE_NAMESPACE, &self.config.chain_id[..]].concat(),
             listen_address,
             peers,
+            max_handshake_count: self.config.max_handshake_count,
             max_message_length: compute_max_message_length(key_share.output.public().total().get()),
         })
     }

@@ -110,6 +110,7 @@ pub(crate) struct NetworkConfig {
     pub(crate) listen_address: SocketAddr,
     /// The `host:port` of each validator.
     pub(crate) peers: Vec<(PublicKey, String)>,
+    pub(crate) max_handshake_count: usize,
     /// Sending a longer message panics.
     pub(crate) max_message_length: u32,
 }
@@ -129,11 +130,13 @@ pub(crate) fn start_network(runtime: Runtime, config: NetworkConfig) -> (Channel
         config.max_message_length,
         NZUsize!(1024),
     );
+    let max_handshake_count = config.max_handshake_count.min(defaults.max_concurrent_handshakes.get() as usize);
     // The recommended limits suit a large open network. A committee is small and authenticated by key, may share
     // one private IP address, and needs each member back within seconds.
     let network_config = lookup::Config {
         allow_private_ips: true,
         bypass_ip_check: true,
+        max_concurrent_handshakes: NonZeroU32::new(max_handshake_count as u32).unwrap_or(NonZeroU32::MIN),
         peer_connection_cooldown: Duration::from_millis(500),
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(32)),
         ping_frequency: PING_INTERVAL,

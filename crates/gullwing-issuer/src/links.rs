@@ -53,13 +53,14 @@ pub(crate) async fn serve_links(
     service: Arc<Service>,
     mut links: BoxStream<'static, Link>,
     directory: watch::Receiver<Arc<DirectoryView>>,
+    max_link_count: usize,
     mut rng: StdRng,
 ) {
     let onion_secret = OnionSecret::derive(&service.identity);
     let endpoint = Arc::new(Endpoint { service, onion_secret });
     let create_limit = |request_count| Arc::new(Semaphore::new(request_count));
     let [listed_limit, unlisted_limit] = [MAX_REQUEST_COUNT, MAX_SOURCE_REQUEST_COUNT].map(create_limit);
-    let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT);
+    let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT, max_link_count);
     loop {
         let link = tokio::select! {
             biased;

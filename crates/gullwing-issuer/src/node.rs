@@ -13,6 +13,7 @@ use gullwing_runtime::clock::Clock;
 use gullwing_runtime::disk::Disk;
 use gullwing_runtime::files;
 use gullwing_runtime::monitoring::serve_monitoring;
+use gullwing_transport::descriptor_budget::DescriptorBudget;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
@@ -21,6 +22,7 @@ use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -66,9 +68,10 @@ fn open_issuer(data_directory: &Path, host: Host) -> Result<(Arc<Service>, Issue
     let identity = files::read_identity(data_directory)?;
     let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
     let network_path = data_directory.join(files::NETWORK_FILE_NAME);
+    let budget = DescriptorBudget::new(getrlimit(Resource::Nofile).current);
     let inputs = IssuerInputs {
         genesis: Arc::new(files::read_genesis(&network_path)?),
-        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity)),
+        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_descriptor_budget(budget)),
         identity,
         config,
         clock: host.clock,
@@ -156,7 +159,8 @@ async fn run_service(
     let ledger = escrow_worker.ledger.clone();
     let mut tasks = JoinSet::new();
     tasks.spawn(archive_digests(Arc::clone(&service)));
-    tasks.spawn(serve_links(Arc::clone(&service), links, directory, inputs.rng));
+    let max_link_count = inputs.network.get_descriptor_budget().max_link_count;
+    tasks.spawn(serve_links(Arc::clone(&service), links, directory, max_link_count, inputs.rng));
     tasks.spawn(async move {
         let log_error = |error| tracing::debug!(%error, "cannot update the directory");
         ledger.follow_directory(&directory_sender, retry_delay, log_error).await

@@ -7,6 +7,7 @@
 
 pub mod cell;
 pub mod datagram;
+pub mod descriptor_budget;
 mod dialer;
 pub mod directory_download;
 pub mod host;

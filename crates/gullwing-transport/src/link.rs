@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::cell::{Congestion, MAX_CELL_LENGTH};
 use crate::datagram::{DatagramEndpoint, Ticket, TicketSlot};
+use crate::descriptor_budget::DescriptorBudget;
 use crate::socket::IsolationKey;
 
 /// What the frames of a link contain. Both ends must name the same protocol and version.
@@ -153,6 +154,11 @@ pub type Greeting = Arc<dyn Fn() -> Result<Bytes, Congestion> + Send + Sync>;
 /// One node's or client's access to the others.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
+    /// Returns how many sockets the node may have open.
+    fn get_descriptor_budget(&self) -> DescriptorBudget {
+        DescriptorBudget::new(None)
+    }
+
     /// Resolves `address` for the dials of the next seconds, so that the caller's timeouts need not include the lookup.
     async fn prefetch_address(&self, _address: &str) -> io::Result<()> {
         Ok(())

@@ -29,6 +29,7 @@ use self::version::{MismatchLog, is_mismatch_alert};
 use crate::datagram::client_handshake::{connect_to_guard, resume_session};
 use crate::datagram::noise::RelayIdentity;
 use crate::datagram::{DatagramEndpoint, Ticket};
+use crate::descriptor_budget::DescriptorBudget;
 use crate::dialer::Dialer;
 use crate::link::{DatagramLink, Greeting, Handshake, Link, LinkProtocol, Network, SessionOptions, VersionMismatch};
 use crate::socket::{ByteStream, IsolationKey, Sockets};
@@ -44,6 +45,7 @@ pub struct TlsNetwork {
     /// For links, and for datagram sessions.
     identity: Option<(Arc<CertifiedKey>, RelayIdentity)>,
     max_handshake_count: usize,
+    budget: DescriptorBudget,
 }
 
 impl TlsNetwork {
@@ -55,6 +57,7 @@ impl TlsNetwork {
             mismatch_log: Arc::default(),
             identity: None,
             max_handshake_count: MAX_CONCURRENT_HANDSHAKES,
+            budget: DescriptorBudget::new(None),
         }
     }
 
@@ -68,6 +71,12 @@ impl TlsNetwork {
     #[must_use]
     pub fn with_handshake_limit(self, max_count: usize) -> Self {
         Self { max_handshake_count: max_count.clamp(1, MAX_CONCURRENT_HANDSHAKES), ..self }
+    }
+
+    /// Applies `budget` to the handshakes, and reports it to the users of this network.
+    #[must_use]
+    pub fn with_descriptor_budget(self, budget: DescriptorBudget) -> Self {
+        Self { budget, ..self.with_handshake_limit(budget.max_handshake_count) }
     }
 
     fn prepare_handshake(
@@ -101,6 +110,10 @@ impl TlsNetwork {
 
 #[async_trait]
 impl Network for TlsNetwork {
+    fn get_descriptor_budget(&self) -> DescriptorBudget {
+        self.budget
+    }
+
     async fn prefetch_address(&self, address: &str) -> io::Result<()> {
         self.dialer.prefetch_address(address).await
     }

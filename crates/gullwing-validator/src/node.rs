@@ -25,11 +25,13 @@ use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_d
 use gullwing_runtime::config::check_address;
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
+use gullwing_transport::descriptor_budget::DescriptorBudget;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::socket::{SystemSockets, bind_listener};
 use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -101,7 +103,8 @@ pub async fn run_validator(
         let sockets = SystemSockets { socks5_proxy: Some(proxy.clone()) };
         probes.client_network = Arc::new(TlsNetwork::for_client(Arc::new(sockets)));
     }
-    let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity));
+    let budget = DescriptorBudget::new(getrlimit(Resource::Nofile).current);
+    let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_descriptor_budget(budget));
     let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
     let bootstrap_directory = read_bootstrap_directory(&network_path, &genesis)?;
     ledger.adopt_directory(&bootstrap_directory);
@@ -268,6 +271,7 @@ impl Node {
             key_share,
             listen_address: self.config.consensus_listen_address.clone(),
             addresses: addresses.collect(),
+            max_handshake_count: self.service.inputs.network.get_descriptor_budget().max_auxiliary_count,
             storage_directory: directory.consensus_directory.clone(),
             snapshot_store: Arc::new(directory),
         });

@@ -66,7 +66,9 @@ pub(crate) async fn attest_reachability(service: Arc<Service>) {
             let ledger = service.ledger.read().await;
             let mut relays = service.relays.lock();
             relays.update_registrations(ledger.list_attestations(&id));
-            for (relay, address) in relays.start_probes(MAX_CONCURRENT_PROBES - probes.len()) {
+            let max_probe_count =
+                MAX_CONCURRENT_PROBES.min(service.inputs.network.get_descriptor_budget().max_auxiliary_count);
+            for (relay, address) in relays.start_probes(max_probe_count - probes.len()) {
                 probes.spawn(probe_relay(Arc::clone(&service), relay, address));
             }
             (ledger.get_next_sequence(&id), relays.review_votes())

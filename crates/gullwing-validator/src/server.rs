@@ -74,7 +74,8 @@ impl LazyResponse {
 }
 
 pub(crate) async fn serve_links(service: Arc<Service>, mut links: BoxStream<'static, Link>) {
-    let mut tasks = LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT);
+    let mut tasks =
+        LinkTasks::new(MAX_UNREGISTERED_LINK_COUNT, service.inputs.network.get_descriptor_budget().max_link_count);
     let unregistered_limit = WorkLimit::new(UNREGISTERED_WORK_RATE);
     let state = Arc::new(ServerState { service: Arc::clone(&service), updates: Mutex::default(), unregistered_limit });
     loop {

@@ -123,6 +123,7 @@ impl TestCommittee {
         let engine = Engine::new(Config {
             chain_id: [9; 32],
             accepts_version_1_snapshots: false,
+            max_handshake_count: usize::MAX,
             identity_seed: get_identity_seed(index).into(),
             key_share: self.key_shares[index].clone(),
             listen_address: self.listen_addresses[index].clone(),

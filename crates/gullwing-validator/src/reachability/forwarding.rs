@@ -36,6 +36,7 @@ type Schedule = BTreeMap<NodeId, [Instant; 2]>;
 
 pub(crate) async fn test_forwarding(service: Arc<Service>) {
     let heartbeat_interval = get_heartbeat_interval(&service.inputs.genesis.parameters);
+    let max_trial_count = MAX_CONCURRENT_TRIALS.min(service.inputs.network.get_descriptor_budget().max_auxiliary_count);
     let mut rng = StdRng::from_seed(service.inputs.probes.seed);
     let draw_time = |period, rng: &mut StdRng| Instant::now() + heartbeat_interval.mul_f64(rng.random_range(period));
     let (mut schedule, mut subjects) = (Schedule::new(), BTreeSet::new());
@@ -67,7 +68,7 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
                 .into_iter()
                 .filter(|&role| times[role as usize] <= Instant::now())
                 .min_by_key(|&role| times[role as usize])
-                && trials.len() < MAX_CONCURRENT_TRIALS
+                && trials.len() < max_trial_count
                 && pacer.get_next_dial_time(Instant::now()).is_none()
                 && service.relays.lock().is_responsive(&id)
                 && subjects.insert(id)

@@ -5,6 +5,7 @@ mod blocked_networks;
 mod committee_faults;
 mod conversations;
 mod daemon;
+mod descriptor_limits;
 mod founding;
 mod harness;
 mod issuer_operation;
