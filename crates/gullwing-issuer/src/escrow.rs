@@ -195,7 +195,7 @@ impl EscrowWorker {
     /// Returns the keys to fund, each with its new total in tokens. The current key has the first claim on the
     /// balance. The previous one is still requested by clients with an older directory. After a restart of the ledger, any
     /// key may have signed more tokens than it has escrow for.
-    fn plan_top_ups(&self, mut affordable_count: u64) -> Vec<(Epoch, u64)> {
+    fn plan_top_ups(&self, affordable_count: u64) -> Vec<(Epoch, u64)> {
         // The ledger would refuse each new key, which would then never expire.
         if self.service.is_suspended() {
             return Vec::new();
@@ -211,20 +211,30 @@ impl EscrowWorker {
             current_epoch.0.checked_sub(1).filter(|&epoch| get_usage(Epoch(epoch)).signed_token_count > 0);
         let requested_epochs: Vec<_> = (current_epoch.0..=last_epoch.0).chain(previous_epoch).map(Epoch).collect();
         let other_epochs = state.accounts().list_usage().into_keys().filter(|epoch| !requested_epochs.contains(epoch));
-        let plan_top_up = |epoch: Epoch| {
+        let describe_key = |epoch: Epoch| {
             let demand_count = get_usage(epoch.min(current_epoch)).signed_token_count;
             let reserve_count = self.reserve_token_count.max(demand_count / USAGE_DIVISOR);
-            let usage = get_usage(epoch);
-            let deficit_count = usage.signed_token_count.saturating_sub(usage.escrowed_token_count);
-            let top_up_count =
-                compute_top_up(usage, reserve_count, affordable_count).filter(|_| requested_epochs.contains(&epoch));
-            let added_count = (deficit_count + top_up_count.unwrap_or(0)).min(affordable_count);
-            affordable_count -= added_count;
-            (added_count > 0).then_some((epoch, usage.escrowed_token_count + added_count))
+            (epoch, get_usage(epoch), requested_epochs.contains(&epoch).then_some(reserve_count))
         };
         let epochs = requested_epochs.iter().copied().chain(other_epochs);
-        epochs.filter(|epoch| !lost_epochs.contains(epoch)).filter_map(plan_top_up).collect()
+        let keys: Vec<_> = epochs.filter(|epoch| !lost_epochs.contains(epoch)).map(describe_key).collect();
+        allocate_balance(&keys, affordable_count)
     }
+}
+
+/// Returns the new total of each of `keys` that gets escrow. A key that is still requested comes with the size of its
+/// reserve. Tokens that are already signed precede every reserve.
+fn allocate_balance(keys: &[(Epoch, KeyUsage, Option<u64>)], mut affordable_count: u64) -> Vec<(Epoch, u64)> {
+    let count_deficit = |usage: KeyUsage| usage.signed_token_count.saturating_sub(usage.escrowed_token_count);
+    let mut spare_count = affordable_count.saturating_sub(keys.iter().map(|key| count_deficit(key.1)).sum());
+    let allocate_escrow = |&(epoch, usage, reserve_count): &(Epoch, KeyUsage, Option<u64>)| {
+        let top_up_count = reserve_count.and_then(|count| compute_top_up(usage, count, spare_count)).unwrap_or(0);
+        let added_count = (count_deficit(usage) + top_up_count).min(affordable_count);
+        spare_count -= top_up_count;
+        affordable_count -= added_count;
+        (added_count > 0).then_some((epoch, usage.escrowed_token_count + added_count))
+    };
+    keys.iter().filter_map(allocate_escrow).collect()
 }
 
 /// Returns for how many more tokens to escrow a key, if at least half of its reserve is used.
@@ -239,6 +249,14 @@ fn compute_top_up(usage: KeyUsage, reserve_count: u64, affordable_count: u64) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn funds_signed_tokens_before_any_reserve() {
+        let deficit = KeyUsage { signed_token_count: 1001, escrowed_token_count: 1 };
+        let keys = [(Epoch(5), KeyUsage::default(), Some(64)), (Epoch(2), deficit, None)];
+        assert_eq!(allocate_balance(&keys, 1010), [(Epoch(5), 10), (Epoch(2), 1001)]);
+        assert_eq!(allocate_balance(&keys, 900), [(Epoch(2), 901)]);
+    }
 
     #[test]
     fn tops_up_a_half_used_reserve_within_the_balance() {

@@ -143,7 +143,7 @@ impl Ledger {
         let mut base = self.view.directory().clone();
         if let Some(newest) = newest.filter(|newest| newest.version > base.version) {
             base = newest.clone();
-            state.import_directory(&mut base, parameters);
+            state.import_directory(&mut base, timestamp, parameters);
         }
         state.start_block(timestamp.max(Timestamp(base.timestamp.0 + 1)));
         state.apply_restart();

@@ -4,6 +4,7 @@
 use gullwing_protocol::directory::{Directory, IssuerEntry};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::signature::AccountId;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::State;
 use super::settlement::Settlement;
@@ -19,11 +20,16 @@ impl State {
 
     /// Adopts the content of a `directory` that a lost block published. Removes each relay from it whose bond
     /// [`Self::withdraw_units`] cannot pay.
-    pub(crate) fn import_directory(&mut self, directory: &mut Directory, parameters: &Parameters) {
+    pub(crate) fn import_directory(
+        &mut self,
+        directory: &mut Directory,
+        restart_time: Timestamp,
+        parameters: &Parameters,
+    ) {
         self.suspended_issuers.clone_from(&directory.settings.suspended_issuers);
         self.mirrors.clone_from(&directory.settings.mirrors);
         for issuer in &directory.issuers {
-            self.import_issuer(issuer, parameters);
+            self.import_issuer(issuer, restart_time, parameters);
         }
         directory.relays.retain(|relay| {
             self.registry.relays.contains_key(&relay.node.id)
@@ -40,22 +46,28 @@ impl State {
         }
     }
 
-    /// A directory has only the sum of an issuer's escrows, so the missing keys get equal parts of what is missing.
-    fn import_issuer(&mut self, issuer: &IssuerEntry, parameters: &Parameters) {
+    /// A directory has only the sum of an issuer's escrows, and escrow never returns. So a key that is unexpired at
+    /// `restart_time` gets the minimum, and its issuer restores the exact amount. A missing key that it cannot fund,
+    /// after expiry or suspension, gets the mean of the keys that the lost blocks can have funded.
+    fn import_issuer(&mut self, issuer: &IssuerEntry, restart_time: Timestamp, parameters: &Parameters) {
         self.issuers.insert(issuer.index, issuer.node.clone());
-        let (mut missing_key_count, mut missing_escrow) = (0, issuer.escrow);
+        let is_expired =
+            |epoch: Epoch| epoch + parameters.token_lifetime_epochs <= parameters.calendar.get_epoch(restart_time);
+        let is_suspended = self.suspended_issuers.contains(&issuer.index);
+        let (mut funded_key_count, mut missing_escrow) = (0, issuer.escrow);
         for key in &issuer.keys {
-            match self.settlements.get(&key.compute_id()) {
-                Some(settlement) => missing_escrow = missing_escrow.saturating_sub(settlement.escrow),
-                None => missing_key_count += 1,
-            }
+            let settlement = self.settlements.get(&key.compute_id());
+            missing_escrow = missing_escrow.saturating_sub(settlement.map_or(0, |settlement| settlement.escrow));
+            let was_superseded = key.epoch < parameters.calendar.get_epoch(self.timestamp);
+            funded_key_count += u64::from(settlement.is_none() || !was_superseded);
         }
         let account = AccountId(issuer.node.id.0);
-        let equal_part = missing_escrow.min(self.accounts.get_balance(account)) / u64::max(missing_key_count, 1);
+        let equal_part = missing_escrow.min(self.accounts.get_balance(account)) / u64::max(funded_key_count, 1);
         for key in &issuer.keys {
             let current_escrow = self.settlements.get(&key.compute_id()).map(|settlement| settlement.escrow);
+            let estimate = if is_suspended || is_expired(key.epoch) { equal_part } else { 0 };
             // A key is listed only with the escrow of one token.
-            let escrow = current_escrow.unwrap_or(equal_part).max(parameters.coding.fragment_count.into());
+            let escrow = current_escrow.unwrap_or(estimate).max(parameters.coding.fragment_count.into());
             if self.withdraw_units(account, escrow - current_escrow.unwrap_or(0)) {
                 let unfunded = Settlement::new(issuer.index, key.clone(), 0);
                 self.settlements.entry(key.compute_id()).or_insert(unfunded).escrow = escrow;

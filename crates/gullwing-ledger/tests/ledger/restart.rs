@@ -101,6 +101,32 @@ fn a_restart_keeps_a_completed_retirement_and_returns_the_bond() {
 }
 
 #[test]
+fn a_restart_gives_no_unexpired_key_the_lost_escrow_of_another() {
+    let (mut backup, issuer) = (Network::new(build_plan(24)), Party::Issuer(1));
+    let (busy_signer, unused_signer) = (&LATER_SIGNERS[0], &TokenSigner::generate(Epoch(3)));
+    backup.approve_decision(Decision::AdmitIssuer(issuer.describe_node()));
+    backup.approve_decision(Decision::Grant { account: issuer.derive_account(), amount: 3_800 });
+    backup.fund_key(issuer, busy_signer, 400).unwrap();
+    let mut lost = backup.clone();
+    let fund_keys = |network: &mut Network| {
+        [(busy_signer, 3_480), (unused_signer, 320)].map(|(signer, escrow)| network.fund_key(issuer, signer, escrow))
+    };
+    assert_eq!(fund_keys(&mut lost), [Ok(()), Ok(())]);
+    lost.advance_time(MINUTE);
+    let restart_after = |delay| {
+        let mut network = backup.clone();
+        network.ledger.apply_restart_block(lost.ledger.timestamp() + delay, Some(lost.ledger.directory().directory()));
+        network
+    };
+    assert_eq!(fund_keys(&mut restart_after(MINUTE)), [Ok(()), Ok(())]);
+
+    // The issuer has erased an expired key, and cannot fund it again.
+    let settlements = restart_after(EPOCH * 11).query_state(Query::Summary).summary.settlements;
+    let expired = settlements.iter().find(|key| key.key_id == unused_signer.public_key().compute_id());
+    assert_eq!(expired.unwrap().escrow, (3_800 - 400) / 2);
+}
+
+#[test]
 fn a_restart_takes_no_time_from_a_claim_window() {
     let mut settlement = Settlement::new(500, 0, 0);
     settlement.open_claim_window();
