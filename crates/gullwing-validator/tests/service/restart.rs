@@ -152,10 +152,11 @@ async fn check_restarts(seed: u64) {
             committee.start_validators(absent);
         }
         committee.wait_for_block(&indexes).await;
+        committee.wait_for_field(ALL, "certified_height", restarted.height + 1).await;
         let current = committee.fetch_summary().await;
         assert!(
             current.height > restarted.height && current.treasury == restarted.treasury,
-            "seed={seed}: blocks were undone"
+            "seed={seed}: blocks were undone: restarted={restarted:?}, current={current:?}"
         );
     }
     committee.stop_validators(ALL).await;
