@@ -9,7 +9,8 @@ hour, while its short probes arrived. A segmented write also lost the short data
 carries no more. A failed segmented write is repeated datagram by datagram. Acting on `EMSGSIZE` or allowing fragmentation was not
 chosen, because neither helps where a router drops packets without ICMP.
 
-**Cost.** One padded probe for each lost long packet. Such a path uses TCP.
+**Cost.** One padded probe for each lost or overtaken long packet. Such a path uses TCP. The first version also
+[took reordering for a low MTU](reordering-is-classified-as-low-mtu.md).
 
 **Test.** `returns_the_long_frames_and_stops_using_a_session_whose_mtu_has_fallen`, which failed without the fix. Only the tester's script
 covers the segmented write, because it needs a network namespace.

@@ -242,6 +242,38 @@ async fn keeps_a_session_that_loses_a_few_long_packets() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keeps_a_session_whose_short_packets_overtake_the_long_ones() {
+    let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, MAX_CHUNK_LENGTH));
+    assert!(initiator.try_send(&frames));
+    initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+    let mut received_frames = Vec::new();
+    for _ in 0..10 {
+        // Each flight arrives in reverse order, and is acknowledged packet by packet.
+        for datagram in initiator.take_datagrams().into_iter().rev() {
+            received_frames.extend(responder.receive_frames(vec![datagram]));
+            initiator.receive_frames(responder.take_datagrams());
+        }
+    }
+    assert!(received_frames == frames && initiator.take_datagrams().is_empty());
+    assert!(initiator.try_send(&frames), "reordering without loss was classified as a low MTU");
+    assert!(initiator.take_returned_frames().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn detects_a_low_mtu_when_a_padded_probe_leaves_the_acknowledgement_mask_before_its_loss_is_confirmed() {
+    let (mut initiator, mut responder) = connect_nodes().await;
+    assert!(initiator.try_send(&build_frames(1, MAX_CHUNK_LENGTH)));
+    for _ in 0..10 {
+        // The mask of 32 packets covers one such flight, but not two.
+        (0..20).for_each(|_| _ = initiator.try_send(&build_frames(1, 9)));
+        responder
+            .receive_frames(initiator.take_datagrams().into_iter().filter(|packet| packet.len() <= 1252).collect());
+        initiator.receive_frames(responder.take_datagrams());
+    }
+    assert!(!initiator.try_send(&build_frames(1, 9)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn probes_a_suspended_session_for_a_minute_before_it_sends_one_hello() {
     let (mut initiator, _) = connect_nodes().await;
     let mut hello_times_s = Vec::new();

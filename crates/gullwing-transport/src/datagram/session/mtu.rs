@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::window::{Acknowledgement, MAX_WINDOW_PACKET_COUNT};
 use crate::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
 
-/// The consecutive lost MTU probes, each followed by a packet that arrived, after which the MTU counts as too low.
+/// The consecutive lost MTU probes after which the MTU counts as too low.
 const MAX_LOST_PROBE_COUNT: u8 = 3;
 
 /// The next packet that the detector needs.
@@ -25,6 +25,9 @@ pub(super) struct MtuMonitor {
     long_packets: Vec<(u32, Vec<Bytes>)>,
     /// The number of the padded packet that is in flight.
     probe_number: Option<u32>,
+    /// The number of the first packet sent after an acknowledgement omitted `probe_number`. That omission can be due
+    /// to reordering, so the padded packet is lost only if it is still missing when this or a later one has arrived.
+    confirmation_number: Option<u32>,
     lost_probe_count: u8,
     pub due_probe: Option<MtuProbe>,
     /// Whether another session has found a low MTU, which may be that of this host.
@@ -51,13 +54,21 @@ impl MtuMonitor {
     pub(super) fn apply_acknowledgement(&mut self, acknowledgement: Acknowledgement, sent_count: u32) {
         let end = acknowledgement.get_end(sent_count);
         let is_missing = |number| acknowledgement.has_packet(number, sent_count) == Some(false);
-        match self.probe_number.take_if(|number| *number < end).map(is_missing) {
-            Some(true) => self.lost_probe_count += 1,
-            Some(false) => {
-                self.lost_probe_count = 0;
-                self.long_packets.retain(|&(number, _)| number >= end);
+        if let Some(probe_number) = self.probe_number.filter(|&number| number < end) {
+            match (acknowledgement.has_packet(probe_number, sent_count), self.confirmation_number) {
+                (Some(true), _) | (None, None) => {
+                    (self.probe_number, self.confirmation_number, self.lost_probe_count) = (None, None, 0);
+                    self.long_packets.retain(|&(number, _)| number >= end);
+                }
+                (Some(false), None) => {
+                    (self.confirmation_number, self.due_probe) = (Some(sent_count), Some(MtuProbe::Short));
+                }
+                (_, Some(number)) if number < end => {
+                    (self.probe_number, self.confirmation_number) = (None, None);
+                    self.lost_probe_count += 1;
+                }
+                (_, Some(_)) => {}
             }
-            None => {}
         }
         self.long_packets.retain(|&(number, _)| number >= end || is_missing(number));
         let has_loss = self.lost_probe_count > 0 || self.long_packets.first().is_some_and(|&(number, _)| number < end);
