@@ -64,8 +64,13 @@ impl Context {
         if let Some(selection @ LinkSelection::Ready(_)) = selection {
             return Ok(selection);
         }
-        if (selection.is_none() || now >= query.started_at + self.links.network.get_connection_timeout() / 2)
-            && query.excluded_guards.is_empty()
+        let recovery_time = query.started_at + Timers::RECOVERY_DELAY;
+        if let Some(LinkSelection::Waiting(time)) = selection
+            && now < recovery_time
+        {
+            return Ok(LinkSelection::Waiting(time.min(recovery_time)));
+        }
+        if query.excluded_guards.is_empty()
             && retry_time.is_none()
             && !self.refusals.is_overload_confirmed(query.set, now)
             && !self.links.is_device_overloaded

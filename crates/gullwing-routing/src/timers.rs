@@ -121,6 +121,9 @@ impl Timers {
     pub const PAGE_DURATION: Duration = Duration::from_secs(2);
     /// The time allowed for a small update.
     pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+    /// For how long an operation waits for its guards before it starts a directory recovery. It must not follow the
+    /// stored connection timeout, which only a recovery can correct once the guards have left.
+    pub const RECOVERY_DELAY: Duration = Duration::from_secs(5);
     /// The time between a recovery's dials, which falls through this range while no source responds.
     pub const RECOVERY_DIAL_INTERVAL: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(500);
 }

@@ -144,3 +144,22 @@ async fn reads_the_stored_updates_of_the_first_release() {
     }
     assert_eq!(device.restart().router.get_directory().version(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_slow_connection_does_not_postpone_a_recovery() {
+    for delay_s in [8, 21, 45] {
+        let network = TestNetwork::new();
+        let user = User::new(&network, 1);
+        let relays = network.genesis.directory.relays.iter();
+        network.lock().faults.handshake_delays =
+            relays.map(|relay| (relay.index, Duration::from_secs(delay_s))).collect();
+        user.run_poll(gullwing_client::PollMode::Routine).await;
+        user.suspend();
+        sleep(HOUR).await;
+        network.lock().faults.handshake_delays.clear();
+        network.lock().faults.is_validator_running = true;
+        move_relays(&network, None);
+        user.poll(gullwing_client::PollMode::Routine, Duration::from_secs(8)).await.unwrap();
+        assert!(user.export_directory() == network.lock().nodes.directory.encode_file(), "delay_s={delay_s}");
+    }
+}
