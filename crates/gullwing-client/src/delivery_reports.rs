@@ -16,7 +16,9 @@ use crate::contacts::{
 use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES, LostMessage, record_revocations};
 use crate::event_log::append_events;
 use crate::history::{HISTORY, MessageDirection, OUTGOING_STATES, OutgoingState, find_message, list_contact_records};
-use crate::incoming::{RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages};
+use crate::incoming::{
+    PENDING_HEADERS, RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages,
+};
 use crate::mailboxes::{MailboxId, PENDING_RETIREMENTS, complete_retirements};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
 use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, repeat_notices_after_moves, withdraw_message};
@@ -35,6 +37,9 @@ pub(crate) const FORMER_MAILBOX_SAVES: Table<MessageId, ()> = Table::new("former
 const UNREPORTED_SAVES: Table<MessageId, ()> = Table::new("unreported_saves");
 /// The origin of each confirmation that was received while an earlier notice of a move can still arrive.
 pub(crate) const CONFIRMATION_SOURCES: Table<MessageId, ConfirmationSource> = Table::new("confirmation_sources");
+/// The messages that the current backlog confirmed after their retention. They keep their seeds until it ends, because
+/// it may also revert that.
+const LATE_CONFIRMATIONS: Table<MessageId, ()> = Table::new("late_confirmations");
 /// The reverted confirmations that have not been reported yet. The notice that reverts one can also renew it.
 const UNREPORTED_REVERSIONS: Table<MessageId, ()> = Table::new("unreported_reversions");
 
@@ -95,15 +100,13 @@ fn confirm_message(
     source: ConfirmationSource,
     oldest_epoch: Epoch,
 ) -> Result<Option<Event>, StoreError> {
-    let Some(mut state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| !state.is_confirmed) else {
+    let Some(state) = OUTGOING_STATES.get(transaction, &id)?.filter(|state| !state.is_confirmed) else {
         return Ok(None);
     };
     if state.last_save.as_ref().is_some_and(|(epoch, _)| *epoch < oldest_epoch) {
-        state.seed = None;
-        CONFIRMATIONS.delete(transaction, &id)?;
-    } else {
-        CONFIRMATIONS.put(transaction, &id, &acknowledged_sequence)?;
+        LATE_CONFIRMATIONS.put(transaction, &id, &())?;
     }
+    CONFIRMATIONS.put(transaction, &id, &acknowledged_sequence)?;
     let automatic_resend_count = MAX_AUTOMATIC_RESEND_COUNT;
     OUTGOING_STATES.put(transaction, &id, &OutgoingState { is_confirmed: true, automatic_resend_count, ..state })?;
     CONFIRMATION_SOURCES.put(transaction, &id, &source)?;
@@ -187,6 +190,7 @@ pub(crate) fn erase_expired_seeds(transaction: &mut dyn Transaction, oldest_epoc
         if let Some(state) = OUTGOING_STATES.get(transaction, &id)?
             && state.is_confirmed
             && state.last_save.as_ref().map_or(state.position.is_none(), |(epoch, _)| *epoch < oldest_epoch)
+            && !LATE_CONFIRMATIONS.contains(transaction, &id)?
         {
             OUTGOING_STATES.put(transaction, &id, &OutgoingState { seed: None, ..state })?;
             CONFIRMATIONS.delete(transaction, &id)?;
@@ -263,6 +267,8 @@ fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, Sto
         RECOVERED_IDS.name(),
         UNREPORTED_SAVES.name(),
         UNREPORTED_REVERSIONS.name(),
+        LATE_CONFIRMATIONS.name(),
+        PENDING_HEADERS.name(),
         AWAITS_VERSION_1_MESSAGES.name(),
     ];
     tables.into_iter().map(|table| transaction.count_records(table)).sum()
@@ -281,6 +287,10 @@ impl Client {
             events.extend(message.map(Event::DeliveryChanged));
         }
         events.extend(take_reversion_events(self, transaction)?);
+        if !LATE_CONFIRMATIONS.delete_matching(transaction, |_, _| true)?.is_empty() {
+            erase_expired_seeds(transaction, oldest_epoch)?;
+        }
+        PENDING_HEADERS.delete_matching(transaction, |_, _| true)?;
         AWAITS_VERSION_1_MESSAGES.delete(transaction, &())?;
         events.extend(take_recovered_messages(transaction)?.into_iter().map(Event::Delivered));
         Ok(events)

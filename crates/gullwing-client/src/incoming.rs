@@ -6,7 +6,7 @@ use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessageReference, MessageSeed};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use self::reassembly::add_part;
 pub(crate) use self::reassembly::{
@@ -40,6 +40,10 @@ const BLOCKED_IDS: Table<(MailboxId, MessageId), ()> = Table::new("blocked_ids")
 const CONTENT_HASHES: Table<MessageId, MessageId> = Table::new("content_hashes");
 /// The messages that a migration has added to the history, which the next complete poll reports.
 pub(crate) const RECOVERED_IDS: Table<MessageId, ()> = Table::new("recovered_ids");
+/// The latest header of the current backlog, with its time, from each sender that an earlier move may yet identify as a
+/// named contact. The key is the sender and the local mailbox.
+pub(crate) const PENDING_HEADERS: Table<(MailboxId, MailboxId), (Timestamp, ConversationHeader)> =
+    Table::new("pending_headers");
 
 /// The tables that a backup needs in order to deliver nothing twice.
 pub(crate) const BACKUP_TABLES: &[&str] = &[
@@ -73,6 +77,13 @@ pub(crate) fn accept_envelope(
         Sender::Blocked => (None, true),
         Sender::Unknown => (None, false),
     };
+    if let Some(header) = part.header.as_ref().filter(|header| header.move_count > 1 && !is_blocked)
+        && contact.as_ref().is_none_or(|contact| contact.is_stranger)
+        && let key = ((&envelope.sender).into(), mailbox.id)
+        && PENDING_HEADERS.get(transaction, &key)?.is_none_or(|(time, _)| time <= written_at)
+    {
+        PENDING_HEADERS.put(transaction, &key, &(written_at, header.clone()))?;
+    }
     if is_new_content && is_blocked {
         MISSING_IDS.put(transaction, &id, &())?;
         BLOCKED_IDS.put(transaction, &(mailbox.id, id), &())?;
@@ -160,6 +171,9 @@ fn conclude_envelope(
     transaction: &mut dyn Transaction,
     mut events: Vec<Event>,
 ) -> Result<Vec<Event>, StoreError> {
+    if events.iter().any(|event| matches!(event, Event::ContactChanged(_))) {
+        events.extend(apply_pending_headers(client, transaction)?);
+    }
     events.extend(take_reversion_events(client, transaction)?);
     queue_reactions(client, transaction, &events)?;
     append_events(client, transaction, events)
@@ -210,6 +224,25 @@ pub(crate) fn insert_recovered_message(
 pub(crate) fn take_recovered_messages(transaction: &mut dyn Transaction) -> Result<Vec<Delivery>, StoreError> {
     let ids = RECOVERED_IDS.delete_matching(transaction, |_, _| true)?;
     ids.into_iter().filter_map(|id| find_delivery(transaction, id).transpose()).collect()
+}
+
+/// Applies the [`PENDING_HEADERS`] whose sender has become the current mailbox of a named contact.
+fn apply_pending_headers(client: &Client, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+    let mut events = Vec::new();
+    for (key @ (sender_id, mailbox_id), (_, header)) in PENDING_HEADERS.list(transaction)? {
+        if let Some(contact) = find_owner(transaction, sender_id)?
+            && contact.get_mailbox_id() == sender_id
+            && !contact.is_stranger
+            && !contact.is_blocked
+        {
+            PENDING_HEADERS.delete(transaction, &key)?;
+            let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox_id))?;
+            let source = ConfirmationSource { sender_id, received_at: client.router().now() };
+            events.extend(apply_header(client, transaction, &contact, &mut conversation, &header, source)?);
+            conversation.save(transaction)?;
+        }
+    }
+    Ok(events)
 }
 
 /// Applies the acknowledgements of `header`. Returns the events of sent messages.

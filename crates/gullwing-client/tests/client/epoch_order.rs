@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_client::ContactChangeReason::{Conflict, Moved};
-use gullwing_client::DeliveryState::{Confirmed, FormerMailbox};
+use gullwing_client::DeliveryState::{Confirmed, Expired, FormerMailbox};
 use gullwing_client::PollMode::{Full, Immediate, Routine};
 use gullwing_client::{Event, Retirement};
 use itertools::iproduct;
@@ -248,4 +248,41 @@ async fn a_slow_clock_does_not_backdate_a_notice() {
     move_alice(&thief, "stolen").await;
     alice.run_poll(Full).await;
     assert_eq!(get_contact(&alice, "bob").link, link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmation_outlasts_two_moves_in_every_order_of_a_backlog() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "question").await;
+    bob.run_poll(Full).await;
+    bob.save_text("alice", "reply").await;
+    move_alice(&bob, "second").await;
+    move_alice(&bob, "third").await;
+    check_backlog_orders(&network, &alice, async |alice, _, seed| {
+        assert_eq!(list_delivery_states(alice), [Confirmed], "seed={seed}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_confirmation_erases_the_seed_only_after_its_backlog() {
+    for has_notice in [false, true] {
+        let (network, alice, phone) = create_mutual_contacts();
+        let bob = phone.copy_identity(3);
+        alice.save_text("bob", "urgent").await;
+        phone.run_poll(Full).await;
+        sleep(4 * DAY).await;
+        network.publish_directory(&[]);
+        if has_notice {
+            retire_mailbox(&bob, "default", "new").await;
+        }
+        let notice = take_envelopes(&network);
+        phone.save_text("alice", "reply").await;
+        sleep(5 * DAY).await;
+        network.publish_directory(&[]);
+        deliver_backlog(&network, &alice, &[take_envelopes(&network), notice].concat()).await;
+        assert_eq!(alice.store.read(|transaction| transaction.count_records("confirmations")).unwrap(), 0);
+        // Only a message that still has its seed is shown as expired.
+        assert_eq!(list_delivery_states(&alice), [if has_notice { Expired } else { Confirmed }]);
+    }
 }
