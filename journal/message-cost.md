@@ -65,7 +65,7 @@ a window of 128, last 4 s, use the AVX-512 backend, and end 2 s after the last d
 | Commits | Saturated | At half the rate | Saved p99 at half the rate, ms |
 | --- | --- | --- | --- |
 | On a second thread | 529, 605, 593 | 304, 358, 329 | 76, 69, 58 |
-| On the relay's thread (**chosen**) | 616, 619, 579 | 344, 361, 326 | 46, 44, 46 |
+| On the relay's thread (chosen, and [later removed](bugs/stalled-sync-loses-claim.md)) | 616, 619, 579 | 344, 361, 326 | 46, 44, 46 |
 | On a second thread, 5 ms apart (`experiments/commit-interval.patch`) | 541, 670 | 321, 383 | 80, 57 |
 
 The relay's thread was chosen for its latency, which two later runs (80 and 79 ms) did not confirm. The final code gave
@@ -86,7 +86,7 @@ of a stored contact's keys. Neither was measured by itself.
 - **Held replies and batched acknowledgements** change only timing, by rules that are the same for all clients. A dead
   holder delays the other replies by 25 ms.
 - **`fdatasync` on the relay's thread** leaves the order of write, synchronization and answer unchanged. A slow disk
-  would delay forwarding, so the relay uses a second thread while the smoothed time is above 8 ms.
+  would delay forwarding, so the relay now always uses a second thread.
 
 ## Rejected
 

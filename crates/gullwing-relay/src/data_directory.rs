@@ -28,10 +28,6 @@ use crate::error::RelayError;
 use crate::membership::{DIRECTORY_FILE_NAME, encode_directory_cache, load_directory};
 use crate::node::{RelayInputs, run_node};
 
-/// A disk that synchronizes faster than this does so on the relay's thread. That delays other cells no more than a
-/// pause of the event loop does (`journal/message-cost.md`).
-const INLINE_SYNC_LIMIT: Duration = Duration::from_millis(8);
-
 /// The key of the account that pays the relay's bond and receives its credit.
 const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
 /// An empty file whose existence orders the relay to retire. Only the directory's owner can create it, and the
@@ -119,9 +115,7 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
         network: Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_handshake_limit(max_handshake_count)),
-        disk: Arc::new(
-            SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?.with_inline_sync(INLINE_SYNC_LIMIT),
-        ),
+        disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
         is_forwarding: Arc::new(|| true),
         wrap_store: Box::new(|store| store),
         run_replication: Box::new(|context| Box::pin(crate::replication::run_replication(context))),
@@ -176,4 +170,30 @@ async fn watch_retirement_file(path: PathBuf, retirement: CancellationToken) {
     }
     tracing::info!("retiring: refusing puts and handing fragments over");
     retirement.cancel();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_fixture::build_test_genesis;
+
+    /// While the only blocking thread is occupied, a synchronization can finish only on the caller's thread.
+    #[test]
+    fn never_synchronizes_a_file_on_the_relays_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        init_relay(directory.path(), &NodeAddresses::from_address("127.0.0.1:7400"), None).unwrap();
+        std::fs::write(directory.path().join(NETWORK_FILE_NAME), build_test_genesis().to_toml()).unwrap();
+        tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap().block_on(
+            async {
+                let inputs = open_relay_without_monitoring(directory.path(), Host::default()).await.unwrap();
+                let file = inputs.disk.open_file("file").unwrap();
+                for _ in 0..50 {
+                    file.sync_data().await.unwrap();
+                    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+                    tokio::task::spawn_blocking(move || receiver.recv());
+                    assert!(futures::poll!(file.sync_data()).is_pending(), "the synchronization blocked the caller");
+                }
+            },
+        );
+    }
 }

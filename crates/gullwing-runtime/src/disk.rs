@@ -5,10 +5,8 @@ use std::io;
 use std::os::unix::fs::{FileExt as _, OpenOptionsExt as _};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use parking_lot::Mutex;
 
 use crate::files::{FileError, create_private_directory};
 
@@ -70,20 +68,13 @@ pub async fn replace_file(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Re
 #[derive(Debug)]
 pub struct SystemDisk {
     directory: PathBuf,
-    inline_sync_limit: Duration,
 }
 
 impl SystemDisk {
     /// Opens `directory`, creating it if needed.
     pub fn open(directory: &Path) -> Result<Self, FileError> {
         create_private_directory(directory)?;
-        Ok(Self { directory: directory.to_owned(), inline_sync_limit: Duration::ZERO })
-    }
-
-    /// Lets [`File::sync_data`] block the calling thread while its smoothed duration for that file is below `limit`,
-    /// which saves two thread wake-ups. Otherwise it runs on another thread.
-    pub fn with_inline_sync(self, limit: Duration) -> Self {
-        Self { inline_sync_limit: limit, ..self }
+        Ok(Self { directory: directory.to_owned() })
     }
 }
 
@@ -96,7 +87,7 @@ impl Disk for SystemDisk {
         // Otherwise the first read after each write updates the inode. Only the file's owner may set the flag.
         #[cfg(target_os = "linux")]
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME).ok();
-        Ok(Arc::new(SystemFile { file: Arc::new(file), sync_policy: SyncPolicy::new(self.inline_sync_limit).into() }))
+        Ok(Arc::new(SystemFile { file: Arc::new(file) }))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -121,29 +112,8 @@ impl Disk for SystemDisk {
     }
 }
 
-/// Decides on which thread a file is synchronized.
-struct SyncPolicy {
-    inline_limit: Duration,
-    smoothed_duration: Duration,
-}
-
-impl SyncPolicy {
-    fn new(inline_limit: Duration) -> Self {
-        Self { inline_limit, smoothed_duration: inline_limit }
-    }
-
-    fn is_inline(&self) -> bool {
-        self.smoothed_duration < self.inline_limit
-    }
-
-    fn add_sample(&mut self, duration: Duration) {
-        self.smoothed_duration = (self.smoothed_duration * 7 + duration) / 8;
-    }
-}
-
 struct SystemFile {
     file: Arc<fs::File>,
-    sync_policy: Mutex<SyncPolicy>,
 }
 
 #[async_trait]
@@ -175,26 +145,13 @@ impl File for SystemFile {
 
     async fn sync_data(&self) -> io::Result<()> {
         let file = Arc::clone(&self.file);
-        let sync_file = move || {
-            let start = Instant::now();
-            (file.sync_data(), start.elapsed())
-        };
-        let is_inline = self.sync_policy.lock().is_inline();
-        let (result, duration) = if is_inline { sync_file() } else { tokio::task::spawn_blocking(sync_file).await? };
-        self.sync_policy.lock().add_sample(duration);
-        result
+        tokio::task::spawn_blocking(move || file.sync_data()).await?
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn is_inline_after(limit_ms: u64, durations_ms: &[u64]) -> bool {
-        let mut policy = SyncPolicy::new(Duration::from_millis(limit_ms));
-        durations_ms.iter().for_each(|&duration_ms| policy.add_sample(Duration::from_millis(duration_ms)));
-        policy.is_inline()
-    }
 
     #[test]
     fn an_uncached_read_returns_unsynchronized_writes_and_fails_past_the_end() {
@@ -205,15 +162,5 @@ mod tests {
         file.read_uncached_at(&mut buffer, 1).unwrap();
         assert_eq!(&buffer, b"bcd");
         assert_eq!(file.read_uncached_at(&mut buffer, 2).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
-    }
-
-    #[test]
-    fn blocks_the_caller_only_while_the_disk_is_known_to_be_fast() {
-        assert!(!is_inline_after(8, &[]));
-        assert!(is_inline_after(8, &[1]));
-        assert!(!is_inline_after(8, &[10; 50]));
-        assert!(!is_inline_after(8, &[1, 1, 1, 500, 1, 1, 1]));
-        assert!(is_inline_after(8, &[[500].as_slice(), &[1; 20]].concat()));
-        assert!(!is_inline_after(0, &[0; 50]));
     }
 }
