@@ -55,7 +55,9 @@ impl MailboxService {
         padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
         // The client gets what is readable, but must not count this relay as one that has listed the mailbox.
         // Ranges are fetched in parallel, so the last one may have ended before another meets the unreadable slot.
-        if page.has_unreadable_fragments && page.next_start.is_none_or(|start| start.0[0] > last_byte) {
+        if (page.has_unreadable_fragments || self.catch_up.has_handed_over())
+            && page.next_start.is_none_or(|start| start.0[0] > last_byte)
+        {
             return Err(Refusal::CatchingUp);
         }
         let next_start = page.next_start.map(TokenPrefix::from);

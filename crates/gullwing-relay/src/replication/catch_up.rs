@@ -27,6 +27,7 @@ const FOUNDING_PERIOD: Duration = Duration::from_secs(600);
 struct Progress {
     is_complete: bool,
     finished_groups: BTreeSet<GroupId>,
+    has_handed_over: bool,
 }
 
 /// Which groups a relay has compared with its reachable peers since it started, and their hints.
@@ -43,6 +44,12 @@ impl CatchUpStatus {
     pub fn is_caught_up(&self, epoch: Epoch, group: PlacementGroup) -> bool {
         let progress = self.0.read();
         progress.is_complete || progress.finished_groups.contains(&GroupId { epoch, group })
+    }
+
+    /// Returns whether the relay has erased its fragments after a hand-over. Its listings then prove nothing, because
+    /// the client may have asked the new holders before they had them.
+    pub fn has_handed_over(&self) -> bool {
+        self.0.read().has_handed_over
     }
 
     /// Returns whether the relay may answer every fetch.
@@ -81,6 +88,10 @@ impl<'a> CatchUp<'a> {
         self.status.is_complete()
     }
 
+    pub(crate) fn record_hand_over(&self) {
+        self.status.0.write().has_handed_over = true;
+    }
+
     pub(crate) fn add_group(&mut self, group: GroupId) {
         self.pending_groups.insert(group);
     }
@@ -114,7 +125,9 @@ impl<'a> CatchUp<'a> {
         }
         self.has_unreachable_group |= !std::mem::take(&mut self.pending_groups).is_empty();
         self.initialize_intact_epoch(entry, &directory);
-        *self.status.0.write() = Progress { is_complete: true, finished_groups: BTreeSet::new() };
+        let mut progress = self.status.0.write();
+        progress.is_complete = true;
+        progress.finished_groups.clear();
         None
     }
 
@@ -122,7 +135,11 @@ impl<'a> CatchUp<'a> {
     fn initialize_intact_epoch(&self, entry: &RelayEntry, directory: &DirectoryView) {
         if directory.version() > 0 {
             let start_time = self.process_start_time.max(directory.timestamp() - self.started_at.elapsed());
-            self.node.replica().update_start_time(start_time);
+            // An unlisted relay gets puts only from senders that are partitioned with it, while they have tokens.
+            let parameters = &self.node.parameters;
+            let token_duration = parameters.calendar.epoch_duration() * (parameters.token_lifetime_epochs + 1);
+            let last_put_time = entry.get_departure_time().map_or(start_time, |time| time + token_duration);
+            self.node.replica().update_start_time(start_time.min(last_put_time));
             self.node.replica().initialize_intact_epoch(self.find_first_intact_epoch(entry, start_time));
         }
     }

@@ -267,7 +267,13 @@ impl Search<'_> {
                 })
                 .count();
             let absent_count = self.group_view.count_missing_members() + unreadable_count;
-            scan.has_sole_copy |= primary.is_none() && is_recoverable_with(absent_count);
+            // The inventory omits a token's second fragment, which may be the one that its sender has counted.
+            let local_mask = node.replica().get_index_mask(prefix) | 1 << local_entry.index;
+            let count_sole_indexes = |holders: &[Holder]| {
+                holders.iter().fold(local_mask, |mask, (_, entry)| mask & !(1 << entry.index)).count_ones() as usize
+            };
+            scan.has_sole_copy |= count_sole_indexes(counted_holders) > 0
+                && is_recoverable_with(absent_count + count_sole_indexes(holders));
             if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_prefixes.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_prefixes.push(prefix);
                 if is_changed && !is_recoverable_with(0) {

@@ -46,6 +46,8 @@ pub(super) struct GroupHistory {
     /// so they are not trusted when there is other evidence of a loss.
     pub is_exhaustive: bool,
     pub unfinished_round_count: u32,
+    /// [`IndexScan::has_sole_copy`] of the last scan.
+    pub has_sole_copy: bool,
     /// See [`IndexScan::next_start_key`].
     scan_start_key: Option<u64>,
     last_scan_started_at: Option<Instant>,
@@ -92,6 +94,9 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
         // The scan must see the last puts. If this commit fails, they are refused.
         node.store.commit().await.ok();
     }
+    let count_damaged_records = || node.store.get_statistics().damaged_record_count;
+    let initial_damage =
+        is_retiring.then(|| (node.replica().may_have_unreadable_fragments(group.epoch), count_damaged_records()));
     let mut group_view = GroupView::collect(node, group).await;
     if history.has_newly_silent_holder(&group_view) {
         notify_candidates(&group_view).await;
@@ -110,6 +115,8 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     if node.metrics.erased_stale_fragments.get() != erased_count {
         is_finished &= node.store.commit().await.is_ok();
     }
+    // The scan omits an unreadable fragment, which may be restored before its group is erased.
+    is_finished &= initial_damage.is_none_or(|damage| damage == (false, count_damaged_records()));
     is_finished &= !group_view.has_refusal || history.unfinished_round_count > 2 * MAX_WAIT_ROUND_COUNT;
     history.unfinished_round_count =
         if is_finished { 0 } else { history.unfinished_round_count.saturating_add((!is_postponed).into()) };
@@ -241,6 +248,7 @@ async fn restore_redundancy(
     let previous_scan_started_at = history.last_scan_started_at.replace(Instant::now());
     let mut scan = scan_indexes(group_view, is_exhaustive, history.scan_start_key.unwrap_or(u64::MAX)).await;
     history.scan_start_key = scan.next_start_key;
+    history.has_sole_copy = scan.has_sole_copy;
     undecided_holder_count += history.record_scan_failures(node, &scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;

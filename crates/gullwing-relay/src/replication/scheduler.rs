@@ -184,6 +184,7 @@ impl<'a> Scheduler<'a> {
         if !self.hand_over_groups.as_ref().is_some_and(BTreeSet::is_empty) {
             return false;
         }
+        self.catch_up.record_hand_over();
         self.handed_over_groups.drain(..).for_each(|group| self.node.replica().erase_fragments(group));
         if self.list_stored_groups().into_iter().any(|group| self.node.build_summary(group).fragments.count > 0) {
             self.start_hand_over();
@@ -249,6 +250,10 @@ impl<'a> Scheduler<'a> {
         let schedule = self.groups.entry(group).or_default();
         history.is_exhaustive |= schedule.history.is_exhaustive;
         (schedule.history, schedule.is_running) = (history, false);
+        if let Some(groups) = self.hand_over_groups.as_mut().filter(|_| schedule.history.has_sole_copy) {
+            // A new holder has left while another group's hand-over was waiting.
+            groups.extend(self.handed_over_groups.extract_if(.., |other| *other == group));
+        }
         if let Some(due_at) = schedule.due_at {
             self.queue.insert((due_at, group));
         } else if let Some(groups) = self.hand_over_groups.as_mut().filter(|_| outcome.is_finished) {

@@ -87,6 +87,9 @@ pub trait Replica: Send + Sync {
     /// Returns whether the store has a fragment of the token, even an uncommitted one.
     fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool;
 
+    /// Returns a mask in which bit i is set if the store has index i of the token.
+    fn get_index_mask(&self, prefix: TokenPrefix) -> u16;
+
     /// Erases the fragments of a group that other relays have taken over. It adds no tombstones.
     fn erase_fragments(&self, group: GroupId);
 
@@ -123,8 +126,8 @@ pub trait Replica: Send + Sync {
     /// before this call and the next [`Replica::run_maintenance`].
     fn initialize_intact_epoch(&self, epoch: Epoch);
 
-    /// Raises the estimate of when the store was opened to `start_time`. A slot that was unreadable then has no fragment
-    /// of an epoch that opened later. Before the first call, it may have one of any epoch.
+    /// Records that no slot that was unreadable at the store's opening has a fragment of an epoch that opened after
+    /// `start_time`. The greatest value applies. Before the first call, such a slot may have one of any epoch.
     fn update_start_time(&self, start_time: Timestamp);
 
     /// Divides the capacity of a busy store among `issuers`, by escrow.
@@ -180,6 +183,10 @@ impl Replica for SlotStore {
 
     fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
         self.state.lock().find_first_slot(group, prefix).is_some()
+    }
+
+    fn get_index_mask(&self, prefix: TokenPrefix) -> u16 {
+        self.state.lock().fragments.get_index_mask(prefix)
     }
 
     fn erase_fragments(&self, group: GroupId) {

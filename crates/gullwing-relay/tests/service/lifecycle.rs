@@ -228,3 +228,16 @@ fn rejects_an_empty_data_directory_and_that_of_another_role() {
     std::fs::write(directory.path().join("config.toml"), "consensus_listen_address = '127.0.0.1:1'").unwrap();
     assert!(get_error().contains("not a relay's data directory: it has no operator.key"));
 }
+
+#[tokio::test]
+async fn refuses_fetches_after_its_hand_over() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, retirement) = (network.target.create_mailbox(), tokio_util::sync::CancellationToken::new());
+    network.restart_relay(&mailbox.storage, |inputs| inputs.retirement = retirement.clone()).await;
+    let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    assert_eq!(owner.fetch_fragments(&mailbox.key).await, []);
+    retirement.cancel();
+    let request = owner.build_fetch(&mailbox.key, gullwing_protocol::compact::TokenPrefix::MIN, 0);
+    let refusal = Ok(Response::Refused(Refusal::CatchingUp));
+    wait_until(async || (owner.exchange_request(&request).await == refusal).then_some(())).await;
+}

@@ -1,7 +1,8 @@
 //! Hand-overs during outages and disk faults.
 
 use gullwing_protocol::directory::OnionKey;
-use gullwing_relay::store::list_stored_tokens;
+use gullwing_relay::replication::wire::{Message, Request};
+use gullwing_relay::store::{GroupId, list_stored_tokens};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
@@ -178,4 +179,80 @@ async fn a_retiring_relay_waits_for_its_own_unreadable_fragment() {
     cluster.relays[&0].disk.set_reads_failing(false);
     assert_eq!(collect_retired_disks(&mut cluster, 600).await.len(), 1);
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_relay_hands_over_the_second_fragment_of_a_token() {
+    let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Request { request: Request::GetTerm(_), .. }));
+    for (index, rank) in [(0, 0), (1, 1), (2, 2), (3, 3), (0, 4), (4, 0)] {
+        cluster.put_fragments(&envelopes, index, rank).await;
+    }
+    start_retirement(&mut cluster, 0).await;
+    assert!(collect_retired_disks(&mut cluster, 120).await.is_empty());
+    cluster.set_filter(|_, _, _| true);
+    assert_eq!(collect_retired_disks(&mut cluster, 300).await.len(), 1);
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
+/// Gives rank 0 a fragment of an older epoch, whose hand-over waits until the returned group expires.
+async fn block_hand_over(cluster: &Cluster) -> GroupId {
+    let mut fragment = seal_envelopes(2, 1).remove(0).fragments.remove(0);
+    fragment.manifest.public.epoch = EPOCH - 3;
+    cluster.relays[&0].store.replica().put_repaired_fragment(&fragment).unwrap();
+    cluster.relays[&0].store.commit().await.unwrap();
+    (&fragment.manifest.public).into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_relay_keeps_a_fragment_that_becomes_readable_after_the_round_of_its_group() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let other_group = block_hand_over(&cluster).await;
+    cluster.relays[&0].disk.set_reads_failing(true);
+    assert_eq!(cluster.relays[&0].store.read_fragments(&envelopes[0].id).unwrap(), []);
+    // The group stays in the hand-over through an envelope that needs no read.
+    let other_envelopes = seal_envelopes(3, 1);
+    for (index, rank) in [(0, 0), (0, 5), (1, 6), (2, 7), (3, 8), (4, 9)] {
+        cluster.put_fragments(&other_envelopes, index, rank).await;
+    }
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Request { request: Request::GetTerm(_), .. }));
+    start_retirement(&mut cluster, 0).await;
+    assert!(collect_retired_disks(&mut cluster, 100).await.is_empty());
+    cluster.set_filter(|_, _, _| false);
+    cluster.relays[&0].disk.set_reads_failing(false);
+    sleep_seconds(60).await;
+    expire_group(&mut cluster, other_group).await;
+    assert_eq!(cluster.relays[&0].store.read_fragments(&envelopes[0].id).unwrap(), envelopes[0].fragments[..1]);
+}
+
+async fn expire_group(cluster: &mut Cluster, group: GroupId) {
+    let expiry = GENESIS.parameters.calendar.get_expiry(group.epoch);
+    cluster.advance_calendar(expiry.saturating_duration_since(GENESIS.directory.timestamp));
+    cluster.publish_directory(|_| {}).await;
+    sleep_seconds(120).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retiring_relay_keeps_a_fragment_whose_new_holder_left_while_another_group_waited() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let other_group = block_hand_over(&cluster).await;
+    start_retirement(&mut cluster, 0).await;
+    assert!(collect_retired_disks(&mut cluster, 120).await.is_empty());
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Request { request: Request::GetTerm(_), .. }));
+    cluster.remove_relay(5).await;
+    expire_group(&mut cluster, other_group).await;
+    assert_eq!(cluster.relays[&0].store.read_fragments(&envelopes[0].id).unwrap(), envelopes[0].fragments[..1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_does_not_renew_the_wait_for_unreadable_slots_indefinitely() {
+    let (mut cluster, _envelopes) = Cluster::start_with_envelopes(1).await;
+    let (disk, parameters) = (cluster.remove_relay(0).await, &GENESIS.parameters);
+    let epoch_count = parameters.token_lifetime_epochs + parameters.calendar.retention_epochs + 3;
+    cluster.advance_calendar(parameters.calendar.epoch_duration() * epoch_count);
+    cluster.publish_directory(|_| {}).await;
+    disk.set_reads_failing(true);
+    cluster.start_relay(0, disk).await;
+    cluster.relays[&0].retirement.cancel();
+    assert_eq!(collect_retired_disks(&mut cluster, 180).await.len(), 1);
 }
