@@ -122,6 +122,8 @@ pub(crate) struct Plan {
     pub group: PlacementGroup,
     pub placement: Arc<Placement>,
     pub now: Timestamp,
+    /// The time before which nobody can have used the address.
+    first_use: Timestamp,
     pub progress: Progress,
     pub(super) departures: Departures,
     /// The queued acknowledgements that are due.
@@ -207,10 +209,8 @@ impl Plan {
         if self.progress.is_closed {
             return Departures::default();
         }
-        let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
-        let first_use = self.mailbox.created_at.min(self.now).max(put_opening);
         let is_listed = |relay| self.has_final_response(relay) || is_listed(relay);
-        find_departures(&self.directory, &self.placement, is_listed, first_use)
+        find_departures(&self.directory, &self.placement, is_listed, self.first_use)
     }
 
     /// Returns whether there is nothing to send.
@@ -271,8 +271,11 @@ impl Plan {
         let key = client.receive_state().key_cache.get_or_derive_key(address, oldest_epoch, derive_key);
         let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
         let placement = directory.get_placement(address.epoch, group);
+        // `created_at` may precede the clock's first correction.
+        let created_at = mailbox.created_at.min(client.router().correct_time(mailbox.created_at)).min(now);
         let mut plan = Self {
             placement,
+            first_use: created_at.max(directory.parameters().calendar.get_put_opening(address.epoch)),
             departures: Departures::default(),
             is_exhaustive: false,
             push_duration: None,

@@ -108,6 +108,8 @@ impl<'a> Upload<'a> {
 
     /// Returns [`UploadOutcome::TokenReused`] only if `allows_reseal`.
     pub(crate) async fn run(mut self, allows_reseal: bool) -> Result<UploadOutcome, SendError> {
+        let has_earlier_holders =
+            self.progress.envelopes.iter().flat_map(|envelope| &envelope.holders).any(Option::is_some);
         self.submit_envelopes();
         while !self.is_saved()
             && !self.is_epoch_closed()
@@ -123,6 +125,10 @@ impl<'a> Upload<'a> {
             }
         }
         if self.is_saved() {
+            if has_earlier_holders {
+                self.save_progress()?;
+                self.update_directory().await?;
+            }
             self.progress.remove_departed_holders(&self.router.get_directory());
             let summary = self.progress.build_summary();
             return Ok(if self.is_saved() { UploadOutcome::Saved(summary) } else { UploadOutcome::HolderDeparted });
@@ -131,6 +137,19 @@ impl<'a> Upload<'a> {
             acknowledged_count: self.progress.get_acknowledged_count(),
             fragment_count: self.coding.fragment_count,
             cause: self.last_error.clone(),
+        })
+    }
+
+    /// Waits until the directory is current or is the guard's, so that it shows which earlier holders have left.
+    async fn update_directory(&mut self) -> Result<(), SendError> {
+        let directory = self.router.get_directory();
+        if self.router.now() < directory.timestamp() + directory.parameters().directory_interval() {
+            return Ok(());
+        }
+        self.router.synchronize_through(Direction::Send).await.map_err(|error| SendError::Unacknowledged {
+            acknowledged_count: self.progress.get_acknowledged_count(),
+            fragment_count: self.coding.fragment_count,
+            cause: PutError::Routing(error),
         })
     }
 

@@ -227,3 +227,25 @@ async fn a_removed_contact_leaves_no_relays_of_its_notices() {
         "{events:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_updates_its_directory_before_it_counts_earlier_acknowledgements() {
+    let (network, alice, bob) = create_conversation();
+    silence_storage_relays(&network, &alice, &bob, 4).await;
+    alice.mint_tokens(1);
+    let report = alice.send("bob", b"text", SHORT_TIMEOUT).await.unwrap();
+    alice.suspend();
+    sleep(HOUR / 4).await;
+    let directory = network.lock().nodes.directory.clone();
+    let departed = Vec::from_iter(report.relays[..3].iter().map(|id| directory.find_relay(id).unwrap().index));
+    network.set_silent_relays(&departed);
+    // An update of every entry takes longer than the last put.
+    network.publish_changes(|relay, time| {
+        relay.updated_at = time;
+        relay.activity_changes.extend(departed.contains(&relay.index).then_some(time));
+    });
+    network.lock().faults.byte_duration = Duration::from_micros(100);
+    alice.retry_outbox(TIMEOUT).await.unwrap();
+    assert!(alice.list_outbox().unwrap().is_empty());
+    assert_eq!(bob.receive_texts(Full).await, ["text"]);
+}

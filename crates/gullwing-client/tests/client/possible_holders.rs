@@ -364,3 +364,32 @@ async fn a_catch_up_that_is_interrupted_at_its_wait_delivers_every_message() {
     assert!(has_waited || delivered_count == 7, "the poll was interrupted before its wait");
     assert_eq!(delivered_count, 7, "messages are left behind deferred relays");
 }
+
+/// Polls after four holders have left together, for a mailbox that was created with a clock that was an hour ahead.
+async fn poll_mailbox_of_fast_clock(is_clock_set_back: bool) -> PollReport {
+    let (network, alice, bob) = create_conversation();
+    let mut bob = bob.restart_with_clock_advance(HOUR);
+    bob.create_mailbox("new").unwrap();
+    alice.add_contact("new", &bob.get_link(Some("new")).unwrap()).unwrap();
+    let holders = alice.save_text("new", "hello").await;
+    network.set_silent_relays(&holders);
+    network.publish_directory(&holders[..4]);
+    sleep(2 * HOUR).await;
+    network.publish_directory(&[]);
+    if is_clock_set_back {
+        bob = bob.restart_with_clock_advance(Duration::ZERO);
+    }
+    bob.run_poll(Full).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clock_at_the_creation_of_a_mailbox_hides_no_departure() {
+    assert!(!poll_mailbox_of_fast_clock(false).await.is_complete);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll missed departures before the recorded creation")]
+async fn a_fast_clock_that_is_set_back_after_the_creation_of_a_mailbox_hides_no_departure() {
+    let report = poll_mailbox_of_fast_clock(true).await;
+    assert!(!report.is_complete, "a complete poll missed departures before the recorded creation");
+}
