@@ -20,7 +20,9 @@ use crate::guard_set::GuardSet;
 use crate::timers::{RoundTripEstimator, Timers};
 use crate::window::Window;
 
-/// A handshake waits for a busy device's CPU about four times. The rest is a margin.
+/// How often a handshake waits for a busy device's CPU.
+const HANDSHAKE_WAIT_COUNT: u32 = 4;
+/// The same with a margin.
 const SCHEDULING_DELAY_FACTOR: u32 = 16;
 /// A request and its response wait in five relay queues. The rest is a margin, since a guard reports a median.
 const QUEUEING_DELAY_FACTOR: u32 = 16;
@@ -249,8 +251,9 @@ impl GuardLink {
     /// Returns the extension of the handshake timers for the time that the link's task waited for the CPU. On a busy
     /// device, a second connection would only add to the delay.
     pub fn get_scheduling_allowance(&self, now: Instant) -> Duration {
-        ((self.scheduled_at.unwrap_or(now) - self.started_at).max(self.scheduling_delay) * SCHEDULING_DELAY_FACTOR)
-            .min(Timers::MAX_SCHEDULING_ALLOWANCE)
+        let delay = (self.scheduled_at.unwrap_or(now) - self.started_at).max(self.scheduling_delay);
+        let expected_wait = Timers::MAX_CONNECTION_TIMEOUT.min(delay * HANDSHAKE_WAIT_COUNT);
+        Timers::MAX_SCHEDULING_ALLOWANCE.min(delay * SCHEDULING_DELAY_FACTOR).max(expected_wait)
     }
 
     /// Returns the part of [`Self::get_scheduling_allowance`] that [`Timers::LINK_TIMEOUT`] does not cover.

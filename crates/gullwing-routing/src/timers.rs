@@ -28,7 +28,7 @@ impl Timers {
     pub const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
     /// The scheduling delay of a device that the margins of a request's timeout cover.
     pub const USUAL_SCHEDULING_DELAY: Duration = Duration::from_millis(15);
-    /// The most that a busy device's scheduling delay adds to a timer.
+    /// The most that a busy device's scheduling delay adds to a timer, unless a handshake is expected to wait longer.
     pub const MAX_SCHEDULING_ALLOWANCE: Duration = Self::LINK_TIMEOUT;
     /// For how long a relay that failed is tried after the others. The directory lists it as inactive by then.
     pub const FAILURE_MEMORY: Duration = Duration::from_secs(120);
