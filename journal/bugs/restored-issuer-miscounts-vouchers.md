@@ -12,7 +12,8 @@ Found by a model tester. Line numbers are those of 5404910.
 ## Fixed: a restore after a shutdown
 
 The issuer now stores a checkpoint after it has closed its links. It does so without new debits too, so that the ledger does not show whether
-there were any. A shutdown takes up to 3 s longer, and `localnet` stops its validators last. Test:
+there were any. A model tester showed that the first timeout, 3 s, ended before the failover from one silent validator.
+A shutdown now takes up to 30 s longer, and `localnet` stops its validators last. Test:
 `keeps_a_voucher_spent_after_a_shutdown_and_a_restore`.
 
 ## No fix is possible: a restore after a crash

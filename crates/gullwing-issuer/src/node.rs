@@ -38,8 +38,8 @@ use crate::{Credentials, IssuerConfig, IssuerError};
 
 /// How often the generations of digests are checked for a rotation.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
-/// The longest that a shutdown waits for the ledger to store the last checkpoint.
-const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest that a shutdown waits for the ledger to store the last checkpoint. It covers the failover from a silent validator.
+const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Everything that an issuer's logic depends on.
 pub struct IssuerInputs {

@@ -323,9 +323,15 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
         probes: ProbeInputs::new(sockets),
         executor: Arc::new(SerialExecutor),
     };
-    let _validator = AbortOnDropHandle::new(tokio::spawn(async { Sequencer::new(key).run(inputs).await.unwrap() }));
-
     let (voucher, tokens, shutdown) = (issuer.create_voucher(5), issuer.blind_tokens(9), CancellationToken::new());
+    let shutdown_signal = shutdown.clone();
+    let _validator = AbortOnDropHandle::new(tokio::spawn(async move {
+        let mut run = std::pin::pin!(async { Sequencer::new(key).run(inputs).await.unwrap() });
+        shutdown_signal.run_until_cancelled(&mut run).await;
+        // The ledger pauses for as long as a failover takes.
+        sleep(Duration::from_secs(5)).await;
+        run.await
+    }));
     let spend_voucher = async {
         assert_eq!(issuer.redeem_voucher(voucher, &tokens[..1]).await, Ok(4));
         let copy = std::fs::read(&path).unwrap();
