@@ -942,3 +942,94 @@ async fn a_full_envelope_after_a_move_queues_a_confirmation_only_for_new_ranges(
         assert_eq!(bob.list_outbox().unwrap().len(), expected_count);
     }
 }
+
+/// Moves Alice to `mailbox` of `user`, which is created if necessary.
+async fn move_to_mailbox(user: &User, mailbox: &str) {
+    user.get_link(Some(mailbox)).or_else(|_| user.create_mailbox(mailbox)).unwrap();
+    user.move_contact("alice", mailbox).unwrap();
+    flush_outbox(user).await;
+}
+
+/// Bob's phone moves through `earlier_mailboxes` after his backup. After his move, it writes from each of
+/// `thief_mailboxes` and moves back.
+async fn check_lost_phone_return(earlier_mailboxes: &[&str], thief_mailboxes: &[&str]) {
+    let (network, alice, phone) = create_mutual_contacts();
+    let bob = phone.copy_identity(3);
+    for mailbox in earlier_mailboxes {
+        move_to_mailbox(&phone, mailbox).await;
+        alice.run_poll(Full).await;
+        alice.save_text("bob", "acknowledges the move").await;
+        phone.run_poll(Full).await;
+    }
+    let link = retire_mailbox(&bob, "default", "new").await;
+    for mailbox in thief_mailboxes {
+        move_to_mailbox(&phone, mailbox).await;
+        phone.save_text("alice", mailbox).await;
+    }
+    move_to_mailbox(&phone, "default").await;
+    check_backlog_orders(&network, &alice, async |alice, _, seed| {
+        let contact = get_contact(alice, "bob");
+        let has_name = thief_mailboxes.iter().any(|text| find_sender(alice, text).unwrap() == "bob");
+        assert_eq!(
+            (contact.link == link, contact.has_conflict, has_name),
+            (true, true, false),
+            "the lost phone was not detected: thief_mailboxes={thief_mailboxes:?}, seed={seed}"
+        );
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone was not detected")]
+async fn a_lost_phone_that_moves_away_and_back_is_a_conflict() {
+    for thief_mailboxes in [&["thief"][..], &["thief", "other"]] {
+        check_lost_phone_return(&[], thief_mailboxes).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the moves were reported as a conflict")]
+async fn moves_that_lead_to_an_added_link_are_no_conflict() {
+    for (mailboxes, has_texts) in
+        [&["b", "c"][..], &["b", "d", "c"], &["b", "c", "d"]].into_iter().cartesian_product([false, true])
+    {
+        let (network, alice, bob) = create_mutual_contacts();
+        for mailbox in mailboxes {
+            move_to_mailbox(&bob, mailbox).await;
+            if has_texts {
+                bob.save_text("alice", mailbox).await;
+            }
+        }
+        alice.add_contact("bob", &bob.get_link(Some("c")).unwrap()).unwrap();
+        let link = bob.get_link(mailboxes.last().copied()).unwrap();
+        check_backlog_orders(&network, &alice, async |alice, changes, seed| {
+            let context = format!("mailboxes={mailboxes:?}, has_texts={has_texts}, seed={seed}");
+            assert!(
+                !changes.contains(&ContactChangeReason::Conflict),
+                "the moves were reported as a conflict: {context}"
+            );
+            assert_eq!(get_contact(alice, "bob").link, link, "{context}");
+            assert!(has_texts || alice.list_contacts().unwrap().len() == 1, "{context}");
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_from_a_replaced_link_that_do_not_lead_to_the_added_link_are_a_conflict() {
+    for thief_mailboxes in [&["thief"][..], &["thief", "other"], &["thief", "default"]] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let thief = bob.copy_identity(3);
+        move_alice(&bob, "b").await;
+        let link = move_alice(&bob, "c").await;
+        for mailbox in thief_mailboxes {
+            move_to_mailbox(&thief, mailbox).await;
+        }
+        alice.add_contact("bob", &link).unwrap();
+        check_backlog_orders(&network, &alice, async |alice, _, seed| {
+            let contact = get_contact(alice, "bob");
+            assert!(contact.link == link && contact.has_conflict, "thief_mailboxes={thief_mailboxes:?}, seed={seed}");
+        })
+        .await;
+    }
+}
