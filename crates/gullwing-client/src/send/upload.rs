@@ -110,6 +110,8 @@ impl<'a> Upload<'a> {
     pub(crate) async fn run(mut self, allows_reseal: bool) -> Result<UploadOutcome, SendError> {
         let has_earlier_holders =
             self.progress.envelopes.iter().flat_map(|envelope| &envelope.holders).any(Option::is_some);
+        // The calendar clock also advances while the process or the device is suspended.
+        let staleness_time = self.router.now() + self.directory.parameters().directory_interval();
         self.submit_envelopes();
         while !self.is_saved()
             && !self.is_epoch_closed()
@@ -125,7 +127,7 @@ impl<'a> Upload<'a> {
             }
         }
         if self.is_saved() {
-            if has_earlier_holders {
+            if has_earlier_holders || self.router.now() >= staleness_time {
                 self.save_progress()?;
                 self.update_directory().await?;
             }

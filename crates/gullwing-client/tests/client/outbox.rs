@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
 use gullwing_client::{Event, SendOptions, SendStatus};
+use gullwing_protocol::directory::RelayIndex;
 use tokio::time::{sleep, timeout};
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
@@ -238,14 +239,35 @@ async fn a_retry_updates_its_directory_before_it_counts_earlier_acknowledgements
     sleep(HOUR / 4).await;
     let directory = network.lock().nodes.directory.clone();
     let departed = Vec::from_iter(report.relays[..3].iter().map(|id| directory.find_relay(id).unwrap().index));
-    network.set_silent_relays(&departed);
-    // An update of every entry takes longer than the last put.
+    publish_slow_departures(&network, &departed);
+    alice.retry_outbox(TIMEOUT).await.unwrap();
+    assert!(alice.list_outbox().unwrap().is_empty());
+    assert_eq!(bob.receive_texts(Full).await, ["text"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspended_send_updates_its_directory_before_it_counts_earlier_acknowledgements() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "earlier").await;
+    assert_eq!(bob.receive_texts(Full).await, ["earlier"]);
+    alice.mint_tokens(1);
+    let mut send = std::pin::pin!(alice.send("bob", b"text", HOUR));
+    while network.lock().nodes.fragments.values().flatten().count() < holders.len() {
+        assert!(timeout(Duration::from_millis(1), &mut send).await.is_err());
+    }
+    // The last acknowledgements arrive while the send is not polled.
+    sleep(HOUR / 4).await;
+    publish_slow_departures(&network, &holders[..3]);
+    assert_eq!(send.await.unwrap().status, SendStatus::Saved);
+    assert_eq!(bob.receive_texts(Full).await, ["text"]);
+}
+
+/// Unlists `departed` in an update of every entry, whose download takes longer than a put.
+fn publish_slow_departures(network: &TestNetwork, departed: &[RelayIndex]) {
+    network.set_silent_relays(departed);
     network.publish_changes(|relay, time| {
         relay.updated_at = time;
         relay.activity_changes.extend(departed.contains(&relay.index).then_some(time));
     });
     network.lock().faults.byte_duration = Duration::from_micros(100);
-    alice.retry_outbox(TIMEOUT).await.unwrap();
-    assert!(alice.list_outbox().unwrap().is_empty());
-    assert_eq!(bob.receive_texts(Full).await, ["text"]);
 }
