@@ -6,4 +6,7 @@
 - Fix: The test repeats the step once, and only if a later block of the old chain has appeared. Its assertions are unchanged.
 
 In 3 of 60 concurrent runs on an overloaded machine, its last `receive` exited with 3 after the delivery. In the traced run the directory lagged 0.6
-to 1.4 s, with epochs of 2 s, so an unread address had expired by the clock only. That is the documented answer, and the test still expects 0.
+to 1.4 s, with epochs of 2 s, so an unread address had expired by the clock only. That is the documented answer.
+The test allows it only around such an expiry, still requires that poll to deliver the message, and requires the next one to exit with 0.
+
+A wider margin for the directory's lag was tried and dropped. In a simulation, 1 of 20 first polls was incomplete with and without it: the one that spanned an expiry.

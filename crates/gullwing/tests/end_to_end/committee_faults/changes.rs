@@ -7,6 +7,8 @@ use gullwing::localnet::LocalNode;
 use gullwing::monitoring_client::fetch_text;
 use gullwing::provision::{ProvisionedNode, Role};
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{NETWORK_FILE_NAME, STATE_DIRECTORY_NAME};
 use serde_json::{Value, json};
 
@@ -285,7 +287,16 @@ fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks(
     committee.assert_supply_is_conserved();
     committee.wait_for_directory(&committee.network.list_ids(Role::Relay), 1000 + lost_version);
     alice.send_text("bob", "after the restart");
-    assert_eq!(bob.receive_texts(), ["after the restart"]);
+    // One of Bob's unread addresses expires every 2 s, and a poll that may have missed it is incomplete.
+    let parameters = &committee.network.genesis.parameters;
+    let get_oldest_epoch = |time| parameters.calendar.get_oldest_retained_epoch(time);
+    let certified_time = Timestamp(committee.read_ledger("status")[0]["timestamp"].as_u64().unwrap());
+    let output = bob.get_output(&["receive"]);
+    let has_expiry =
+        get_oldest_epoch(certified_time - parameters.directory_interval()) < get_oldest_epoch(SystemClock.now());
+    let records = parse_records(&output, if has_expiry && !output.status.success() { 3 } else { 0 });
+    assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), ["after the restart"]);
+    assert!(bob.receive_texts().is_empty());
 }
 
 #[test]
