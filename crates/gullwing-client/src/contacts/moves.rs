@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
+use itertools::Itertools as _;
 
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
 use super::recent_messages::reattribute_later_messages;
@@ -21,6 +22,8 @@ pub(super) const PROOF_SOURCES: Table<MailboxId, Vec<MailboxId>> = Table::new("p
 pub(crate) const UNREVIEWED_MAILBOXES: Table<MailboxId, ()> = Table::new("unreviewed_mailboxes");
 /// The mailboxes that contacts have left since the last complete poll. An earlier move from one may still be waiting.
 pub(crate) const RECENT_DEPARTURES: Table<MailboxId, ()> = Table::new("recent_departures");
+/// The proofs that have been applied in the current backlog, by the mailbox that they leave.
+const RECENT_PROOFS: Table<MailboxId, Vec<MoveProof>> = Table::new("recent_proofs");
 /// The mailboxes that contacts have left. Their secrets may be stolen, so they authorize no further move.
 pub(crate) const FORMER_MAILBOXES: Table<MailboxId, FormerMailbox> = Table::new("former_mailboxes_v3");
 
@@ -106,16 +109,25 @@ pub(super) fn find_move_target(
     }
 }
 
+fn insert_proof(
+    transaction: &mut dyn Transaction,
+    table: &Table<MailboxId, Vec<MoveProof>>,
+    source_id: MailboxId,
+    proof: MoveProof,
+) -> Result<(), StoreError> {
+    let mut proofs = table.get(transaction, &source_id)?.unwrap_or_default();
+    if !proofs.iter_mut().any(|stored| stored.keys == proof.keys && stored.departure.merge(&proof.departure)) {
+        proofs.truncate(MAX_PROOF_COUNT - 1);
+        proofs.push(proof);
+    }
+    table.put(transaction, &source_id, &proofs)
+}
+
 pub(crate) fn store_proof(
     transaction: &mut dyn Transaction,
     source_id: MailboxId,
     proof: MoveProof,
 ) -> Result<(), StoreError> {
-    let mut proofs = PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default();
-    if !proofs.iter_mut().any(|stored| stored.keys == proof.keys && stored.departure.merge(&proof.departure)) {
-        proofs.truncate(MAX_PROOF_COUNT - 1);
-        proofs.push(proof);
-    }
     let target_id = MailboxId::from(&proof.keys);
     let mut source_ids = PROOF_SOURCES.get(transaction, &target_id)?.unwrap_or_default();
     if !source_ids.contains(&source_id) {
@@ -123,7 +135,13 @@ pub(crate) fn store_proof(
         source_ids.push(source_id);
         PROOF_SOURCES.put(transaction, &target_id, &source_ids)?;
     }
-    PENDING_PROOFS.put(transaction, &source_id, &proofs)
+    insert_proof(transaction, &PENDING_PROOFS, source_id, proof)
+}
+
+/// Returns the recent and the pending proofs from `source_id`.
+fn list_proofs(transaction: &mut dyn Transaction, source_id: MailboxId) -> Result<Vec<MoveProof>, StoreError> {
+    let proofs = [RECENT_PROOFS.get(transaction, &source_id)?, PENDING_PROOFS.get(transaction, &source_id)?];
+    Ok(proofs.into_iter().flatten().flatten().collect())
 }
 
 /// Applies the pending proofs from `mailbox_id`, and those that adjoin them, until nothing changes.
@@ -152,6 +170,7 @@ fn apply_adjoining_proofs(
                 UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
                 pending_proofs.push(proof);
             } else if proof.apply(transaction, source_id, events)? {
+                insert_proof(transaction, &RECENT_PROOFS, source_id, proof)?;
                 source_ids.extend(PROOF_SOURCES.get(transaction, &source_id)?.into_iter().flatten());
                 source_ids.extend([(&proof.keys).into(), source_id]);
             } else {
@@ -181,11 +200,12 @@ pub(super) fn apply_related_proofs(
     source_ids.into_iter().flatten().chain([mailbox_id]).try_for_each(|id| apply_proofs(transaction, id, events))
 }
 
-/// Erases the pending proofs that satisfy `predicate`, which also gets the mailbox that they leave.
+/// Erases the pending and recent proofs that satisfy `predicate`, which also gets the mailbox that they leave.
 pub(crate) fn delete_proofs(
     transaction: &mut dyn Transaction,
     predicate: impl Fn(MailboxId, &MoveProof) -> bool,
 ) -> Result<(), StoreError> {
+    RECENT_PROOFS.delete_matching(transaction, |id, proofs| proofs.iter().any(|proof| predicate(*id, proof)))?;
     PROOF_SOURCES.delete_matching(transaction, |_, _| true)?;
     for (source_id, proofs) in PENDING_PROOFS.list(transaction)? {
         PENDING_PROOFS.delete(transaction, &source_id)?;
@@ -207,20 +227,124 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
             {
                 proof.replace_later_move(transaction, source_id, contact, &mut events)?;
                 apply_proofs(transaction, (&proof.keys).into(), &mut events)?;
-            } else if let Some(contact) = find_move_target(transaction, source_id)? {
+            } else if let Some(contact) = find_move_target(transaction, source_id)?
+                && !proof.retain_path_to_added_link(transaction, source_id, &contact)?
+            {
                 proof.report_conflict(transaction, contact, &mut events)?;
             }
         }
     }
     // The contact's own chain has now arrived, and shows which of two messages with one number is not its own.
     for source_id in RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)? {
+        report_competing_branches(transaction, source_id, &mut events)?;
         reattribute_later_messages(transaction, source_id)?;
     }
+    RECENT_PROOFS.delete_matching(transaction, |_, _| true)?;
     ENDPOINT_LOGS.delete_matching(transaction, |_, _| true)?;
     Ok(events)
 }
 
+/// Reports the moves from `source_id` that have the number of an earlier, followed move, but whose targets became former
+/// mailboxes of the contact because their branch returns to `source_id`. One device never uses a number twice.
+fn report_competing_branches(
+    transaction: &mut dyn Transaction,
+    source_id: MailboxId,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let proofs = list_proofs(transaction, source_id)?;
+    for (followed, claimant) in proofs.iter().cartesian_product(&proofs) {
+        let Departure { local_mailbox, move_count, epoch, announced_at, .. } = followed.departure;
+        let is_later = |departure: &Departure| (epoch, announced_at) < (departure.epoch, departure.announced_at);
+        if move_count == 0
+            || (local_mailbox, move_count) != (claimant.departure.local_mailbox, claimant.departure.move_count)
+            || !is_later(&claimant.departure)
+        {
+            continue;
+        }
+        let Some((mut contact, _)) = find_former_owner(transaction, source_id)? else { break };
+        let followed_ids = followed.list_branch_mailboxes(transaction, source_id)?;
+        if !followed_ids.contains(&contact.get_mailbox_id()) {
+            continue;
+        }
+        let mut claimant_ids = Vec::new();
+        for id in claimant.list_branch_mailboxes(transaction, source_id)? {
+            if !followed_ids.contains(&id)
+                && let Some(former) = FORMER_MAILBOXES.get(transaction, &id)?
+                && former.contact_id == contact.id
+                && !former.departures.is_empty()
+                // The epoch of an earlier mailbox's departure is 0, so only its timestamp is comparable.
+                && former.departures.iter().all(|departure| announced_at < departure.announced_at)
+            {
+                claimant_ids.push(id);
+            }
+        }
+        if claimant_ids.contains(&(&claimant.keys).into()) {
+            followed.detach_mailboxes(transaction, &mut contact, &claimant_ids)?;
+            // The conflict of a blocked contact is reported from the pending proof at the unblock.
+            store_proof(transaction, source_id, *claimant)?;
+            claimant.report_conflict(transaction, contact, events)?;
+        }
+    }
+    Ok(())
+}
+
 impl MoveProof {
+    /// Returns this proof and those that continue it with increasing `move_count`, each with the mailbox that it leaves.
+    /// A branch ends before a return to `source_id`, and at `MAX_PROOF_COUNT` proofs.
+    fn list_branch_proofs(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+    ) -> Result<Vec<(MailboxId, Self)>, StoreError> {
+        let (mut branch, mut index) = (vec![(source_id, *self)], 0);
+        while let Some(&(_, previous)) = branch.get(index) {
+            let mailbox_id = MailboxId::from(&previous.keys);
+            let proofs = list_proofs(transaction, mailbox_id)?;
+            for proof in proofs.into_iter().sorted_by_key(|proof| proof.departure.move_count) {
+                if branch.len() < MAX_PROOF_COUNT
+                    && previous.departure.move_count < proof.departure.move_count
+                    && MailboxId::from(&proof.keys) != source_id
+                    && branch.iter().all(|(_, other)| other.keys != proof.keys)
+                {
+                    branch.push((mailbox_id, proof));
+                }
+            }
+            index += 1;
+        }
+        Ok(branch)
+    }
+
+    /// Returns the targets of [`Self::list_branch_proofs`].
+    fn list_branch_mailboxes(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+    ) -> Result<Vec<MailboxId>, StoreError> {
+        Ok(self.list_branch_proofs(transaction, source_id)?.iter().map(|(_, proof)| (&proof.keys).into()).collect())
+    }
+
+    /// Returns whether the user replaced the link of `source_id`, and this move leads on to a later mailbox of `contact`.
+    /// If so, the proofs in between stay pending, so that a repeated notice gets the same result.
+    fn retain_path_to_added_link(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+        contact: &ContactRecord,
+    ) -> Result<bool, StoreError> {
+        let former = FORMER_MAILBOXES.get(transaction, &source_id)?;
+        if !former.is_some_and(|former| former.contact_id == contact.id && former.departures.is_empty()) {
+            return Ok(false);
+        }
+        let later_ids = contact.former_mailboxes.iter().copied().skip_while(|id| *id != source_id).skip(1);
+        let later_ids = Vec::from_iter(later_ids.chain([contact.get_mailbox_id()]));
+        let branch = self.list_branch_proofs(transaction, source_id)?;
+        if !branch.iter().any(|(_, proof)| later_ids.contains(&(&proof.keys).into())) {
+            return Ok(false);
+        }
+        let mut proofs = branch.into_iter().filter(|(id, _)| !contact.has_had_mailbox(*id));
+        proofs.try_for_each(|(id, proof)| store_proof(transaction, id, proof)).map(|()| true)
+    }
+
     /// Returns whether `move_count` shows unknown moves since the last one of the named owner of `source_id` in this
     /// conversation. They led back to `source_id`, so their notices would compete with this one if it were followed first.
     fn skips_move(&self, transaction: &mut dyn Transaction, source_id: MailboxId) -> Result<bool, StoreError> {
@@ -279,6 +403,10 @@ impl MoveProof {
             }
             Some((contact, former)) if self.precedes_followed_move(transaction, source_id, &contact, &former)? => {
                 return self.replace_later_move(transaction, source_id, contact, events).map(|()| true);
+            }
+            // A notice that has not been opened yet may lead on to the link that the user added.
+            Some((_, former)) if former.departures.is_empty() => {
+                UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?
             }
             Some((contact, _)) => self.report_conflict(transaction, contact, events)?,
             None if contacts.is_empty() => return self.record_earlier_mailbox(transaction, source_id),
@@ -347,14 +475,26 @@ impl MoveProof {
         claimant_ids.push(contact.get_mailbox_id());
         self.restore_conversation(transaction, &mut contact)?;
         contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
-        for id in claimant_ids.iter().chain([&source_id]) {
+        self.detach_mailboxes(transaction, &mut contact, &claimant_ids)?;
+        FORMER_MAILBOXES.put(transaction, &source_id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
+        reattribute_later_messages(transaction, source_id)?;
+        claimant.report_conflict(transaction, contact, events)
+    }
+
+    /// Removes `claimant_ids` from the mailboxes of `contact`, reverts what they did after this move, and saves `contact`.
+    fn detach_mailboxes(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &mut ContactRecord,
+        claimant_ids: &[MailboxId],
+    ) -> Result<(), StoreError> {
+        for id in claimant_ids {
             FORMER_MAILBOXES.put(transaction, id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
             reattribute_later_messages(transaction, *id)?;
         }
         claimant_ids.iter().try_for_each(|id| FORMER_MAILBOXES.delete(transaction, id).map(drop))?;
         contact.former_mailboxes.retain(|id| !claimant_ids.contains(id));
-        contact.save(transaction)?;
-        claimant.report_conflict(transaction, contact, events)
+        contact.save(transaction)
     }
 
     /// Returns whether the proof is in the conversation with `contact`, if necessary after reverting the effects of the

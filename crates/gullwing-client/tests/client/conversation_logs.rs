@@ -980,7 +980,6 @@ async fn check_lost_phone_return(earlier_mailboxes: &[&str], thief_mailboxes: &[
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost phone was not detected")]
 async fn a_lost_phone_that_moves_away_and_back_is_a_conflict() {
     for thief_mailboxes in [&["thief"][..], &["thief", "other"]] {
         check_lost_phone_return(&[], thief_mailboxes).await;
@@ -988,7 +987,6 @@ async fn a_lost_phone_that_moves_away_and_back_is_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the moves were reported as a conflict")]
 async fn moves_that_lead_to_an_added_link_are_no_conflict() {
     for (mailboxes, has_texts) in
         [&["b", "c"][..], &["b", "d", "c"], &["b", "c", "d"]].into_iter().cartesian_product([false, true])
@@ -1032,4 +1030,27 @@ async fn moves_from_a_replaced_link_that_do_not_lead_to_the_added_link_are_a_con
         })
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone was not detected")]
+async fn a_lost_phone_that_returns_with_other_move_counts_is_a_conflict() {
+    check_lost_phone_return(&["travel", "default"], &["thief"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_return_before_the_move_of_a_restored_backup_is_no_conflict() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (restored, mut envelopes) = (bob.copy_identity(3), Vec::new());
+    for (user, mailbox) in [(&bob, "travel"), (&bob, "default"), (&restored, "new"), (&restored, "last")] {
+        move_to_mailbox(user, mailbox).await;
+        user.save_text("alice", mailbox).await;
+        envelopes.extend(take_envelopes(&network));
+    }
+    deliver_backlog(&network, &alice, &envelopes).await;
+    // The backup lacks the message from `default`, so its move does not vouch for it.
+    let has_name = ["travel", "default", "new", "last"].map(|text| find_sender(&alice, text).unwrap() == "bob");
+    assert_eq!(has_name, [true, false, true, true]);
+    let contact = get_contact(&alice, "bob");
+    assert!(contact.link == restored.get_link(Some("last")).unwrap() && !contact.has_conflict, "{contact:?}");
 }
