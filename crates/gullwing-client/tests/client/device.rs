@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use gullwing_client::routing::{DirectoryCache, Environment, Router, RoutingOptions};
 use gullwing_client::send::{OutgoingMessage, Saved, SendError, Sender};
 use gullwing_client::store::{MemoryStore, Store};
@@ -129,6 +130,16 @@ impl Device {
                 record_progress: &|| {},
             })
             .await
+    }
+
+    /// Stores the seal of the short message `id`. Its puts go to a separate network, so this device's links stay idle.
+    pub async fn store_seal(&self, id: u8) {
+        let (clock, store, rng) = (self.clock.clone(), self.store.clone(), StdRng::seed_from_u64(1));
+        let process = Self::open(TestNetwork::new(), clock, store, rng, RoutingOptions::default());
+        let token_count = self.wallet.get_token_count().unwrap();
+        process.router.connect_for_send(GuardHalf(false), false).await.unwrap();
+        assert!(process.send_bytes(id, 10).now_or_never().is_none());
+        assert_eq!(self.wallet.get_token_count().unwrap(), token_count - 1, "no seal was stored: id={id}");
     }
 
     /// Sends a short message, checks that it is stored, and returns the simulated time that it took.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::FutureExt as _;
 use gullwing_client::PollMode;
 use gullwing_client::routing::{CircuitKey, EventKind, RoutingError};
 use gullwing_client::send::{SendError, read_progress};
@@ -78,16 +77,15 @@ async fn saves_despite_every_combination_of_a_silent_guard_middle_and_storage_re
 #[tokio::test(start_paused = true)]
 async fn a_report_that_follows_the_puts_redirects_them_at_once() {
     let route = find_route().await;
-    // The unconfirmed cells of the cancelled attempt lengthen the probe's timeout in the last case.
     for (is_guard_silent, has_seal, max_duration_ms) in
-        [(false, false, 400), (true, false, 780), (false, true, 400), (true, true, 850)]
+        [(false, false, 400), (true, false, 780), (false, true, 400), (true, true, 780)]
     {
         let network = TestNetwork::new();
         let device = Device::new(&network, 2);
         device.save_message(0).await;
         if has_seal {
             // Only the puts of a stored seal leave an idle link before the status arrives.
-            assert!(device.send_bytes(1, 10).now_or_never().is_none());
+            device.store_seal(1).await;
         }
         sleep(Duration::from_secs(5)).await;
         let relays = [1, 5, 6].map(|rank| route.preference_list[rank]);

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use gullwing_ledger::report::{Query, RelayState};
 use gullwing_ledger::transaction::{Action, Decision};
+use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
@@ -136,14 +137,20 @@ fn a_restart_takes_no_time_from_a_claim_window() {
     assert_eq!(network.query_state(Query::Summary).summary.settlements, settlements);
 }
 
-/// Retires the relay `index` in lost blocks, restarts the ledger, and waits for as long as a bond can be held.
-fn assert_bond_returns_after_lost_retirement(mut network: Network, index: u32) {
-    let (mut lost, relay) = (network.clone(), Party::Relay(index));
+/// Retires `relay` in lost blocks, and restarts the ledger.
+fn restart_after_lost_retirement(network: &mut Network, relay: Party) {
+    let mut lost = network.clone();
     lost.apply_action(relay, Action::RetireRelay { relay: relay.derive_id() }).unwrap();
     lost.apply_action(relay, Action::CompleteHandOver).unwrap();
     lost.advance_time(MINUTE);
     assert!(lost.ledger.directory().find_relay(&relay.derive_id()).is_none());
     network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()));
+}
+
+/// Loses the retirement of the relay `index`, and waits for as long as a bond can be held.
+fn assert_bond_returns_after_lost_retirement(mut network: Network, index: u32) {
+    let relay = Party::Relay(index);
+    restart_after_lost_retirement(&mut network, relay);
     (0..25 * 8).for_each(|_| network.advance_time(EPOCH / 8));
     let balance = network.sum_balances([Party::Operator(index)]);
     assert_eq!(balance, network.genesis.parameters.relay_bond, "the restart undid the retirement");
@@ -151,15 +158,27 @@ fn assert_bond_returns_after_lost_retirement(mut network: Network, index: u32) {
     assert!(network.ledger.list_attestations(&validator).all(|(node, _)| node.id != relay.derive_id()));
 }
 
+/// A known issue: no directory has a trace of a relay that was never listed.
 #[test]
+#[should_panic(expected = "the restart undid the retirement")]
 fn a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed() {
+    let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(30));
+    network.register_relay(relay, Party::Operator(30));
+    restart_after_lost_retirement(&mut network, relay);
+    let reports = network.query_state(Query::Relays(KeyPrefix::from_key(relay.derive_id().0))).relays;
+    let state = reports.into_iter().next().map(|report| report.state);
+    assert_eq!(state, Some(RelayState::Retired), "the restart undid the retirement");
+}
+
+#[test]
+fn a_restart_returns_the_bond_of_a_retired_relay_that_was_never_listed() {
     let mut network = Network::new(build_plan(24));
     network.register_relay(Party::Relay(30), Party::Operator(30));
     assert_bond_returns_after_lost_retirement(network, 30);
 }
 
 #[test]
-fn a_restart_keeps_the_retirement_of_a_relay_whose_entry_has_expired() {
+fn a_restart_returns_the_bond_of_a_retired_relay_whose_entry_has_expired() {
     let mut network = Network::new(build_plan(25));
     network.attest_relays(0..4, &[(Party::Relay(0).derive_id(), false)]);
     (0..25 * 8).for_each(|_| network.advance_time(EPOCH / 8));
