@@ -6,7 +6,7 @@
 
 **Cause.** A stale directory made no poll incomplete if the guards agreed with it.
 
-**Fix.** A poll is incomplete if the next directory version was 45 s overdue at its start, an open address accepted puts after it, and that phase has k active relays
+**Fix.** A poll is incomplete if the next directory version was 45 s overdue at its start, an open address accepted puts after it, and that phase has min(k, n − k + 1) active relays
 that are not members. Reports of missing messages continue, so that an outage of the validators does not stop them.
 
 **Cost.** The client cannot distinguish that partition from an outage of the validators. If a phase has at least k more relays than a list, `receive` exits with 3 during both.

@@ -290,10 +290,19 @@ impl Router {
 
     /// Like [`Self::synchronize`], through a guard that stores neither the current epoch nor `other_epoch`.
     pub async fn synchronize_outside_storage(&self, other_epoch: Option<Epoch>) -> Result<(), RoutingError> {
+        self.0.synchronize_in_class(self.select_class_outside_storage(other_epoch)).await
+    }
+
+    /// Asks the spare of the guard of [`Self::synchronize_outside_storage`] for a newer directory.
+    pub async fn update_from_spare_guard(&self, other_epoch: Option<Epoch>) -> Result<(), RoutingError> {
+        self.0.update_from_spare_guard(self.select_class_outside_storage(other_epoch)).await
+    }
+
+    fn select_class_outside_storage(&self, other_epoch: Option<Epoch>) -> OperatorClass {
         let epochs: Vec<_> = other_epoch.into_iter().chain([self.get_current_epoch()]).collect();
         let phase = self.genesis().parameters.calendar.select_forwarding_phase(self.now(), &epochs);
         let phase = phase.expect("two epochs exclude at most two phases");
-        self.0.synchronize_in_class(OperatorClass { phase, direction: Direction::Receive }).await
+        OperatorClass { phase, direction: Direction::Receive }
     }
 
     /// Asks guards other than the receive guard for a newer directory, which that guard may lack or withhold.

@@ -74,6 +74,15 @@ impl Client {
         matches!(result, Ok(Ok(())))
     }
 
+    /// Asks the spare of the guard of [`Self::synchronize_router`] for a newer directory, for at most `max_duration`.
+    pub(super) async fn update_from_spare_guard(&self, max_duration: Duration) -> Result<(), StoreError> {
+        let update = Box::pin(self.router().update_from_spare_guard(self.find_due_epoch()?));
+        if let Ok(Err(error)) = timeout(max_duration, update).await {
+            tracing::debug!(%error, "polling with an overdue directory");
+        }
+        Ok(())
+    }
+
     /// Returns the epoch of the deferred visit that a poll would make first now, if one is due.
     fn find_due_epoch(&self) -> Result<Option<Epoch>, StoreError> {
         let visits = self.list_deferred_visits()?;

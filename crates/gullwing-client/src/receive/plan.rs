@@ -195,13 +195,15 @@ impl Plan {
         relays.filter(|&relay| self.directory.get_relay(relay).is_some_and(RelayEntry::has_handed_over))
     }
 
-    /// Returns whether a directory that is newer than this plan's could have let k other relays accept puts.
+    /// Returns whether a directory that is newer than this plan's could have let other relays hide a message.
     pub(super) fn may_have_unknown_holders(&self) -> bool {
         let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase == self.address.epoch.phase());
         let relays = classes.flat_map(|class| self.directory.get_active_relays(class));
         let mut other_relays = relays.filter(|relay| !self.placement.members.contains(relay));
-        self.directory.timestamp() < self.get_put_cutoff()
-            && other_relays.nth(usize::from(self.coding().required_count) - 1).is_some()
+        let Coding { required_count, fragment_count } = self.coding();
+        // With n - k + 1 other holders, only k - 1 are members, whose silence a poll tolerates.
+        let min_count = required_count.min(fragment_count - required_count + 1);
+        self.directory.timestamp() < self.get_put_cutoff() && other_relays.nth(usize::from(min_count) - 1).is_some()
     }
 
     /// Examines the inactive members that have no final response, and are not `is_listed`.

@@ -35,14 +35,14 @@ impl Client {
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        let (started_at, deadline) = (Instant::now(), compute_deadline(timeout));
+        let deadline = compute_deadline(timeout);
         let mut reception = std::pin::pin!(maybe_done(self.receive_and_search_gaps(mode, timeout)));
         // A waiting notice of a move must redirect the pending messages before they go to the former mailbox.
         timeout_at(compute_deadline(timeout / 2), &mut reception).await.ok();
         let outbox_timeout = deadline.saturating_duration_since(Instant::now());
         let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
         let mut report = reception.take_output().expect("the reception has ended")?;
-        if report.is_complete && self.may_have_unknown_holders(started_at)? {
+        if report.is_complete && report.is_directory_overdue {
             report.is_complete = false;
             report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
         }
@@ -121,6 +121,7 @@ impl Client {
             Ok(None) => return Ok((PollReport::new_complete(), is_routine)),
             Err(_elapsed) => return Ok((PollReport::default(), is_routine)),
         };
+        let started_at = Instant::now();
         // A follower stays online and makes each deferred visit at its own time, however rare its polls are.
         let is_following = self.receive_state().deliveries.has_follower();
         let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
@@ -129,7 +130,11 @@ impl Client {
         for needs_synchronization in [!is_routine, true] {
             let is_synchronized =
                 !needs_synchronization || self.synchronize_router(limit.get_remaining_time() / 2).await;
+            if is_synchronized && !is_routine && self.may_have_unknown_holders(started_at)? {
+                self.update_from_spare_guard(limit.get_remaining_time() / 4).await?;
+            }
             report.is_complete = is_synchronized || is_routine;
+            report.is_directory_overdue = self.may_have_unknown_holders(started_at)?;
             let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
             report = report.merge(round.fetch_messages(limit).await?);
             if report.answer_count > 0 {
@@ -137,6 +142,8 @@ impl Client {
             }
             is_narrow = round.is_narrow();
             if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {
+                // A directory that arrived during the round has added no relay to ask.
+                report.is_directory_overdue &= self.may_have_unknown_holders(started_at)?;
                 break;
             }
         }
@@ -144,7 +151,7 @@ impl Client {
             report = report.merge(self.run_urgent_visits(|_| is_polling_rarely, limit.get_remaining_time()).await?);
         }
         report.is_complete &= is_routine || !self.has_skipped_address()?;
-        if report.is_complete {
+        if report.is_complete && (is_routine || !report.is_directory_overdue) {
             permit.record_completion();
         }
         Ok((report, is_narrow))

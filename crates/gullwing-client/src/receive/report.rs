@@ -31,7 +31,10 @@ pub struct PollReport {
     /// Whether every message that was saved before the poll is delivered or pending. It is false for a routine poll
     /// that asked only the first relays, which learn of a message at other relays some seconds after its save.
     pub is_complete: bool,
-    /// If too few of the relays that the poll needed answered, when the first message that it may have missed expires.
+    /// Whether the poll used an overdue directory, so that a message may be at relays that it did not ask.
+    pub is_directory_overdue: bool,
+    /// If too few of the relays that the poll needed answered, or it is not routine and `is_directory_overdue`, when
+    /// the first message that it may have missed expires.
     pub retry_deadline: Option<Timestamp>,
     /// How many relays answered at all. If none did and there is a `retry_deadline`, the network is unreachable.
     pub answer_count: usize,
@@ -48,6 +51,7 @@ impl PollReport {
         self.delivered.extend(other.delivered);
         self.missing.extend(other.missing);
         self.is_complete &= other.is_complete;
+        self.is_directory_overdue |= other.is_directory_overdue;
         self.answer_count += other.answer_count;
         self
     }

@@ -322,7 +322,7 @@ async fn a_resend_after_a_move_hides_no_missing_message() {
     let (_network, alice, bob, id) = lose_texts_before_move().await;
     alice.mint_tokens(1);
     alice.resend_message(id, TIMEOUT).await.unwrap();
-    assert_eq!(list_missing_ids(&bob).await.len(), 2);
+    assert_eq!(list_missing_ids_of_two_polls(&bob).await.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -336,8 +336,14 @@ async fn a_failed_resend_after_a_key_change_delays_no_missing_report() {
         alice.resend_message(id, TIMEOUT).await.unwrap_err();
         let lost_id = lose_text(&network, &alice, "lost").await;
         alice.save_text("bob", "last").await;
-        assert!(list_missing_ids(&bob).await.contains(&Some(lost_id)));
+        let ids = if is_replaced { list_missing_ids(&bob).await } else { list_missing_ids_of_two_polls(&bob).await };
+        assert!(ids.contains(&Some(lost_id)));
     }
+}
+
+/// With two mailboxes, the poll that reveals a gap reports it only if the random deferral of its search is short.
+async fn list_missing_ids_of_two_polls(user: &User) -> Vec<Option<MessageId>> {
+    [list_missing_ids(user).await, list_missing_ids(user).await].concat()
 }
 
 #[tokio::test(start_paused = true)]
@@ -686,6 +692,7 @@ pub async fn deliver_backlog(network: &TestNetwork, recipient: &User, envelopes:
         let relays = network.genesis.directory.relays.iter().map(|relay| relay.index);
         let other_relays = Vec::from_iter(relays.filter(|relay| !holders.contains(relay)));
         network.set_storage_fault(&other_relays, StorageFault::RefusesFetches);
+        network.publish_directory(&[]);
         assert!(!recipient.run_poll(Full).await.is_complete);
     }
     network.set_storage_fault(&[], StorageFault::RefusesFetches);

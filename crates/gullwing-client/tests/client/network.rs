@@ -149,11 +149,16 @@ fn build_node(seed: u8) -> (NodeDescriptor, OnionSecret) {
 impl TestNetwork {
     /// Creates a network at noon of [`FIRST_EPOCH`].
     pub fn new() -> Self {
+        Self::with_parameters(|_| {})
+    }
+
+    /// Like [`Self::new`], after `change_parameters` got the default parameters.
+    pub fn with_parameters(change_parameters: impl FnOnce(&mut Parameters)) -> Self {
         let (relays, relay_secrets): (Vec<_>, Vec<_>) = (0..RELAY_COUNT).map(build_node).unzip();
         let ((issuer, issuer_secret), (validator, _)) = (build_node(RELAY_COUNT), build_node(RELAY_COUNT + 1));
         let calendar = Calendar::new(Timestamp(0), DAY.as_millis() as u64);
         let keys = vec![TOKEN_SIGNER.public_key().clone()];
-        let plan = GenesisPlan {
+        let mut plan = GenesisPlan {
             parameters: Parameters { group_count: 128, preference_list_length: 10, ..Parameters::new(calendar) },
             timestamp: calendar.get_start(FIRST_EPOCH) + DAY / 2,
             group_key: GroupKey(get_group_secret().sk_to_pk().to_bytes()),
@@ -166,6 +171,7 @@ impl TestNetwork {
             issuers: vec![FoundingIssuer { node: issuer, keys, escrow: 1000, balance: 0 }],
             treasury: 0,
         };
+        change_parameters(&mut plan.parameters);
         let genesis = Arc::new(build_genesis(plan).unwrap());
         let state = NetworkState {
             faults: Faults::default(),

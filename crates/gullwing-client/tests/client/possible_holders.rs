@@ -1,11 +1,13 @@
 //! Polls for messages that repair has moved, or whose holders are not listed as active.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_client::PollMode::{Full, Immediate, Routine};
+use gullwing_client::PollMode::{self, Full, Immediate, Routine};
 use gullwing_client::PollReport;
 use gullwing_protocol::directory::OnionKey;
 use gullwing_protocol::directory::{Direction, OperatorClass, RelayIndex};
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::{Placement, compute_placement_group};
 use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
@@ -15,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::assert_acknowledged;
-use crate::user::{TIMEOUT, User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 pub fn get_placement(network: &TestNetwork, user: &User) -> Placement {
     let address = user.get_link(None).unwrap().keys.derive_address(&user.network_id(), FIRST_EPOCH);
@@ -197,6 +199,90 @@ async fn a_poll_is_incomplete_just_after_a_partition_from_the_validators() {
 async fn a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval() {
     let report = poll_in_partition(Duration::from_secs(50)).await;
     assert!(!report.is_complete, "a complete poll missed a message before the next directory was due");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_that_arrives_after_the_listing_does_not_make_the_poll_complete() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let old_directory = network.lock().nodes.directory.clone();
+    let directory = network.publish_directory(&get_placement(&network, &bob).preference_list);
+    alice.import_directory(&directory.encode_file()).unwrap();
+    alice.save_text("bob", "hello").await;
+    network.lock().faults.is_device_offline = true;
+    bob.mint_tokens(1);
+    bob.send("alice", b"pending", TIMEOUT).await.unwrap();
+    network.lock().faults.is_device_offline = false;
+    sleep(Duration::from_mins(10)).await;
+    let directory = network.publish_directory(&[]);
+    network.lock().nodes.directory = old_directory;
+    // Slow send guards make the retry of the outbox outlast the listing.
+    let guards = network.genesis.directory.relays.iter().filter(|relay| relay.class.direction == Direction::Send);
+    network.lock().faults.handshake_delays = guards.map(|relay| (relay.index, Duration::from_secs(5))).collect();
+    let install_directory = async {
+        sleep(Duration::from_secs(4)).await;
+        bob.import_directory(&directory.encode_file()).unwrap();
+    };
+    let (report, ()) = tokio::join!(bob.run_poll(Full), install_directory);
+    assert!(report.delivered.is_empty() && !report.is_complete && report.retry_deadline.is_some(), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_with_an_overdue_directory_is_incomplete_if_three_of_six_holders_may_be_beyond_the_list() {
+    for (other_count, is_complete) in [(2, true), (3, false)] {
+        let network = TestNetwork::with_parameters(|parameters| {
+            parameters.coding = Coding { required_count: 4, fragment_count: 6 };
+            parameters.preference_list_length = 12;
+        });
+        let bob = User::new(&network, 2);
+        let members = get_placement(&network, &bob).members;
+        let relays = network.genesis.directory.relays.iter().filter(|relay| relay.class.phase == FIRST_EPOCH.phase());
+        let other_relays: Vec<_> = relays.map(|relay| relay.index).filter(|relay| !members.contains(relay)).collect();
+        bob.import_directory(&network.publish_directory(&other_relays[other_count..]).encode_file()).unwrap();
+        network.set_silent_relays(&members[..3]);
+        sleep(Duration::from_mins(3)).await;
+        let report = bob.run_poll(Full).await;
+        assert_eq!(report.is_complete, is_complete, "other_count={other_count}: {report:?}");
+    }
+}
+
+/// Polls 3 minutes after a first poll, whose guard has had no directory since if `is_lagging`. Returns the report and
+/// the other guards that were dialed.
+async fn poll_after_three_minutes(mode: PollMode, is_lagging: bool) -> (PollReport, BTreeSet<RelayIndex>) {
+    let (network, _alice, bob) = create_conversation();
+    assert!(bob.run_poll(Full).await.is_complete);
+    bob.suspend();
+    let guard = network.lock().nodes.observations.last().unwrap().guard;
+    let old_directory = network.lock().nodes.directory.clone();
+    network.lock().faults.stale_directories.extend(is_lagging.then_some((guard, old_directory)));
+    sleep(Duration::from_mins(3)).await;
+    network.publish_directory(&[]);
+    network.lock().connections.clear();
+    network.lock().hellos.clear();
+    let report = bob.run_poll(mode).await;
+    let receive_relays = list_receive_forwarders(&network);
+    let state = network.lock();
+    assert!(state.nodes.observations.iter().all(|observation| observation.guard == guard), "a spare got a request");
+    let mut guards: BTreeSet<_> = state.connections.iter().chain(&state.hellos).copied().collect();
+    assert!(guards.iter().all(|guard| receive_relays.contains(guard)), "another class was dialed: guards={guards:?}");
+    guards.remove(&guard);
+    (report, guards)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_is_complete_although_the_directory_of_its_guard_lags_by_three_minutes() {
+    for mode in [Full, Immediate] {
+        let (report, other_guards) = poll_after_three_minutes(mode, true).await;
+        assert!(report.is_complete, "{mode:?}: {report:?}");
+        assert_eq!(other_guards.len(), 1, "{mode:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_was_only_offline_asks_no_other_guard_for_the_directory() {
+    for mode in [Routine, Full, Immediate] {
+        let (report, other_guards) = poll_after_three_minutes(mode, false).await;
+        assert_eq!((report.retry_deadline, other_guards), (None, BTreeSet::new()), "{mode:?}");
+    }
 }
 
 /// Returns the relays from which the polls of [`FIRST_EPOCH`] take their guards and middles.

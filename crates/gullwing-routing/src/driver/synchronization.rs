@@ -64,6 +64,15 @@ impl Shared {
         self.update_from_guards(&statuses).await
     }
 
+    /// Takes the directory of the spare of the first working guard of `class`, if it is newer.
+    pub async fn update_from_spare_guard(&self, class: OperatorClass) -> Result<(), RoutingError> {
+        let set = GuardSet::new(class, self.read_context(|context| context.guard_half));
+        let link_id = self.wait_for_status(set, 1, |_, _| false).await?.link_id;
+        let guard = self.read_context(|context| context.links.get_link(link_id).map(|link| link.guard));
+        let guard = guard.ok_or(RoutingError::Timeout)?;
+        self.update_directory(self.wait_for_other_status(set, 1, &[guard], |_, _| true).await?).await
+    }
+
     /// Takes the time and the directory from several guards.
     pub(super) async fn compare_guards(&self) -> Result<(), RoutingError> {
         self.update_from_guards(&self.compare_clocks().await?).await

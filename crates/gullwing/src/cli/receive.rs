@@ -144,7 +144,7 @@ impl MessagePrinter {
              before {}",
             format_time(deadline)
         );
-        Ok(report_incomplete_poll("too few relays answered", deadline))
+        Ok(report_incomplete_poll(describe_incomplete_poll(report), deadline))
     }
 
     async fn follow_mailboxes(&mut self) -> anyhow::Result<()> {
@@ -228,6 +228,10 @@ async fn repeat_poll(
     Ok(None)
 }
 
+fn describe_incomplete_poll(report: &PollReport) -> &'static str {
+    if report.is_directory_overdue { "no current relay directory arrived in time" } else { "too few relays answered" }
+}
+
 fn report_incomplete_poll(cause: &str, retry_deadline: Timestamp) -> ExitCode {
     let time = format_time(retry_deadline);
     eprintln!("warning: {cause}, so more messages may be waiting: try again before {time}, when the oldest expires");
@@ -271,6 +275,13 @@ fn describe_wait(OverlapWait { duration, may_deliver_messages }: OverlapWait) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reports_an_overdue_directory_as_the_cause_of_an_incomplete_poll() {
+        let report = PollReport { is_directory_overdue: true, ..PollReport::default() };
+        assert!(describe_incomplete_poll(&report).contains("directory"));
+        assert!(!describe_incomplete_poll(&PollReport::default()).contains("directory"));
+    }
 
     #[tokio::test]
     async fn counts_the_answers_of_a_poll_that_delivered_before_the_connection_was_lost() {
