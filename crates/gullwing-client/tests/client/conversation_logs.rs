@@ -341,6 +341,15 @@ async fn a_failed_resend_after_a_key_change_delays_no_missing_report() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gap was left to the next poll")]
+async fn the_poll_that_reveals_a_gap_reports_it_with_two_mailboxes() {
+    let (_network, alice, bob, id) = lose_texts_before_move().await;
+    alice.mint_tokens(1);
+    alice.resend_message(id, TIMEOUT).await.unwrap();
+    assert_eq!(list_missing_ids(&bob).await.len(), 2, "the gap was left to the next poll");
+}
+
 /// With two mailboxes, the poll that reveals a gap reports it only if the random deferral of its search is short.
 async fn list_missing_ids_of_two_polls(user: &User) -> Vec<Option<MessageId>> {
     [list_missing_ids(user).await, list_missing_ids(user).await].concat()

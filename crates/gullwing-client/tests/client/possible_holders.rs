@@ -278,6 +278,24 @@ async fn a_poll_is_complete_although_the_directory_of_its_guard_lags_by_three_mi
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "two lagging guards made the poll incomplete")]
+async fn a_poll_is_complete_although_its_guard_and_the_spare_lag() {
+    let (network, _alice, bob) = create_conversation();
+    let old_directory = network.lock().nodes.directory.clone();
+    sleep(Duration::from_mins(3)).await;
+    assert!(bob.run_poll(Full).await.is_directory_overdue);
+    bob.suspend();
+    let (connections, hellos) = {
+        let state = network.lock();
+        (state.connections.clone(), state.hellos.clone())
+    };
+    let guards = connections.into_iter().chain(hellos);
+    network.lock().faults.stale_directories = guards.map(|guard| (guard, old_directory.clone())).collect();
+    network.publish_directory(&[]);
+    assert!(bob.run_poll(Full).await.is_complete, "two lagging guards made the poll incomplete");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_device_that_was_only_offline_asks_no_other_guard_for_the_directory() {
     for mode in [Routine, Full, Immediate] {
         let (report, other_guards) = poll_after_three_minutes(mode, false).await;
