@@ -9,3 +9,5 @@
 **Fix.** Its timeout restarts with progress, and a poll is incomplete while k active holders of an envelope have not confirmed its tombstone.
 
 **Test.** `acknowledgements::a_poll_is_incomplete_while_the_holders_can_rebuild_a_delivered_message`.
+
+**Cost.** `receive` takes longer behind limited relays, and exits with 3 if they confirm too few tombstones.

@@ -5,3 +5,4 @@
 - Cause: the relays' session ids, which order simultaneous datagrams, and the relays that a node asks for the committee were drawn from unseeded generators. Each run therefore lost other packets.
 - Fix: both follow the seed. The budget and the seed are unchanged.
 - Test: that test now runs the simulation twice and compares the counts.
+- Cost: None: only a test changed.

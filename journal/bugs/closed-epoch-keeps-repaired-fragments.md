@@ -9,3 +9,5 @@
 **Fix.** When k queued acknowledgements of an envelope name inactive relays, the first n relays of the list get its tombstone too. They get no receipt.
 
 **Test.** `acknowledgements::erases_the_repaired_fragments_of_holders_that_left_before_their_acknowledgements`.
+
+**Cost.** Up to n more tombstone requests for such an envelope.

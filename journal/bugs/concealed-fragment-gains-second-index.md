@@ -12,3 +12,5 @@ looks to the sender and to every holder like one whose put was lost, so any rule
 The relay gains only ciphertext.
 
 **Test.** `a_relay_that_conceals_its_fragment_obtains_no_second_index`, expected to fail.
+
+**Cost.** None: the bug is open.

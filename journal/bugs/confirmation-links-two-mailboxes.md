@@ -5,3 +5,4 @@
 - Cause: Acceptance was per contact.
 - Fix: It is per endpoint.
 - Test: `moves::a_message_to_another_mailbox_does_not_stop_confirmations`, which failed without the fix.
+- Cost: A confirmation, and its token, per endpoint.

@@ -5,3 +5,4 @@
 - Cause: The first failed write ended the connection's task, with requests unread.
 - Fix: A failed write ends only the output.
 - Test: `daemon::runs_every_request_of_a_closed_connection`.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

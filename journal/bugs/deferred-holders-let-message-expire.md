@@ -25,3 +25,5 @@ Asking it at once links the two addresses, and asking it later needs the device.
 
 **Tests.** `possible_holders::a_catch_up_that_is_interrupted_at_its_wait_delivers_every_message`, expected to fail.
 `catch_up::reports_each_message_that_an_interrupted_catch_up_saw_as_missing_after_its_expiry` passes.
+
+**Cost.** None: the bug is open.

@@ -5,3 +5,4 @@
 - Cause: The idempotency record and the event log were not part of the deletion.
 - Fix: Both are erased with the message. The first fix missed the relays of notices and confirmations, which any deletion now erases.
 - Test: `outbox::a_deleted_message_leaves_no_hash_of_its_text_and_no_relays`.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -5,3 +5,4 @@
 - Cause: Its number was freed and its id forgotten, so the checksum of its range could not be verified.
 - Fix: The number of a sealed message is never freed.
 - Test: `conversation_logs::a_deleted_pending_message_that_arrives_blocks_no_confirmation`.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -9,3 +9,5 @@
 **Fix.** The window starts one epoch earlier. The added members are unpaid unless they are listed again, so stored blocks replay unchanged.
 
 **Test.** `possible_holders::keeps_an_epoch_open_for_holders_that_left_when_its_oldest_valid_key_was_published`.
+
+**Cost.** Polls ask more relays, and those may be unpaid.

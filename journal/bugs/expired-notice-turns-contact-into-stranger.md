@@ -5,3 +5,4 @@
 - Cause: Each notice was sent once.
 - Fix: Unacknowledged notices are repeated once per epoch of writing, for one token each.
 - Test: `moves::a_contact_follows_moves_whose_notices_expired`, not run without the fix.
+- Cost: A token per repeated notice.

@@ -5,3 +5,4 @@
 - Cause: The new number of a message that had once been saved was never released.
 - Fix: A withdrawal releases any pending number. The migration releases those that are in no outbox record.
 - Test: `conversation_logs::a_failed_resend_after_a_key_change_delays_no_missing_report`.
+- Cost: A migration of the client's store.

@@ -9,3 +9,5 @@
 **Fix.** They count only after a single visit has had enough of them. A migration clears the stored ones. An incomplete poll is therefore repeated in full. Keeping them until the directory changes was rejected, because repair also runs without validators.
 
 **Test.** `possible_holders::finds_fragments_that_were_repaired_at_relays_with_a_final_response`. `no_sequence_of_partial_polls_and_repairs_hides_a_message` has 40 seeds.
+
+**Cost.** An incomplete poll is repeated in full.

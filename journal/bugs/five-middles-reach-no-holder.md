@@ -8,3 +8,5 @@ The circuit now moves to the next guard in that case, but only if too few storag
 the client. `a_send_leaves_five_middles_that_respond_but_reach_too_few_storage_relays` failed without that.
 
 That test was once reported to fail, without a log. It then passed 3,000 runs on a loaded machine, and 400 more had identical paths, byte counts and simulated times.
+
+Cost: A send tries more middles before it gives up.

@@ -5,3 +5,4 @@
 - Cause: Only the library's loop retried store errors.
 - Fix: The printer keeps its events and retries each second.
 - Test: `output_faults::a_follower_prints_its_backlog_after_a_writer_has_outlasted_the_lock_timeout`.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

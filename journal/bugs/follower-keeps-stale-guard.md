@@ -9,3 +9,5 @@
 **Fix.** Every round does, once per 60 directory intervals. It asks the two send guards, since the guards of the third phase store the previous epoch.
 
 **Test.** `possible_holders::takes_the_directory_from_other_guards_if_that_of_the_receive_guard_is_stale`.
+
+**Cost.** Two directory requests per 60 intervals while the directory is stale.

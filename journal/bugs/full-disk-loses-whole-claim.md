@@ -8,3 +8,5 @@ end of the claim window. `/health` was 200.
 **Fix.** The claim reads the log and then the journal. `/health` reports a failed checkpoint or maintenance run.
 
 **Test.** `claims_the_receipts_that_a_full_disk_keeps_in_the_journal`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -11,3 +11,5 @@
 **Wrong guess.** Closing only after one visit has had enough final responses is not sufficient. That visit can leave an envelope pending, whose third holder then retires.
 
 **Test.** `possible_holders::finds_fragments_that_unread_holders_handed_over_to_relays_with_a_final_response`.
+
+**Cost.** A hand-over during a listing repeats the poll of that address.

@@ -5,3 +5,4 @@
 - Cause: The bodies of its first parts were erased, while their envelopes still counted as opened. `contact remove` had the same mistake.
 - Fix: The erasure forgets the withheld envelopes, so the next poll opens them again.
 - Test: `long_messages::a_message_that_is_saved_after_the_erasure_of_its_first_part_arrives`.
+- Cost: The withheld envelopes are fetched again.

@@ -9,3 +9,5 @@ refused and were dropped, and two were too few. Every round tried the same set. 
 **Fix.** A candidate leaves out the holders that the helpers' checks exclude.
 
 **Tests.** `holders_that_retire_together_hand_over_to_three_spare_relays` and `a_barred_holder_does_not_stop_a_repair_by_the_others`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

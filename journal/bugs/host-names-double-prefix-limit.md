@@ -13,3 +13,5 @@ Fix: a literal address is exempt only in a prefix without host names, which the 
 
 Not a bug: 0.1.0 had no limit, so an upgraded network can list more than 8 relays in one prefix. One with a host name that was unlisted can be refused on
 its return while 8 others are there. That is the limit of O3 and docs/directory.md, and 5404910 has the same refusal.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

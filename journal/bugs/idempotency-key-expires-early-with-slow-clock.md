@@ -5,3 +5,4 @@
 - Cause: The key's epoch came from an uncorrected clock.
 - Fix: A key lasts for the retention of its last saved message.
 - Test: `outbox::an_idempotency_key_lasts_as_long_as_its_message`.
+- Cost: Idempotency keys are stored for longer.

@@ -10,3 +10,5 @@
 
 **Tests.** `long_messages::the_poll_that_delivers_a_later_seal_erases_the_parts_of_the_earlier_one` and
 `acknowledges_the_parts_of_an_abandoned_seal_once_its_epoch_is_closed`, which now allows one poll in place of two.
+
+**Cost.** One more deferred visit.

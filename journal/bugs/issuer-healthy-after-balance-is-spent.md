@@ -10,3 +10,5 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: `/health` fails once the escrow is below one batch of 4. Up to 3 tokens of escrow stay unused. Test:
 `is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch`.
+
+Cost: Up to 3 tokens of escrow stay unused.

@@ -8,3 +8,5 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: the journal keeps the error of its last write, and `/health` reports it. Each checkpoint repeats a failed write, so health returns
 without a request. Test: `is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch`.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

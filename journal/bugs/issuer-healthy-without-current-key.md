@@ -15,3 +15,5 @@ Fix: `/health` checks the private half of the key that clients select, and the i
 epoch. The outage itself stays. A client that fell back to an older key on the issuer's word would let the issuer mark that client's tokens.
 
 Test: `is_unhealthy_without_the_private_half_of_the_current_key`.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

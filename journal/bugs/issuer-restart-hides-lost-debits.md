@@ -14,3 +14,5 @@ checkpoint and its confirmation.
 
 Tests: `reports_lost_debits_after_it_signed_and_restarted_without_validators`,
 `compares_a_checkpoint_only_with_the_debits_of_its_own_and_earlier_runs`.
+
+Cost: A new format of the issuer's journal.

@@ -14,3 +14,5 @@ Fix: a founder at its founding address is exempt at its first probe. Test: `acce
 
 A later relay of 0.1.0 whose host name resolves into a full prefix is still refused once it was unlisted. Exempting every relay that was
 ever listed would let a host name move into a full prefix at each restart of a validator.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

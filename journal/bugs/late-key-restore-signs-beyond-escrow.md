@@ -5,3 +5,5 @@ account, so the lost debits were not charged to it. Every unexpired key now has 
 
 The same tester saw `/health` return 200 for a restored file that the issuer had not loaded. The check now loads it.
 Test of both: `signs_with_a_key_file_that_returns_while_no_validator_runs`.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -12,3 +12,5 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: the start does not wait for a node that the ledger shows as retired, suspended or removed, and a relay may exit with 0. Test:
 `resumes_without_a_retired_relay_an_ejected_relay_and_a_suspended_issuer`.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -11,3 +11,5 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: the start fails, before it changes `nodes.json`, if a node's data directory is locked. Test:
 `refuses_to_start_while_a_node_of_an_earlier_start_runs`.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

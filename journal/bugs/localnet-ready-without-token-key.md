@@ -10,3 +10,5 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: `ready` waits until every relay has a directory that lists a valid key. Test:
 `is_ready_after_the_expiry_of_every_token_key_only_once_the_relays_list_a_new_one`.
+
+Cost: `localnet` is ready later.

@@ -6,3 +6,4 @@
 - Fix: The complete poll that ends the backlog checks every recent message of a forked conversation against that chain.
 - Test: `conversation_logs::a_lost_phone_takes_no_sequence_number_of_an_unfetched_message`.
 - Limit: a line that was printed before that poll ended keeps the name. The history is corrected.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

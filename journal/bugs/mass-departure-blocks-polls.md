@@ -28,3 +28,5 @@ failed guards, so the traced recipients also needed the overload. That is [fixed
 
 **Not shown.** That the remaining messages arrive once the starvation ends. The other losses were not traced, and no run had an idle machine.
 A poll that waits for silent storage relays, not for acknowledgements, also keeps its slot of the poll gate.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

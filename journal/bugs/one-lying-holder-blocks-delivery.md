@@ -13,3 +13,5 @@
 **Failed attempts.** The first version of the test also passed without the fix. Its pages had 1,100 fragments, of which the client reads 1,024, so the
 flood ended after one page. Pages of 750 were too short, because the fourth page that does not advance ends a listing. The message must also have
 arrived in the full form, since compact fragments have their own limit.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -9,3 +9,5 @@
 **Fix.** Polls use the other phase that does not store the epoch, and defer the relays that would have two roles.
 
 **Test.** `possible_holders::polls_through_another_phase_if_the_receive_class_has_one_relay`.
+
+**Cost.** Such polls can wait for deferred relays.

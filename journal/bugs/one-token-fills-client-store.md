@@ -9,3 +9,5 @@
 **Fix.** A relay that has served several indexes of an opened envelope can serve no more of that token in the same visit. With one index each, fewer than k relays open nothing.
 
 **Test.** `pending_floods::one_holder_with_one_token_cannot_fill_the_store_with_undecryptable_envelopes`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

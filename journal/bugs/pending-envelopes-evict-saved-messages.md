@@ -10,3 +10,5 @@ fragment in a low range was dropped on arrival, before the next holder's page co
 **Fix.** The visit enforces the limit after each commit, and first drops the envelopes that its running listings cannot complete.
 
 **Test.** `pending_floods::delivers_every_message_among_more_pending_envelopes_than_fit_in_memory`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -9,3 +9,5 @@
 **Fix.** It asks every active member. The first version still failed for a routine poll with an old directory, which did not start a second round for members that it had not known.
 
 **Test.** `possible_holders::asks_repair_targets_that_are_no_longer_on_the_list`.
+
+**Cost.** A full poll asks more relays.

@@ -7,3 +7,5 @@
 **Fix.** It counts the answers of all its polls, and a delivery as an answer, so it exits with 3.
 
 **Test.** `cli::receive::tests::counts_the_answers_of_a_poll_that_delivered_before_the_connection_was_lost`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

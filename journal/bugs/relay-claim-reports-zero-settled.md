@@ -9,3 +9,5 @@ Found by a model tester. Line numbers are those of 5404910.
 
 Fix: `relay claim` always reads the ledger, and fails if it cannot. For a relay that the ledger no longer has, `settled_credit` is `null`
 and the text points to the operator's account. Test: `relay_claim_reports_no_settled_credit_that_it_has_not_read`.
+
+Cost: `relay claim` needs the ledger, and `settled_credit` can be `null`.

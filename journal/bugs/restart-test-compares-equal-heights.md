@@ -5,3 +5,4 @@
 - **Cause, by reading:** The test waited for the block after one validator's certified height. If that validator was one block behind, this was
   the block that the test had already read, and the assertion requires a later one. The failure printed no values, so this is not confirmed.
 - **Fix:** The test also waits for a later block than the one it read, and prints both states. Its assertion is unchanged.
+- Cost: None: only a test changed.

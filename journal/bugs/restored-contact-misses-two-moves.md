@@ -8,3 +8,4 @@
 - A second run of that history showed that the contact stopped at the acknowledged mailbox if it had seen the next move as a stranger's. A stranger's
   repeated proof now stays pending, and moves a named contact that reaches its source: `a_restored_contact_follows_the_moves_that_it_has_seen_as_a_strangers`.
 - Limit: if the restored contact first writes after the retired mailbox has stopped receiving, nothing shows that it needs a notice.
+- Cost: A token per delayed notice.

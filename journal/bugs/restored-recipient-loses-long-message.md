@@ -9,3 +9,5 @@
 **Fix.** Acknowledgements wait for the last part in that mailbox, or for the close of the epoch. A stored cursor lets short polls get past the withheld parts. Relays are paid later, and polls refetch those parts meanwhile.
 
 **Test.** The module `long_messages`.
+
+**Cost.** Relays are paid later, and polls fetch the withheld parts again.

@@ -7,3 +7,5 @@
 **Fix.** A relay whose entry shows a hand-over erases whatever fragments it has.
 
 **Test.** `a_relay_that_is_restored_after_its_hand_over_erases_its_fragments`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -5,3 +5,4 @@
 - Cause: A message got the generation that was current at its arrival.
 - Fix: Each record has its predecessor and its time. After a fork, branches are merged by time, and a message still follows its predecessor.
 - Test: `conversation_logs::every_arrival_order_gives_the_same_history_reports_and_confirmations`.
+- Cost: Two more fields per history record.

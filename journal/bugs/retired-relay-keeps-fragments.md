@@ -10,3 +10,5 @@ has expired.
 
 **Tests.** `a_retired_relay_has_erased_its_fragments`, which failed without the fix, and
 `erases_expired_records_while_it_claims_for_a_stopped_relay`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

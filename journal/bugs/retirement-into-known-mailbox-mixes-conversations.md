@@ -6,3 +6,4 @@
 - Fix: A header acknowledges, and is applied to, every conversation that shares both mailboxes. Checksums tell them apart.
 - Test: `conversation_logs::replies_confirm_both_conversations_after_a_retirement_into_a_known_mailbox`.
 - Replies still appear under the name of the conversation that was last written to. Both names stand for one mailbox.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -5,3 +5,4 @@
 - Cause: A proof waited for the missing move only if it had the higher move count.
 - Fix: A difference of two or more in either direction waits for the complete poll, which then orders or reports the moves.
 - Test: `conversation_logs::a_return_and_a_later_move_are_no_conflict`.
+- Cost: A real conflict of this form is reported only after a complete poll.

@@ -18,3 +18,5 @@ search for the committee already downloaded the newer directory from other relay
 **Test.** `relay_operation::holders_that_return_with_an_old_directory_help_to_repair_without_validators`. It replaces an
 expected-to-fail test whose harness had no source of directories. Its first version passed without the fix, probably because
 holders that start one by one see each other as missing, so it also checks their directories.
+
+**Cost.** An exhaustive scan for each such member.

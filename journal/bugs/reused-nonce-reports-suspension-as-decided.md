@@ -10,3 +10,5 @@ Fix: the ledger rejects a vote for a decided suspension, resumption, mirror list
 A late vote for a decision that still holds succeeds as before. A repeated `grant` says that it was paid before.
 
 Tests: `reports_no_decision_for_a_suspension_with_a_used_nonce`, `refuses_a_vote_for_a_decision_that_a_later_one_has_replaced`.
+
+Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -12,3 +12,5 @@ stop no scan, and a retiring relay scans on until it finds a token that needs it
 
 Apart from this limit, an issuer's used share skips only its own tokens: `an_issuer_over_its_share_does_not_stop_the_repair_of_another`
 passed before the fix too.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -10,3 +10,5 @@ the timers of the attempts, but not that deadline. Seven of ten fetches failed b
 **Fix.** The condition that extends an attempt's timer also postpones the deadline of its request.
 
 **Test.** `slow_links::the_timeout_of_an_immediate_poll_restarts_with_each_envelope`, which now requires a complete poll and all 150 receipts.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -9,3 +9,5 @@
 **Fix.** It no longer counts, and the client asks two other guards for a newer directory. One liar cannot make a poll incomplete that way.
 
 **Test.** `possible_holders::a_poll_is_incomplete_if_its_directory_lacks_the_issuer_key_of_a_message`.
+
+**Cost.** Directory requests to two more guards.

@@ -8,3 +8,5 @@ receipt log was intact.
 **Fix.** The audit takes receipts in order until it has the leaf count that the ledger records.
 
 **Test.** `passes_the_audit_with_a_truncated_copy_and_late_receipts`.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -9,3 +9,5 @@
 **Fix.** Inactive members are asked while an envelope is pending or k left together, with backoff in routine polls. Such polls also wait for relays that are really gone.
 
 **Test.** `possible_holders::receives_from_running_holders_that_are_listed_as_inactive`.
+
+**Cost.** Such polls wait for relays that are gone.

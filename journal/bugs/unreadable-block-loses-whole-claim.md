@@ -9,3 +9,5 @@ any readable receipt is made again in the next pass.
 
 **Test.** `starts_stores_and_expires_with_a_bad_block_at_any_offset` reads the receipts with each block of their log
 unreadable.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

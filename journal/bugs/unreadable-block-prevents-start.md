@@ -11,3 +11,5 @@ index file failed every commit. Both are fixed.
 
 **Tests.** `starts_stores_and_expires_with_a_bad_block_at_any_offset` and
 `a_bad_block_of_the_index_file_fails_no_commit`. Both failed without the fix.
+
+**Cost.** A failed batch takes one read per record.

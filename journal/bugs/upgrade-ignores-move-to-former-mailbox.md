@@ -5,3 +5,4 @@
 - Cause: The migration recorded moves as replaced links and dropped `moved_from`.
 - Fix: It keeps both, and version 1 envelopes count until the first complete poll.
 - Test: Only the testers' scripts; the project has none yet.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.

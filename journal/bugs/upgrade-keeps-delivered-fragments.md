@@ -11,3 +11,5 @@ fragments after the upgrade.
 be an undelivered message.
 
 **Test.** `a_version_1_tombstone_erases_only_an_unrecoverable_envelope_of_its_mailbox`, which failed without the fix.
+
+**Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

@@ -5,3 +5,4 @@
 - Cause: Version 1 messages had a stream of their own.
 - Fix: They have the sequence number 0 in the stream of their conversation.
 - Test: `conversation_logs::version_1_messages_precede_numbered_ones`, `a_version_2_log_is_ordered_and_split_like_a_new_one`.
+- Cost: None known beyond the shared changes of format in the changelog. Not measured separately.
