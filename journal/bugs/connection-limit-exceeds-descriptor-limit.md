@@ -1,5 +1,6 @@
 # connection-limit-exceeds-descriptor-limit
 
-A model tester's lead, neither reproduced nor fixed. A relay does not reduce `connection_limit` (16,000) to its hard limit on open files, so lasting TCP
-connections could keep checkpoints and claims from opening files. The packaged unit allows 65,536. Reducing the setting would also limit UDP sessions,
-which need no descriptor, so a fix needs a separate count of sockets.
+A model tester's lead: a relay did not reduce `connection_limit` (16,000) to its limit on open files. It was later reproduced and fixed as
+[connections-exhaust-descriptors](connections-exhaust-descriptors.md).
+
+Cost: The reduced limit also counts UDP sessions, which need no descriptor.

@@ -397,7 +397,10 @@ async fn anti_entropy_traffic_follows_the_difference_and_not_the_store() {
         true
     });
     cluster.acknowledge_envelopes(&envelopes[..1], &[0, 1, 2, 3, 5]).await;
-    let one_difference_bytes = measure_interval().await - neighbor_bytes.load(Ordering::Relaxed);
+    let total_bytes = measure_interval().await;
+    // The exchange has 19,296 bytes without neighbors, and each has 192.
+    assert!(total_bytes <= 19_296 + 12 * 192, "total_bytes={total_bytes}");
+    let one_difference_bytes = total_bytes - neighbor_bytes.load(Ordering::Relaxed);
     assert!(one_difference_bytes < 20_000, "one_difference_bytes={one_difference_bytes}");
     cluster.assert_holders(&envelopes[..1], &[]);
 }
