@@ -2,11 +2,13 @@
 //!
 //! A range ends at each gap and at each fork, so the ranges follow from the set of messages and not from their order.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{AcknowledgedRange, MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
+use itertools::Itertools as _;
 
 use super::ConversationId;
 use super::received::find_received_message;
@@ -16,6 +18,8 @@ use crate::store::{StoreError, Transaction};
 pub(super) const MAX_ACKNOWLEDGED_RANGE_COUNT: usize = 64;
 /// The most messages that are reported for one gap, whose length the sender chooses.
 const MAX_GAP_LENGTH: u32 = u8::MAX as u32;
+/// The most messages that a prefix omits from its range. Each costs one read per header.
+const MAX_PREFIX_DEPTH: u32 = 1024;
 
 /// Messages with consecutive sequence numbers, each of which names the one before as its predecessor.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -251,20 +255,61 @@ impl RangeSet {
         self.ranges.iter().zip(missing_counts).rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT)
     }
 
-    /// Fills `acknowledgements` with the longest prefixes of the ranges. A sender that was restored from a backup can
-    /// verify only a range that ends with a message that it knows.
+    /// Returns whether a message skips the end of a gap. That gap is then on another branch than the message.
+    pub(super) fn has_skipped_gap(&self) -> bool {
+        let mut highest_gap_end = None::<MessageReference>;
+        for range in self.ranges.iter().sorted_by_key(|range| range.first_sequence) {
+            let Some(previous) = range.previous else { continue };
+            if highest_gap_end.is_some_and(|end| end.sequence >= previous.sequence && end != previous) {
+                return true;
+            }
+            highest_gap_end = range.gap.map(|gap| gap.last_message).or(highest_gap_end);
+        }
+        false
+    }
+
+    /// Returns, for each range and the most recently extended first, the last sequence numbers of its prefixes below
+    /// `end_sequence` in descending order, each with the index of the range.
+    fn list_prefix_ends(&self, end_sequence: u32) -> impl Iterator<Item = impl Iterator<Item = (u32, usize)>> {
+        self.ranges.iter().enumerate().rev().map(move |(index, range)| {
+            let last_sequence = range.last_message.sequence;
+            let first_sequence = range.first_sequence.max(last_sequence.saturating_sub(MAX_PREFIX_DEPTH));
+            (first_sequence..last_sequence.min(end_sequence)).rev().map(move |sequence| (sequence, index))
+        })
+    }
+
+    /// Fills `acknowledgements` with prefixes of the ranges. A sender that was restored from a backup can verify only
+    /// a range that ends with a message that it knows, and no range does until its next message arrives. That message
+    /// is either unwritten or in a gap, so the longest prefixes alternate with the nearest ones below each gap.
     pub(super) fn append_prefixes(
         &self,
         transaction: &mut dyn Transaction,
         acknowledgements: &mut Vec<AcknowledgedRange>,
     ) -> Result<(), StoreError> {
-        for mut range in self.ranges.iter().rev().copied() {
-            while acknowledgements.len() < MAX_ACKNOWLEDGED_RANGE_COUNT
-                && let Some(prefix) = range.find_prefix(transaction, self.conversation_id)?
+        let capacity = MAX_ACKNOWLEDGED_RANGE_COUNT.saturating_sub(acknowledgements.len());
+        let gaps = self.ranges.iter().rev().filter_map(|range| range.gap).take(capacity);
+        let ends_below_gaps = gaps
+            .flat_map(|gap| {
+                let ends = self.list_prefix_ends(gap.last_message.sequence).kmerge_by(|first, second| first > second);
+                ends.take(capacity).enumerate()
+            })
+            .sorted_by_key(|(rank, _)| *rank)
+            .map(|(_, end)| end);
+        let mut ends = self.list_prefix_ends(u32::MAX).flatten().interleave(ends_below_gaps.unique()).unique();
+        // For each range, itself and its prefixes so far, the longest first.
+        let mut prefixes_by_index = BTreeMap::new();
+        while acknowledgements.len() < MAX_ACKNOWLEDGED_RANGE_COUNT
+            && let Some((sequence, index)) = ends.next()
+        {
+            let prefixes = prefixes_by_index.entry(index).or_insert_with(|| vec![Some(self.ranges[index])]);
+            let depth = (self.ranges[index].last_message.sequence - sequence) as usize;
+            while prefixes.len() <= depth
+                && let Some(&Some(prefix)) = prefixes.last()
             {
-                acknowledgements.push(prefix.build_acknowledgement(0));
-                range = prefix;
+                prefixes.push(prefix.find_prefix(transaction, self.conversation_id)?);
             }
+            acknowledgements
+                .extend(prefixes.get(depth).copied().flatten().map(|prefix| prefix.build_acknowledgement(0)));
         }
         Ok(())
     }

@@ -70,7 +70,7 @@ pub(crate) struct ReceivedLog {
     untracked_sequence: u32,
     /// How often the sender has been replaced by one with an unrelated numbering.
     generation: u32,
-    /// Whether the sender has used a sequence number twice.
+    /// Whether the messages are known to be of several branches.
     has_fork: bool,
     highest_statement: Option<SaveStatement>,
     /// After a fork, a higher statement may be about another branch.
@@ -233,6 +233,7 @@ impl Conversation {
         for forgotten_range in set.ranges.drain(..set.ranges.len().saturating_sub(MAX_RANGE_COUNT)) {
             self.received.ignore_messages(forgotten_range.last_message.sequence);
         }
+        self.received.has_fork |= set.has_skipped_gap();
         let gaps = set.list_gaps(self.received.ignored_sequence).into_iter();
         let unreported_gaps = gaps.filter(|(_, gap, sequences)| {
             gap.reported_from.is_none() || gap.list_unreported_sequences(sequences.clone()).next().is_some()

@@ -33,7 +33,7 @@ pub(crate) struct SenderOrder {
     pub message: MessageReference,
     pub previous_id: Option<MessageId>,
     pub written_at: Timestamp,
-    /// Whether the sender was known to have used a sequence number twice.
+    /// Whether the sender's messages were known to be of several branches.
     pub follows_fork: bool,
 }
 

@@ -611,6 +611,110 @@ async fn a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages() {
     assert_eq!(list_delivery_states(&restored), [Confirmed], "the reply did not confirm the message");
 }
 
+/// Bob has two messages of Alice's backup and `forgotten_count` later ones. After her restore he lacks `lost_count`
+/// messages, so no message that he has shows where the backup ends.
+async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize) {
+    let (network, alice, bob) = create_mutual_contacts();
+    for _ in 0..2 {
+        alice.save_text("bob", "in the backup").await;
+    }
+    let restored = alice.copy_identity(3);
+    for _ in 0..forgotten_count {
+        alice.save_text("bob", "forgotten").await;
+    }
+    bob.run_poll(Full).await;
+    for _ in 0..lost_count {
+        lose_text(&network, &restored, "lost").await;
+    }
+    for _ in 0..70 {
+        restored.save_text("bob", "after the gap").await;
+    }
+    bob.run_poll(Full).await;
+    bob.save_text("alice", "reply").await;
+    restored.run_poll(Full).await;
+    let expected_states = [vec![Confirmed; 2], vec![Unconfirmed; lost_count], vec![Confirmed; 70]].concat();
+    assert!(
+        list_delivery_states(&restored) == expected_states,
+        "the reply left wrong states: forgotten_count={forgotten_count}, lost_count={lost_count}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_confirms_a_backup_whose_successors_are_lost() {
+    for (forgotten_count, lost_count) in [(2, 40), (70, 1), (25, 25)] {
+        check_fork_below_gap(forgotten_count, lost_count).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reply left wrong states")]
+async fn a_reply_confirms_a_backup_with_40_forgotten_and_40_lost_successors() {
+    check_fork_below_gap(40, 40).await;
+}
+
+/// Returns the restored Alice and Bob, who has the sequence numbers 1 and 4 of her first branch and 2 of her second.
+async fn create_disjoint_branches() -> (User, User) {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "1").await;
+    bob.run_poll(Full).await;
+    let restored = alice.copy_identity(3);
+    for _ in 0..2 {
+        lose_text(&network, &alice, "lost").await;
+    }
+    alice.save_text("bob", "2").await;
+    restored.save_text("bob", "3").await;
+    bob.run_poll(Full).await;
+    (restored, bob)
+}
+
+#[tokio::test(start_paused = true)]
+async fn branches_without_a_common_sequence_number_are_ordered_by_time() {
+    let (alice, bob) = create_disjoint_branches().await;
+    exchange_reply(&alice, &bob).await;
+    alice.save_text("bob", "4").await;
+    bob.run_poll(Full).await;
+    assert_eq!(bob.list_received_texts(), ["1", "2", "3", "4"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the history is out of order")]
+async fn branches_are_ordered_by_time_before_a_message_reveals_the_fork() {
+    let (_, bob) = create_disjoint_branches().await;
+    assert_eq!(bob.list_received_texts(), ["1", "2", "3"], "the history is out of order");
+}
+
+/// Alice is restored from her latest backup, and some of her messages are lost.
+#[tokio::test(start_paused = true)]
+async fn a_reply_confirms_exactly_the_delivered_messages_after_restores_and_losses() {
+    for seed in 0..SCENARIO_COUNT {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (network, mut alice, bob) = create_mutual_contacts();
+        let mut backup = alice.copy_identity(10);
+        for index in 0..24 {
+            match rng.random_range(0..8) {
+                0 => backup = alice.copy_identity(100 + index),
+                1 => alice = backup.copy_identity(200 + index),
+                _ => {}
+            }
+            if rng.random_ratio(1, 3) {
+                lose_text(&network, &alice, "lost").await;
+            } else {
+                alice.save_text("bob", "delivered").await;
+                bob.run_poll(Routine).await;
+            }
+        }
+        for _ in 0..64 {
+            alice.save_text("bob", "delivered").await;
+        }
+        bob.run_poll(Full).await;
+        bob.save_text("alice", "reply").await;
+        alice.run_poll(Full).await;
+        for message in alice.list_history(None).unwrap() {
+            assert_eq!(message.delivery == Some(Confirmed), message.body == b"delivered", "seed={seed}");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_sender_is_told_of_a_missing_confirmed_message_from_before_its_own_move() {
     let (_network, alice, bob) = create_mutual_contacts();
