@@ -8,4 +8,4 @@
 - Test: `a_directory_that_arrives_after_the_listing_does_not_make_the_poll_complete`.
 
 The fix changed the sequence of random numbers, and so showed that `a_resend_after_a_move_hides_no_missing_message` and
-`a_failed_resend_after_a_key_change_delays_no_missing_report` depended on a short random deferral. With two mailboxes, they now take the reports of two polls.
+`a_failed_resend_after_a_key_change_delays_no_missing_report` depended on a short random deferral. See `gap-search-is-left-to-next-poll`.

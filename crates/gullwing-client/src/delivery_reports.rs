@@ -46,7 +46,7 @@ const UNREPORTED_REVERSIONS: Table<MessageId, ()> = Table::new("unreported_rever
 /// How often a following client looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_GAP_POLL_INTERVAL: Duration = Duration::from_secs(3600);
-const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The envelope that carried an acknowledgement.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -341,27 +341,12 @@ impl Client {
         Ok(())
     }
 
-    /// Like [`Client::receive_messages`]. An explicit poll that finds a gap then searches for it once more, because its
+    /// Returns whether a gap has become due since `start_time`. A poll from that time cannot report it, because its
     /// messages may have been saved after their holders had answered.
-    pub(crate) async fn receive_and_search_gaps(
-        &self,
-        mode: PollMode,
-        timeout: Duration,
-    ) -> Result<PollReport, StoreError> {
-        let start_time = Instant::now();
-        let mut report = self.receive_messages(mode, timeout).await?;
-        if mode == PollMode::Routine || !report.is_complete {
-            return Ok(report);
-        }
-        let now = self.router().now();
+    pub(crate) fn has_new_gap(&self, start_time: Instant) -> Result<bool, StoreError> {
         let deadlines = self.store().read(|transaction| GAP_DEADLINES.list_values(transaction))?;
-        if deadlines.iter().any(|deadline| (now - start_time.elapsed()..=now).contains(deadline)) {
-            let search = Box::pin(self.receive_messages(PollMode::Routine, timeout.min(GAP_POLL_TIMEOUT))).await?;
-            report.delivered.extend(search.delivered);
-            report.missing.extend(search.missing);
-            report.pending = search.pending;
-        }
-        Ok(report)
+        let (now, elapsed) = (self.router().now(), start_time.elapsed());
+        Ok(deadlines.iter().any(|deadline| (now - elapsed..=now).contains(deadline)))
     }
 
     /// Polls while a conclusion is due, because only a complete poll shows that a message is not on its way.

@@ -75,6 +75,20 @@ pub(super) fn defer_acknowledgements(
     DEFERRALS.put(transaction, &address, &Deferral { withholds_acknowledgements: true, ..deferral })
 }
 
+/// Gives each deferral that is due a new delay, before a round that directly follows another. That round would
+/// otherwise ask the deferred relays just after they have met the client in another role.
+pub(super) fn redraw_due_times(client: &Client) -> Result<(), StoreError> {
+    client.store().write(|transaction| {
+        for (address, deferral) in DEFERRALS.list(transaction)? {
+            if deferral.get_remaining_delay(client).is_zero() {
+                let due_time = client.router().now() + draw_delay(client, address.epoch);
+                DEFERRALS.put(transaction, &address, &Deferral { due_time, ..deferral })?;
+            }
+        }
+        Ok(())
+    })
+}
+
 pub(crate) fn get_max_delay(client: &Client) -> Duration {
     let epoch_ratio = client.parameters().calendar.epoch_duration().div_duration_f64(FULL_DELAY_EPOCH_DURATION);
     let delay = client.router().options().max_deferral_delay.mul_f64(epoch_ratio.min(1.0).powi(2));

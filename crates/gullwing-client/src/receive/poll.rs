@@ -7,6 +7,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use tokio::time::{Instant, timeout_at};
 
 use super::cover::draw_exponential_delay;
+use super::deferral::redraw_due_times;
 use super::plan::{Plan, Purpose, list_addresses, load_plans};
 use super::progress::PROGRESS;
 use super::report::{PollMode, PollReport};
@@ -14,6 +15,7 @@ use super::round::Round;
 use super::time_limit::TimeLimit;
 use super::{absence, inbox};
 use crate::client::compute_deadline;
+use crate::delivery_reports::GAP_POLL_TIMEOUT;
 use crate::event::{Event, PendingMessage};
 use crate::mailboxes::MAILBOXES;
 use crate::store::StoreError;
@@ -22,6 +24,24 @@ use crate::{Client, ClientError, incoming};
 /// The time from when a directory version is due until guards have it. It covers a block's delay, a view change and the
 /// clock tolerance.
 const PUBLICATION_MARGIN: Duration = Duration::from_secs(45);
+
+/// The rounds of a poll that share their deferred visits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    First,
+    /// Searches a gap that the first pass found after the start of its last round. `max_delay` is what that pass has
+    /// left of the longest wait.
+    Second {
+        max_delay: Duration,
+    },
+}
+
+impl Pass {
+    /// A longer delay is not shortened, because that would make the time of its visit predictable.
+    fn get_max_delay(self) -> Duration {
+        if let Self::Second { max_delay } = self { max_delay } else { Duration::MAX }
+    }
+}
 
 impl Client {
     /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event handler
@@ -82,12 +102,48 @@ impl Client {
     }
 
     pub(crate) async fn receive_messages(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
-        let (start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
+        Ok(self.run_pass(mode, timeout, Pass::First).await?.0)
+    }
+
+    /// Like [`Client::receive_messages`]. An explicit poll is complete only if it has searched the gaps that it found.
+    async fn receive_and_search_gaps(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
+        let (report, start_time) = self.run_pass(mode, timeout, Pass::First).await?;
+        if mode == PollMode::Routine || !report.is_complete || !self.has_new_gap(start_time)? {
+            return Ok(report);
+        }
+        let max_delay = self.router().options().max_deferral_delay.saturating_sub(start_time.elapsed());
+        redraw_due_times(self)?;
+        let (search, _) =
+            Box::pin(self.run_pass(mode, timeout.min(GAP_POLL_TIMEOUT), Pass::Second { max_delay })).await?;
+        Ok(PollReport {
+            pending: search.pending.clone(),
+            retry_deadline: search.retry_deadline,
+            is_directory_overdue: report.is_directory_overdue,
+            ..report.merge(search)
+        })
+    }
+
+    /// Returns the report, and the start of the last round of all addresses.
+    async fn run_pass(
+        &self,
+        mode: PollMode,
+        timeout: Duration,
+        pass: Pass,
+    ) -> Result<(PollReport, Instant), StoreError> {
+        let (mut start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
         let (mut report, is_narrow) = self.poll_through_gate(mode, limit).await?;
+        // The search precedes the deferred visits, so that one delay serves both rounds.
+        if mode != PollMode::Routine && pass == Pass::First && report.is_complete && self.has_new_gap(start_time)? {
+            redraw_due_times(self)?;
+            start_time = Instant::now();
+            let limit = TimeLimit::new(timeout.min(GAP_POLL_TIMEOUT), true);
+            report = report.merge(Box::pin(self.poll_through_gate(mode, limit)).await?.0);
+        }
         let (max_delay, visit_timeout) = match mode {
             _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
             PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
-            PollMode::Full | PollMode::Immediate => (Duration::MAX, timeout),
+            PollMode::Full => (pass.get_max_delay(), timeout),
+            PollMode::Immediate => (Duration::MAX, timeout),
         };
         if report.answer_count > 0 {
             self.repeat_future_saves()?;
@@ -109,7 +165,7 @@ impl Client {
         report.is_complete &= !is_narrow;
         report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
         report.missing.extend(self.erase_expired_state()?);
-        Ok(report)
+        Ok((report, start_time))
     }
 
     /// Asks the relays that are not deferred, unless a concurrent poll does. Also returns whether it may have been

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::delivery::lose_text;
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::{assert_acknowledged, save_daily_texts};
 use crate::user::{User, create_conversation};
@@ -201,11 +202,42 @@ async fn a_new_identity_does_not_wait_for_the_epochs_before_its_creation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_search_for_a_gap_gives_no_relay_two_roles() {
+    for day_count in 1..=5 {
+        let (network, alice, bob) = create_conversation();
+        lose_text(&network, &alice, "lost").await;
+        save_daily_texts(&alice, day_count).await;
+        network.publish_directory(&[]);
+        let fragments = network.lock().nodes.fragments.clone();
+        lose_text(&network, &alice, "lost today").await;
+        network.lock().nodes.fragments = fragments;
+        alice.save_text("bob", "next").await;
+        alice.suspend();
+        poll_until_wait(&network, &bob, Full).await.ok();
+        assert_eq!(bob.list_received_texts().last().unwrap(), "next", "day_count={day_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_poll_shows_no_relay_two_mailboxes() {
+    check_mailbox_separation(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_search_for_a_gap_shows_no_relay_two_mailboxes() {
+    check_mailbox_separation(true).await;
+}
+
+async fn check_mailbox_separation(has_gaps: bool) {
     let (network, alice, bob) = create_conversation();
     let names = ["first", "second", "third"];
     for name in names {
         alice.add_contact(name, &bob.create_mailbox(name).unwrap()).unwrap();
+        if has_gaps {
+            let fragments = network.lock().nodes.fragments.clone();
+            alice.save_text(name, "lost").await;
+            network.lock().nodes.fragments = fragments;
+        }
         alice.save_text(name, name).await;
     }
     let _result = poll_until_wait(&network, &bob, Full).await;

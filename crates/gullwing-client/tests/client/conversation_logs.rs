@@ -1,9 +1,10 @@
 //! The order, confirmations and missing reports of a conversation after restores, withdrawals and key changes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::DeliveryState::{Confirmed, Missing, Unconfirmed};
-use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::PollMode::{Full, Immediate, Routine};
 use gullwing_client::{
     ClientError, ContactChangeReason, Event, HistoryQuery, MessageId, Retirement, SendOptions, SendStatus,
 };
@@ -12,7 +13,7 @@ use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::contacts::{list_changes, move_alice};
 use crate::delivery::{list_delivery_states, lose_text, request_confirmation};
@@ -322,7 +323,7 @@ async fn a_resend_after_a_move_hides_no_missing_message() {
     let (_network, alice, bob, id) = lose_texts_before_move().await;
     alice.mint_tokens(1);
     alice.resend_message(id, TIMEOUT).await.unwrap();
-    assert_eq!(list_missing_ids_of_two_polls(&bob).await.len(), 2);
+    assert_eq!(list_missing_ids(&bob).await.len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -336,13 +337,11 @@ async fn a_failed_resend_after_a_key_change_delays_no_missing_report() {
         alice.resend_message(id, TIMEOUT).await.unwrap_err();
         let lost_id = lose_text(&network, &alice, "lost").await;
         alice.save_text("bob", "last").await;
-        let ids = if is_replaced { list_missing_ids(&bob).await } else { list_missing_ids_of_two_polls(&bob).await };
-        assert!(ids.contains(&Some(lost_id)));
+        assert!(list_missing_ids(&bob).await.contains(&Some(lost_id)));
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the gap was left to the next poll")]
 async fn the_poll_that_reveals_a_gap_reports_it_with_two_mailboxes() {
     let (_network, alice, bob, id) = lose_texts_before_move().await;
     alice.mint_tokens(1);
@@ -350,9 +349,39 @@ async fn the_poll_that_reveals_a_gap_reports_it_with_two_mailboxes() {
     assert_eq!(list_missing_ids(&bob).await.len(), 2, "the gap was left to the next poll");
 }
 
-/// With two mailboxes, the poll that reveals a gap reports it only if the random deferral of its search is short.
-async fn list_missing_ids_of_two_polls(user: &User) -> Vec<Option<MessageId>> {
-    [list_missing_ids(user).await, list_missing_ids(user).await].concat()
+/// With many mailboxes, a deferred visit often reveals the gap, and its search may need a second delay.
+#[tokio::test(start_paused = true)]
+async fn a_poll_is_complete_only_with_the_report_of_its_gap_and_waits_at_most_10_minutes() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..48 {
+        let network = TestNetwork::new();
+        let (alice, bob) = (User::new(&network, 1), User::new(&network, 2 + seed));
+        let links = Vec::from_iter((0..=seed % 16).map(|index| bob.create_mailbox(&index.to_string()).unwrap()));
+        alice.add_contact("bob", links.last().unwrap()).unwrap();
+        lose_text(&network, &alice, "lost").await;
+        alice.save_text("bob", "next").await;
+
+        let (events, start_time) = (bob.record_events(), Instant::now());
+        let report = bob.run_poll(Full).await;
+        assert!(start_time.elapsed() < Duration::from_secs(605), "seed={seed}");
+        let is_deferred = !(events.try_iter().take_while(|event| !matches!(event, Event::Waiting(_))))
+            .any(|event| matches!(event, Event::Delivered(_)));
+        assert!(report.is_complete || is_deferred, "seed={seed}");
+        assert_eq!((report.delivered.len(), report.missing.len()), (1, report.is_complete.into()), "seed={seed}");
+        assert_eq!(report.retry_deadline.is_none(), report.is_complete, "seed={seed}");
+        assert_eq!(report.missing.len() + list_missing_ids(&bob).await.len(), 1, "seed={seed}");
+        outcomes.insert((is_deferred, report.is_complete));
+    }
+    assert_eq!(outcomes, [(false, true), (true, false), (true, true)].into(), "the seeds omit an outcome");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_immediate_poll_reports_a_gap_without_waiting() {
+    let (_network, alice, bob, _) = lose_texts_before_move().await;
+    alice.save_text("bob", "4").await;
+    let events = bob.record_events();
+    assert_eq!(bob.run_poll(Immediate).await.missing.len(), 3);
+    assert!(!events.try_iter().any(|event| matches!(event, Event::Waiting(_))));
 }
 
 #[tokio::test(start_paused = true)]
