@@ -3,6 +3,20 @@
 - Found by: a model developer.
 - Symptom: A reply confirms nothing at such a sender. The reply to its next message confirms everything.
 - Cause: The sender can verify only a range that ends with a message that it knows. The recipient cannot know where the backup ends, so each possible end needs its own checksum, and about 60 fit.
-- No fix is possible with one envelope: the ids are independent, so the checksums grow with the number of forgotten messages.
-- Rejected: shorter checksums or none would confirm a message of another branch. Prefixes at growing distances omit the last messages of the backup, which are the unconfirmed ones. An automatic query costs both parties a token, and still needs a second reply.
 - Test: `conversation_logs::a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages`, which is expected to fail.
+
+## No reply of bounded length can fix it
+
+Let the recipient have the messages 1 to N. For each i, its reply must confirm message i to a backup that ends there. It must also be rejected, except with
+probability 2^-b, by a backup that shares the messages before i and ends with another one. A copied store cannot detect its rollback, so only the randomness
+of each message separates those two. The reply thus determines b bits of message 1, then b bits of message 2, and so on: about N × b bits.
+An envelope has about 8,500 bits, which with the checksum's b = 64 covers about 130 messages in any encoding.
+
+| Assessed on paper | Why it was rejected |
+| --- | --- |
+| Prefixes of 8 bytes instead of 17 | It would pass the test, but only moves the limit to about 130, for a new envelope format. |
+| Shorter checksums, or none | They would confirm a message of another branch. |
+| A branch id that `restore` renews | A copy of the data directory keeps the id, and would get false confirmations. |
+| Prefixes at growing distances | They omit the last messages of the backup, which are the unconfirmed ones. |
+| Other prefixes in each reply | A sender that lacks only one message would no longer be confirmed by every reply. |
+| An automatic query | It costs both parties a token, and still needs a second reply. |
