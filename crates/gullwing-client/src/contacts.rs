@@ -4,6 +4,7 @@ mod attribution;
 mod backlog;
 mod endpoint;
 mod key_change;
+mod move_order;
 mod moves;
 mod recent_messages;
 mod record;
@@ -15,6 +16,7 @@ use itertools::Itertools as _;
 pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
 pub(crate) use self::backlog::ENDPOINT_LOGS;
 pub(crate) use self::endpoint::Endpoint;
+pub(crate) use self::move_order::MOVE_ORIGINS;
 pub(crate) use self::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,
     report_unfollowed_moves, store_proof,
@@ -78,6 +80,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     }
     delete_conversations(transaction, contact)?;
     ENDPOINT_LOGS.delete(transaction, &contact.id)?;
+    MOVE_ORIGINS.delete(transaction, &contact.id)?;
     SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;

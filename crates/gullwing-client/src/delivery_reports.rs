@@ -11,17 +11,18 @@ use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::contacts::{
-    CONTACTS, ContactId, ENDPOINT_LOGS, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, report_unfollowed_moves,
+    CONTACTS, ContactId, ENDPOINT_LOGS, MOVE_ORIGINS, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, report_unfollowed_moves,
 };
 use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES, LostMessage, record_revocations};
 use crate::event_log::append_events;
 use crate::history::{HISTORY, MessageDirection, OUTGOING_STATES, OutgoingState, find_message, list_contact_records};
 use crate::incoming::{
-    PENDING_HEADERS, RECOVERED_IDS, is_message_delivered, record_missing_id, take_recovered_messages,
+    PENDING_HEADERS, RECOVERED_IDS, complete_move_events, is_message_delivered, record_missing_id,
+    take_recovered_messages,
 };
 use crate::mailboxes::{MailboxId, PENDING_RETIREMENTS, complete_retirements};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
-use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, repeat_notices_after_moves, withdraw_message};
+use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, withdraw_message};
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, DeliveryState, Event, MissingMessage, PollMode, PollReport};
@@ -263,6 +264,7 @@ fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, Sto
         PENDING_RETIREMENTS.name(),
         UNREVIEWED_MAILBOXES.name(),
         RECENT_DEPARTURES.name(),
+        MOVE_ORIGINS.name(),
         ENDPOINT_LOGS.name(),
         RECOVERED_IDS.name(),
         UNREPORTED_SAVES.name(),
@@ -280,13 +282,12 @@ impl Client {
         // A notice can also leave the outbox because the user removed it or its contact.
         complete_retirements(transaction, &self.parameters().calendar, self.router().now())?;
         let (oldest_epoch, mut events) = (self.get_oldest_retained_epoch(), report_unfollowed_moves(transaction)?);
-        repeat_notices_after_moves(self, transaction, &events)?;
+        complete_move_events(self, transaction, &mut events)?;
         for id in UNREPORTED_SAVES.delete_matching(transaction, |_, _| true)? {
             let message = find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?;
             let message = message.filter(|message| message.delivery == Some(DeliveryState::FormerMailbox));
             events.extend(message.map(Event::DeliveryChanged));
         }
-        events.extend(take_reversion_events(self, transaction)?);
         if !LATE_CONFIRMATIONS.delete_matching(transaction, |_, _| true)?.is_empty() {
             erase_expired_seeds(transaction, oldest_epoch)?;
         }

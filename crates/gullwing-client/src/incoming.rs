@@ -21,7 +21,7 @@ use crate::conversation::{Conversation, SaveStatement, WITHDRAWALS, record_untra
 use crate::delivery_reports::{
     CONFIRMATION_SOURCES, ConfirmationSource, erase_expired_seeds, record_acknowledgements, take_reversion_events,
 };
-use crate::event::{Delivery, Event, MissingMessage};
+use crate::event::{ContactChangeReason, Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
 use crate::history::{HistoryRecord, MessageDirection, SenderOrder, find_delivery};
 use crate::mailboxes::{MailboxId, MailboxRecord};
@@ -40,8 +40,8 @@ const BLOCKED_IDS: Table<(MailboxId, MessageId), ()> = Table::new("blocked_ids")
 const CONTENT_HASHES: Table<MessageId, MessageId> = Table::new("content_hashes");
 /// The messages that a migration has added to the history, which the next complete poll reports.
 pub(crate) const RECOVERED_IDS: Table<MessageId, ()> = Table::new("recovered_ids");
-/// The latest header of the current backlog, with its time, from each sender that an earlier move may yet identify as a
-/// named contact. The key is the sender and the local mailbox.
+/// The latest header of the current backlog, with its time, from each sender to which further notices may yet move a
+/// contact, or move it back. The key is the sender and the local mailbox.
 pub(crate) const PENDING_HEADERS: Table<(MailboxId, MailboxId), (Timestamp, ConversationHeader)> =
     Table::new("pending_headers");
 
@@ -78,7 +78,6 @@ pub(crate) fn accept_envelope(
         Sender::Unknown => (None, false),
     };
     if let Some(header) = part.header.as_ref().filter(|header| header.move_count > 1 && !is_blocked)
-        && contact.as_ref().is_none_or(|contact| contact.is_stranger)
         && let key = ((&envelope.sender).into(), mailbox.id)
         && PENDING_HEADERS.get(transaction, &key)?.is_none_or(|(time, _)| time <= written_at)
     {
@@ -171,12 +170,28 @@ fn conclude_envelope(
     transaction: &mut dyn Transaction,
     mut events: Vec<Event>,
 ) -> Result<Vec<Event>, StoreError> {
-    if events.iter().any(|event| matches!(event, Event::ContactChanged(_))) {
-        events.extend(apply_pending_headers(client, transaction)?);
+    complete_move_events(client, transaction, &mut events)?;
+    append_events(client, transaction, events)
+}
+
+/// Adds the effects on sent messages of the moves in `events`, and queues the reactions to them.
+pub(crate) fn complete_move_events(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let get_target_id = |event: &Event| match event {
+        Event::ContactChanged(change) if change.reason == ContactChangeReason::Moved => {
+            Some((&change.link.keys).into())
+        }
+        _ => None,
+    };
+    let target_ids: Vec<MailboxId> = events.iter().filter_map(get_target_id).collect();
+    if !target_ids.is_empty() {
+        events.extend(apply_pending_headers(client, transaction, &target_ids)?);
     }
     events.extend(take_reversion_events(client, transaction)?);
-    queue_reactions(client, transaction, &events)?;
-    append_events(client, transaction, events)
+    queue_reactions(client, transaction, events)
 }
 
 /// Queues the notices and confirmations that the moves and attributions of an envelope with `events` call for.
@@ -226,16 +241,19 @@ pub(crate) fn take_recovered_messages(transaction: &mut dyn Transaction) -> Resu
     ids.into_iter().filter_map(|id| find_delivery(transaction, id).transpose()).collect()
 }
 
-/// Applies the [`PENDING_HEADERS`] whose sender has become the current mailbox of a named contact.
-fn apply_pending_headers(client: &Client, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+/// Applies the [`PENDING_HEADERS`] whose sender is in `target_ids`, and is the current mailbox of a contact.
+fn apply_pending_headers(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    target_ids: &[MailboxId],
+) -> Result<Vec<Event>, StoreError> {
     let mut events = Vec::new();
-    for (key @ (sender_id, mailbox_id), (_, header)) in PENDING_HEADERS.list(transaction)? {
-        if let Some(contact) = find_owner(transaction, sender_id)?
+    for ((sender_id, mailbox_id), (_, header)) in PENDING_HEADERS.list(transaction)? {
+        if target_ids.contains(&sender_id)
+            && let Some(contact) = find_owner(transaction, sender_id)?
             && contact.get_mailbox_id() == sender_id
-            && !contact.is_stranger
             && !contact.is_blocked
         {
-            PENDING_HEADERS.delete(transaction, &key)?;
             let mut conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox_id))?;
             let source = ConfirmationSource { sender_id, received_at: client.router().now() };
             events.extend(apply_header(client, transaction, &contact, &mut conversation, &header, source)?);

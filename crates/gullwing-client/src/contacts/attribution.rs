@@ -52,7 +52,7 @@ pub(crate) enum Sender {
 /// A message from a mailbox that a contact has left, which the contact may have written before its move.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct UnattributedMessage {
-    id: MessageId,
+    pub id: MessageId,
     pub header: Option<ConversationHeader>,
     pub mailbox_id: MailboxId,
     epoch: Epoch,

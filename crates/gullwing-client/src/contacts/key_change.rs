@@ -6,6 +6,7 @@ use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxKeys;
 
+use super::move_order::MOVE_ORIGINS;
 use super::moves::{Departure, FORMER_MAILBOXES, FormerMailbox, PENDING_PROOFS, find_move_target};
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, ENDPOINT_LOGS, Endpoint, delete_contact, list_contacts_at};
 use crate::conversation::{Conversation, ConversationId, reassign_conversation};
@@ -28,6 +29,11 @@ impl ContactRecord {
         events: &mut Vec<Event>,
     ) -> Result<(), StoreError> {
         let (previous_link, previous_id, mailbox_id) = (self.link, self.get_mailbox_id(), MailboxId::from(&keys));
+        if let Some(Departure { local_mailbox, .. }) = departure {
+            self.record_move_origin(transaction, local_mailbox, true)?;
+        } else {
+            MOVE_ORIGINS.delete(transaction, &self.id)?;
+        }
         if !FORMER_MAILBOXES.contains(transaction, &previous_id)? {
             FORMER_MAILBOXES.put(transaction, &previous_id, &FormerMailbox::new(self.id, departure))?;
         }
@@ -128,7 +134,7 @@ impl ContactRecord {
         }
     }
 
-    fn merge_stranger(
+    pub(super) fn merge_stranger(
         &mut self,
         transaction: &mut dyn Transaction,
         stranger: Self,

@@ -7,6 +7,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
+use super::move_order::{MOVE_ORIGINS, order_moves};
 use super::recent_messages::reattribute_later_messages;
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, ENDPOINT_LOGS, find_owner, list_contacts_at};
 use crate::event::{ContactChange, ContactChangeReason, Event};
@@ -57,7 +58,7 @@ pub(crate) struct Departure {
 
 impl Departure {
     /// Narrows this departure and returns true, if `other` is from another proof of the same move.
-    fn merge(&mut self, other: &Self) -> bool {
+    pub(super) fn merge(&mut self, other: &Self) -> bool {
         let is_same_move = (self.local_mailbox, self.move_count) == (other.local_mailbox, other.move_count);
         if is_same_move {
             if other.last_sequence < self.last_sequence {
@@ -139,7 +140,10 @@ pub(crate) fn store_proof(
 }
 
 /// Returns the recent and the pending proofs from `source_id`.
-fn list_proofs(transaction: &mut dyn Transaction, source_id: MailboxId) -> Result<Vec<MoveProof>, StoreError> {
+pub(super) fn list_proofs(
+    transaction: &mut dyn Transaction,
+    source_id: MailboxId,
+) -> Result<Vec<MoveProof>, StoreError> {
     let proofs = [RECENT_PROOFS.get(transaction, &source_id)?, PENDING_PROOFS.get(transaction, &source_id)?];
     Ok(proofs.into_iter().flatten().flatten().collect())
 }
@@ -218,11 +222,16 @@ pub(crate) fn delete_proofs(
 /// Reports, after a complete poll, the moves that were announced only outside a contact's conversation.
 pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
     let mut events = Vec::new();
+    for (source_id, ()) in UNREVIEWED_MAILBOXES.list(transaction)? {
+        apply_adjoining_proofs(transaction, source_id, true, &mut events)?;
+    }
+    order_moves(transaction, &mut events)?;
     while let Some((source_id, ())) = UNREVIEWED_MAILBOXES.list_first(transaction, 1)?.pop() {
         apply_adjoining_proofs(transaction, source_id, true, &mut events)?;
         UNREVIEWED_MAILBOXES.delete(transaction, &source_id)?;
         for proof in PENDING_PROOFS.get(transaction, &source_id)?.unwrap_or_default() {
             if let Some((contact, former)) = find_former_owner(transaction, source_id)?
+                && !contact.has_had_mailbox((&proof.keys).into())
                 && proof.precedes_followed_move(transaction, source_id, &contact, &former)?
             {
                 proof.replace_later_move(transaction, source_id, contact, &mut events)?;
@@ -236,56 +245,12 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
     }
     // The contact's own chain has now arrived, and shows which of two messages with one number is not its own.
     for source_id in RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)? {
-        report_competing_branches(transaction, source_id, &mut events)?;
         reattribute_later_messages(transaction, source_id)?;
     }
     RECENT_PROOFS.delete_matching(transaction, |_, _| true)?;
+    MOVE_ORIGINS.delete_matching(transaction, |_, _| true)?;
     ENDPOINT_LOGS.delete_matching(transaction, |_, _| true)?;
     Ok(events)
-}
-
-/// Reports the moves from `source_id` that have the number of an earlier, followed move, but whose targets became former
-/// mailboxes of the contact because their branch returns to `source_id`. One device never uses a number twice.
-fn report_competing_branches(
-    transaction: &mut dyn Transaction,
-    source_id: MailboxId,
-    events: &mut Vec<Event>,
-) -> Result<(), StoreError> {
-    let proofs = list_proofs(transaction, source_id)?;
-    for (followed, claimant) in proofs.iter().cartesian_product(&proofs) {
-        let Departure { local_mailbox, move_count, epoch, announced_at, .. } = followed.departure;
-        let is_later = |departure: &Departure| (epoch, announced_at) < (departure.epoch, departure.announced_at);
-        if move_count == 0
-            || (local_mailbox, move_count) != (claimant.departure.local_mailbox, claimant.departure.move_count)
-            || !is_later(&claimant.departure)
-        {
-            continue;
-        }
-        let Some((mut contact, _)) = find_former_owner(transaction, source_id)? else { break };
-        let followed_ids = followed.list_branch_mailboxes(transaction, source_id)?;
-        if !followed_ids.contains(&contact.get_mailbox_id()) {
-            continue;
-        }
-        let mut claimant_ids = Vec::new();
-        for id in claimant.list_branch_mailboxes(transaction, source_id)? {
-            if !followed_ids.contains(&id)
-                && let Some(former) = FORMER_MAILBOXES.get(transaction, &id)?
-                && former.contact_id == contact.id
-                && !former.departures.is_empty()
-                // The epoch of an earlier mailbox's departure is 0, so only its timestamp is comparable.
-                && former.departures.iter().all(|departure| announced_at < departure.announced_at)
-            {
-                claimant_ids.push(id);
-            }
-        }
-        if claimant_ids.contains(&(&claimant.keys).into()) {
-            followed.detach_mailboxes(transaction, &mut contact, &claimant_ids)?;
-            // The conflict of a blocked contact is reported from the pending proof at the unblock.
-            store_proof(transaction, source_id, *claimant)?;
-            claimant.report_conflict(transaction, contact, events)?;
-        }
-    }
-    Ok(())
 }
 
 impl MoveProof {
@@ -312,15 +277,6 @@ impl MoveProof {
             index += 1;
         }
         Ok(branch)
-    }
-
-    /// Returns the targets of [`Self::list_branch_proofs`].
-    fn list_branch_mailboxes(
-        &self,
-        transaction: &mut dyn Transaction,
-        source_id: MailboxId,
-    ) -> Result<Vec<MailboxId>, StoreError> {
-        Ok(self.list_branch_proofs(transaction, source_id)?.iter().map(|(_, proof)| (&proof.keys).into()).collect())
     }
 
     /// Returns whether the user replaced the link of `source_id`, and this move leads on to a later mailbox of `contact`.
@@ -473,6 +429,7 @@ impl MoveProof {
             contact.former_mailboxes.iter().position(|id| *id == source_id).map_or(0, |index| index + 1);
         let mut claimant_ids = contact.former_mailboxes.split_off(claimant_index);
         claimant_ids.push(contact.get_mailbox_id());
+        claimant_ids.retain(|id| *id != source_id);
         self.restore_conversation(transaction, &mut contact)?;
         contact.replace_keys(transaction, self.keys, Some(self.departure), events)?;
         self.detach_mailboxes(transaction, &mut contact, &claimant_ids)?;
@@ -482,24 +439,36 @@ impl MoveProof {
     }
 
     /// Removes `claimant_ids` from the mailboxes of `contact`, reverts what they did after this move, and saves `contact`.
-    fn detach_mailboxes(
+    pub(super) fn detach_mailboxes(
         &self,
         transaction: &mut dyn Transaction,
         contact: &mut ContactRecord,
         claimant_ids: &[MailboxId],
     ) -> Result<(), StoreError> {
+        let origin = MOVE_ORIGINS.get(transaction, &contact.id)?;
         for id in claimant_ids {
+            let other_record = FORMER_MAILBOXES.get(transaction, id)?.filter(|former| former.contact_id != contact.id);
             FORMER_MAILBOXES.put(transaction, id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
             reattribute_later_messages(transaction, *id)?;
+            // A mailbox that the contact had left before this backlog stays a former one.
+            if let Some(departures) = origin.as_ref().and_then(|origin| origin.find_departures(*id)) {
+                let former = FormerMailbox { departures: departures.to_vec(), ..FormerMailbox::new(contact.id, None) };
+                FORMER_MAILBOXES.put(transaction, id, &former)?;
+                if !contact.former_mailboxes.contains(id) {
+                    contact.former_mailboxes.push(*id);
+                }
+            } else {
+                FORMER_MAILBOXES.delete(transaction, id)?;
+                contact.former_mailboxes.retain(|other_id| other_id != id);
+            }
+            other_record.map_or(Ok(()), |former| FORMER_MAILBOXES.put(transaction, id, &former))?;
         }
-        claimant_ids.iter().try_for_each(|id| FORMER_MAILBOXES.delete(transaction, id).map(drop))?;
-        contact.former_mailboxes.retain(|id| !claimant_ids.contains(id));
         contact.save(transaction)
     }
 
     /// Returns whether the proof is in the conversation with `contact`, if necessary after reverting the effects of the
     /// later envelopes that the same backlog opened first. The caller then follows the move, which saves `contact`.
-    fn restore_conversation(
+    pub(super) fn restore_conversation(
         &self,
         transaction: &mut dyn Transaction,
         contact: &mut ContactRecord,
@@ -567,6 +536,7 @@ impl MoveProof {
             former.departures.push(Departure { epoch: first_departure.epoch, ..self.departure });
         }
         if former.departures != known_departures {
+            contact.record_move_origin(transaction, self.departure.local_mailbox, false)?;
             attribute_outstanding_messages(transaction, contact, &mut former)?;
             FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
             reattribute_later_messages(transaction, source_id)?;
@@ -585,6 +555,7 @@ impl MoveProof {
         if !contact.begins_at(transaction, target_id, Some(self.departure))? {
             return Ok(false);
         }
+        contact.record_move_origin(transaction, self.departure.local_mailbox, false)?;
         let later_departures = FORMER_MAILBOXES.get(transaction, &target_id)?.map(|former| former.departures);
         let later_epochs = later_departures.into_iter().flatten().map(|departure| departure.epoch);
         // The user has vouched only for the later mailbox, so the earlier one never writes under a chosen name.
@@ -596,7 +567,7 @@ impl MoveProof {
     }
 
     /// Reports the owner of this proof's keys as a second party that claims to be `contact`, once.
-    fn report_conflict(
+    pub(super) fn report_conflict(
         &self,
         transaction: &mut dyn Transaction,
         mut contact: ContactRecord,

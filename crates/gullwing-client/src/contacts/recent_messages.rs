@@ -6,7 +6,7 @@ use gullwing_protocol::message::{MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
 
 use super::attribution::UnattributedMessage;
-use super::moves::{FORMER_MAILBOXES, find_former_owner};
+use super::moves::{FORMER_MAILBOXES, FormerMailbox, find_former_owner};
 use super::{Arrival, ContactRecord, list_contacts_at};
 use crate::conversation::Conversation;
 use crate::delivery_reports::revert_confirmations;
@@ -44,6 +44,25 @@ pub(super) fn record_recent_message(
         received_at: arrival.received_at,
     };
     RECENT_MESSAGES.put(transaction, &id, &recent)
+}
+
+/// Returns the recent messages from `source_id` that the contact of `former` lacks, and that `former` does not list.
+pub(super) fn list_stranger_messages(
+    transaction: &mut dyn Transaction,
+    source_id: MailboxId,
+    former: &FormerMailbox,
+) -> Result<Vec<UnattributedMessage>, StoreError> {
+    let mut messages = Vec::new();
+    for (id, RecentMessage { sender, message, .. }) in RECENT_MESSAGES.list(transaction)? {
+        if MailboxId::from(&sender) == source_id
+            && former.unattributed_messages.iter().all(|other| other.id != id)
+            && let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, id))?
+            && record.contact_id != former.contact_id
+        {
+            messages.push(message);
+        }
+    }
+    Ok(messages)
 }
 
 /// Gives a stranger the messages from `source_id` that were received after its owner announced a move, and that do not

@@ -2,20 +2,29 @@
 
 use std::collections::BTreeMap;
 
+use gullwing_client::ContactChangeReason::Conflict;
+use gullwing_client::DeliveryState::Confirmed;
 use gullwing_client::PollMode::Full;
+use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
-use crate::moves::{deliver_envelopes, find_sender, flush_outbox, pad_text, retire_mailbox, take_envelopes};
-use crate::user::create_mutual_contacts;
+use crate::contacts::list_changes;
+use crate::conversation_logs::{deliver_backlog, move_to_mailbox};
+use crate::delivery::list_delivery_states;
+use crate::moves::{
+    Envelope, deliver_envelopes, find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes,
+};
+use crate::network::TestNetwork;
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
 const SCENARIO_COUNT: u64 = 24;
 const ACTION_COUNT: u64 = 8;
 const ORDER_COUNT: u64 = 4;
 
 /// Bob writes to one or two mailboxes of Alice, moves and loses his phone. Copies of Alice fetch the envelopes in
-/// random orders.
+/// random orders, the last copy as one backlog.
 async fn check_scenario(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
     let (network, alice, mut bob) = create_mutual_contacts();
@@ -57,11 +66,14 @@ async fn check_scenario(seed: u64) {
     flush_outbox(&bob).await;
     let (mut envelopes, link) = (take_envelopes(&network), bob.get_link(None).unwrap());
 
-    for order_index in 0..ORDER_COUNT {
+    for order_index in 0..=ORDER_COUNT {
         let (recipient, context) =
             (alice.copy_identity(100 + order_index), format!("seed={seed}, order={order_index}"));
         envelopes.shuffle(&mut rng);
-        deliver_envelopes(&network, &recipient, &envelopes).await;
+        match order_index < ORDER_COUNT {
+            true => deliver_envelopes(&network, &recipient, &envelopes).await,
+            false => deliver_backlog(&network, &recipient, &envelopes).await,
+        }
         let contacts = recipient.list_contacts().unwrap();
         let owners = Vec::from_iter(contacts.iter().filter(|contact| contact.link == link));
         assert!(owners.len() == 1 && (owners[0].name == "bob") == is_named, "{context}: {contacts:?}");
@@ -84,5 +96,151 @@ async fn check_scenario(seed: u64) {
 async fn every_arrival_order_gives_the_same_messages_link_and_reply_mailbox() {
     for seed in 0..SCENARIO_COUNT {
         check_scenario(seed).await;
+    }
+}
+
+/// Returns `move_count` random targets among `mailboxes` for consecutive moves from `default`.
+fn draw_moves(rng: &mut StdRng, mailboxes: &[&'static str], move_count: usize) -> Vec<&'static str> {
+    let targets = std::iter::repeat_with(|| mailboxes[rng.random_range(0..mailboxes.len())]);
+    std::iter::once("default").chain(targets).dedup().skip(1).take(move_count).collect()
+}
+
+/// Removes and returns the stored envelopes. If there is a `reader`, it acknowledges their moves to `sender`, whose next
+/// envelopes then prove only one move, like those of 0.2.0.
+async fn take_and_acknowledge(network: &TestNetwork, sender: &User, reader: Option<&User>) -> Vec<Envelope> {
+    let envelopes = take_envelopes(network);
+    if let Some(reader) = reader {
+        deliver_envelopes(network, reader, &envelopes).await;
+        reader.save_text("bob", "acknowledges the move").await;
+        sender.run_poll(Full).await;
+        take_envelopes(network);
+    }
+    envelopes
+}
+
+/// One device of Bob moves among four mailboxes and writes. Copies of Alice open that backlog in random orders.
+async fn check_returning_moves(seed: u64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (network, alice, bob) = create_mutual_contacts();
+    let (is_named, has_texts, reader) = (seed & 1 == 0, seed & 2 == 0, (seed & 4 == 0).then(|| alice.copy_identity(3)));
+    if !is_named {
+        alice.remove_contact("bob").unwrap();
+    }
+    bob.save_text("alice", "first").await;
+    alice.run_poll(Full).await;
+    alice.save_text(&find_sender(&alice, "first").unwrap(), "question").await;
+    bob.run_poll(Full).await;
+    let (move_count, fetched_count) = (rng.random_range(3..8), rng.random_range(0..3));
+    let mailboxes = draw_moves(&mut rng, &["default", "b", "c", "d"], move_count);
+    let (mut envelopes, mut texts) = (Vec::new(), vec!["first".to_owned()]);
+    for (index, mailbox) in mailboxes.iter().enumerate() {
+        bob.get_link(Some(mailbox)).or_else(|_| bob.create_mailbox(mailbox)).unwrap();
+        bob.move_contact("alice", mailbox).unwrap();
+        // A full envelope can leave a delayed confirmation in the outbox.
+        bob.mint_tokens(2);
+        bob.retry_outbox(TIMEOUT).await.unwrap();
+        if has_texts && rng.random() {
+            texts.push(index.to_string());
+            bob.save_text("alice", &format!("{index:<width$}", width = if rng.random() { 1 } else { 1000 })).await;
+        }
+        envelopes.extend(take_and_acknowledge(&network, &bob, reader.as_ref()).await);
+        if index < fetched_count {
+            deliver_envelopes(&network, &alice, &std::mem::take(&mut envelopes)).await;
+        }
+    }
+    let link = bob.get_link(mailboxes.last().copied()).unwrap();
+    for order_index in 0..ORDER_COUNT {
+        let recipient = alice.copy_identity(100 + order_index);
+        let events = recipient.record_events();
+        let order = deliver_shuffled_backlog(&network, &recipient, &envelopes, &mut rng).await;
+        let context = format!(
+            "seed={seed}, mailboxes={mailboxes:?}, fetched_count={fetched_count}, texts={texts:?}, order={order:?}"
+        );
+        assert!(!list_changes(&events).contains(&Conflict), "false conflict: {context}");
+        let contacts = recipient.list_contacts().unwrap();
+        let name = find_sender(&recipient, "first").unwrap();
+        assert!(get_contact(&recipient, &name).link == link && (name == "bob") == is_named, "wrong link: {context}");
+        for text in &texts {
+            assert_eq!(find_sender(&recipient, text).unwrap(), name, "wrong sender: text={text}, {context}");
+        }
+        // The messages of `reader` reuse the number of Alice's.
+        assert!(reader.is_some() || list_delivery_states(&recipient) == [Confirmed], "no confirmation: {context}");
+        assert_eq!(contacts.len(), 1, "additional contact: {context}");
+    }
+}
+
+/// Lets `recipient` open `envelopes` in a random order as one backlog. Returns their indexes in that order.
+async fn deliver_shuffled_backlog(
+    network: &TestNetwork,
+    recipient: &User,
+    envelopes: &[Envelope],
+    rng: &mut StdRng,
+) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..envelopes.len());
+    order.shuffle(rng);
+    deliver_backlog(network, recipient, &Vec::from_iter(order.iter().map(|index| envelopes[*index].clone()))).await;
+    order
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_order_of_a_backlog_follows_the_returning_moves_of_one_device() {
+    for seed in 0..SCENARIO_COUNT {
+        check_returning_moves(seed).await;
+    }
+}
+
+/// Either Bob's backup or his lost phone lacks moves that led back to `default`. Bob leaves that mailbox, and then the
+/// phone moves and writes. Copies of Alice open that backlog in random orders.
+async fn check_competing_moves(seed: u64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (network, alice, mut phone) = create_mutual_contacts();
+    let mut bob = phone.copy_identity(3);
+    for mailbox in [&[][..], &["travel", "default"], &["travel", "work", "default"]][rng.random_range(0..3)] {
+        move_to_mailbox(&phone, mailbox).await;
+        take_and_acknowledge(&network, &phone, Some(&alice)).await;
+    }
+    if seed & 3 == 0 {
+        std::mem::swap(&mut bob, &mut phone);
+    }
+    let (owner_mailboxes, move_count) = (&["new", "last", "new"][..rng.random_range(1..4)], rng.random_range(1..5));
+    let thief_mailboxes = draw_moves(&mut rng, &["default", "default", "thief", "other", "travel"], move_count);
+    let (mut envelopes, mut texts) = (Vec::new(), Vec::new());
+    for (sender, mailboxes, is_owner) in [(&bob, owner_mailboxes, true), (&phone, &thief_mailboxes, false)] {
+        let reader = (seed & 4 == 0).then(|| alice.copy_identity(4 + u64::from(is_owner)));
+        for mailbox in mailboxes {
+            move_to_mailbox(sender, mailbox).await;
+            if rng.random() {
+                let text = format!("{mailbox} {}", envelopes.len());
+                sender.save_text("alice", &text).await;
+                texts.push((text, is_owner));
+            }
+            envelopes.extend(take_and_acknowledge(&network, sender, reader.as_ref()).await);
+        }
+    }
+    let link = bob.get_link(owner_mailboxes.last().copied()).unwrap();
+    for order_index in 0..ORDER_COUNT {
+        let recipient = alice.copy_identity(100 + order_index);
+        let order = deliver_shuffled_backlog(&network, &recipient, &envelopes, &mut rng).await;
+        let context = format!(
+            "seed={seed}, mailboxes={owner_mailboxes:?} and {thief_mailboxes:?}, texts={texts:?}, order={order:?}"
+        );
+        let contact = get_contact(&recipient, "bob");
+        assert!(contact.link == link, "wrong link: {context}");
+        // A move to a former mailbox of the contact cannot be distinguished from a repeated notice.
+        assert!(contact.has_conflict || thief_mailboxes[0] == "travel", "no conflict: {context}");
+        for (text, is_owner) in &texts {
+            assert_eq!(
+                find_sender(&recipient, text).unwrap() == "bob",
+                *is_owner,
+                "wrong sender: text={text}, {context}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_order_of_a_backlog_follows_the_owner_that_moved_before_its_lost_phone() {
+    for seed in 0..SCENARIO_COUNT {
+        check_competing_moves(seed).await;
     }
 }

@@ -1071,7 +1071,6 @@ async fn five_moves_with_returns_are_followed_in_every_order() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the moves were not followed")]
 async fn moves_that_return_to_the_first_mailbox_are_followed_in_every_order() {
     for mailboxes in [["b", "c", "default", "d", "e"], ["b", "default", "c", "b", "d"]] {
         check_move_sequence(&mailboxes).await;
@@ -1093,7 +1092,7 @@ async fn a_full_envelope_after_a_move_queues_a_confirmation_only_for_new_ranges(
 }
 
 /// Moves Alice to `mailbox` of `user`, which is created if necessary.
-async fn move_to_mailbox(user: &User, mailbox: &str) {
+pub async fn move_to_mailbox(user: &User, mailbox: &str) {
     user.get_link(Some(mailbox)).or_else(|_| user.create_mailbox(mailbox)).unwrap();
     user.move_contact("alice", mailbox).unwrap();
     flush_outbox(user).await;
@@ -1182,7 +1181,6 @@ async fn moves_from_a_replaced_link_that_do_not_lead_to_the_added_link_are_a_con
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost phone was not detected")]
 async fn a_lost_phone_that_returns_with_other_move_counts_is_a_conflict() {
     check_lost_phone_return(&["travel", "default"], &["thief"]).await;
 }
