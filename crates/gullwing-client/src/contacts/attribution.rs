@@ -219,6 +219,7 @@ impl Arrival<'_> {
                 epoch: self.epoch,
                 announced_at: self.written_at,
                 version_1_time: header.is_none().then_some(self.envelope.part.sent_at),
+                precedes_added_link: false,
             };
             self.apply_earlier_moves(transaction, departure, events)?;
             store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure })?;

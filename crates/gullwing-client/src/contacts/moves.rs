@@ -54,6 +54,8 @@ pub(crate) struct Departure {
     pub announced_at: Timestamp,
     /// The time of a version 1 notice. That version proves consecutive moves from one mailbox, and the latest counts.
     pub version_1_time: Option<Timestamp>,
+    /// Whether the user has vouched only for a later mailbox, so that this one never writes under the chosen name.
+    pub precedes_added_link: bool,
 }
 
 impl Departure {
@@ -412,7 +414,10 @@ impl MoveProof {
     ) -> Result<bool, StoreError> {
         let time = (self.departure.epoch, self.departure.announced_at);
         Ok(RECENT_DEPARTURES.contains(transaction, &source_id)?
-            && former.departures.iter().all(|departure| time < (departure.epoch, departure.announced_at))
+            && former
+                .departures
+                .iter()
+                .all(|departure| !departure.precedes_added_link && time < (departure.epoch, departure.announced_at))
             && self.restore_conversation(transaction, &mut contact.clone())?)
     }
 
@@ -528,12 +533,14 @@ impl MoveProof {
         mut former: FormerMailbox,
     ) -> Result<(), StoreError> {
         let known_departures = former.departures.clone();
-        let Some(first_departure) = known_departures.first() else { return Ok(()) };
+        let Some(&Departure { move_count, epoch, precedes_added_link, .. }) = known_departures.first() else {
+            return Ok(());
+        };
         if !former.departures.iter_mut().any(|departure| departure.merge(&self.departure))
-            && (contact.link.keys == self.keys || first_departure.move_count == self.departure.move_count)
+            && (contact.link.keys == self.keys || move_count == self.departure.move_count)
             && known_departures.len() < MAX_PROOF_COUNT
         {
-            former.departures.push(Departure { epoch: first_departure.epoch, ..self.departure });
+            former.departures.push(Departure { epoch, precedes_added_link, ..self.departure });
         }
         if former.departures != known_departures {
             contact.record_move_origin(transaction, self.departure.local_mailbox, false)?;
@@ -558,9 +565,8 @@ impl MoveProof {
         contact.record_move_origin(transaction, self.departure.local_mailbox, false)?;
         let later_departures = FORMER_MAILBOXES.get(transaction, &target_id)?.map(|former| former.departures);
         let later_epochs = later_departures.into_iter().flatten().map(|departure| departure.epoch);
-        // The user has vouched only for the later mailbox, so the earlier one never writes under a chosen name.
-        let epoch = if contact.is_stranger { later_epochs.fold(self.departure.epoch, Epoch::min) } else { Epoch(0) };
-        let former = FormerMailbox::new(contact.id, Some(Departure { epoch, ..self.departure }));
+        let (epoch, precedes_added_link) = (later_epochs.fold(self.departure.epoch, Epoch::min), !contact.is_stranger);
+        let former = FormerMailbox::new(contact.id, Some(Departure { epoch, precedes_added_link, ..self.departure }));
         FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
         contact.former_mailboxes.insert(0, source_id);
         contact.save(transaction).map(|()| true)

@@ -106,6 +106,24 @@ fn conclude_message(
     })
 }
 
+/// Returns the due notices that the recipient of the message `id` may need in order to identify its sender. An envelope
+/// always has room for the proof of the latest move, but not for those of earlier ones.
+fn list_required_notices(transaction: &mut dyn Transaction, id: MessageId) -> Result<Vec<MessageId>, StoreError> {
+    let Some((record, contact)) = find_queued_message(transaction, id)? else { return Ok(Vec::new()) };
+    let conversation_id = record.position.conversation_id;
+    let endpoint = contact.get_conversation_endpoint(conversation_id);
+    let earlier_counts = endpoint.acknowledged_index + 1..endpoint.count_moves();
+    if earlier_counts.is_empty() || !matches!(record.payload, Payload::Content { .. }) {
+        return Ok(Vec::new());
+    }
+    let notices = OUTBOX.list(transaction)?.into_iter().filter(|(_, other)| {
+        other.due_at.is_none()
+            && other.position.conversation_id == endpoint.conversation_id
+            && matches!(other.payload, Payload::Control { move_count, .. } if earlier_counts.contains(&move_count.into()))
+    });
+    Ok(notices.map(|(id, _)| id).collect())
+}
+
 impl OutboxRecord {
     /// Returns the sender, the previous sender and the move count of the message's envelopes.
     fn select_senders(&self, endpoint: &Endpoint) -> (MailboxId, Option<MailboxId>, u8) {
@@ -123,6 +141,19 @@ impl OutboxRecord {
 }
 
 impl Client {
+    /// Returns the notices to save before the message `id`, or none if that could leave it without tokens.
+    pub(super) fn list_preceding_notices(&self, id: MessageId) -> Result<Vec<MessageId>, StoreError> {
+        let notice_ids = self.store().read(|transaction| list_required_notices(transaction, id))?;
+        if notice_ids.is_empty() {
+            return Ok(notice_ids);
+        }
+        let body = self.store().read(|transaction| BODIES.get(transaction, &(MessageDirection::Outgoing, id)))?;
+        let envelope_count =
+            body.map_or(0, |body| body.len()).div_ceil(self.parameters().coding.body_capacity()).max(1);
+        let has_tokens = self.wallet().get_token_count()? >= envelope_count + notice_ids.len();
+        Ok(if has_tokens { notice_ids } else { Vec::new() })
+    }
+
     /// Makes one attempt, and removes the message from the outbox if it is saved.
     pub(super) async fn attempt_message(
         &self,
@@ -175,7 +206,7 @@ impl Client {
     ) -> Result<Option<PreparedMessage>, ClientError> {
         let Some((record, contact)) = find_queued_message(transaction, id)? else { return Ok(None) };
         let endpoint = contact.get_conversation_endpoint(record.position.conversation_id);
-        let (sender, previous_sender, move_count) = record.select_senders(&endpoint);
+        let senders @ (sender, previous_sender, move_count) = record.select_senders(&endpoint);
         let key_chain = MAILBOX_SECRETS.get(transaction, &sender)?.map(|secrets| secrets.key_chain);
         let Some(sender) = endpoint.find_sender_key(transaction, sender, &contact.link.keys)? else {
             return Err(ClientError::ContactWithoutMailbox(contact.name));
@@ -184,8 +215,13 @@ impl Client {
             previous_sender.map_or(Ok(None), |id| endpoint.find_sender_key(transaction, id, &contact.link.keys))?;
         let mut earlier_senders = Vec::new();
         // The recipient numbers the earlier moves from `move_count`, which saturates.
-        if matches!(record.payload, Payload::Content { .. }) && (2..u8::MAX).contains(&move_count) {
-            for index in (endpoint.acknowledged_index..endpoint.count_moves() - 1).rev() {
+        let move_index = usize::from(move_count);
+        if (2..u8::MAX).contains(&move_count)
+            // The user may have selected another mailbox since a notice was queued.
+            && move_index <= endpoint.count_moves()
+            && endpoint.get_senders(move_index) == senders
+        {
+            for index in (endpoint.acknowledged_index..move_index - 1).rev() {
                 match endpoint.find_sender_key(transaction, endpoint.mailboxes[index], &contact.link.keys)? {
                     Some(key) => earlier_senders.push(key),
                     None => break,

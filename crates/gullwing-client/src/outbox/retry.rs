@@ -234,6 +234,13 @@ impl Client {
             Err(_) if policy == RetryPolicy::Poll => return Ok(self.build_pending_report(id, None)?),
             Err(_) => send.attempt_lock.lock().await,
         };
+        for notice_id in self.list_preceding_notices(id)? {
+            let notice = self.active_sends().join_send(notice_id);
+            // A failed notice stays in the outbox, and must not prevent the delivery of the message.
+            if Box::pin(self.run_exclusive_attempt(notice_id, &notice, RetryPolicy::Send)).await.is_ok() {
+                send.progress.notify_waiters();
+            }
+        }
         let result = Box::pin(self.attempt_message(id, &|| send.progress.notify_waiters())).await;
         if let Err(error) = &result
             && policy != RetryPolicy::Send

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::envelope::open_envelope;
+use gullwing_protocol::envelope::{OpenedEnvelope, open_envelope};
 use gullwing_protocol::fragment::{EnvelopeId, Manifest};
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::message::{MessageKind, MessagePart};
+use gullwing_protocol::message::MessageKind;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::tombstone::TombstoneTarget;
@@ -22,8 +22,10 @@ use super::progress::PROGRESS;
 use super::superseded::{self, IncompleteSeal};
 use super::{cover, withheld_parts};
 use crate::Client;
+use crate::contacts::find_owner;
 use crate::event::{Event, PendingMessage};
 use crate::incoming::{accept_envelope, is_message_delivered};
+use crate::mailboxes::MAILBOX_SECRETS;
 use crate::store::{StoreError, Table, Transaction};
 
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
@@ -122,7 +124,7 @@ fn open_assembly(
         Ok(envelope) => {
             let events =
                 accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.id)?;
-            discard_other_seals(transaction, plan, assembly.id, &envelope.part)?;
+            discard_other_seals(transaction, plan, assembly.id, &envelope)?;
             let has_delivered = events.iter().any(|event| matches!(event, Event::Delivered(_)));
             for (id, address) in
                 withheld_parts::record_part(transaction, plan.address, assembly.id, &envelope.part, has_delivered)?
@@ -149,15 +151,21 @@ fn discard_other_seals(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     opened_id: EnvelopeId,
-    part: &MessagePart,
+    OpenedEnvelope { part, sender, .. }: &OpenedEnvelope,
 ) -> Result<(), StoreError> {
+    // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
+    let contact =
+        find_owner(transaction, sender.into())?.filter(|contact| contact.link.keys == *sender && !contact.is_blocked);
+    let endpoint = contact.as_ref().and_then(|contact| contact.find_endpoint(plan.mailbox.id));
+    let mailbox_ids = endpoint.map_or(&[][..], |endpoint| &endpoint.mailboxes);
+    let former_ids = &mailbox_ids[..mailbox_ids.iter().rposition(|id| *id == plan.mailbox.id).unwrap_or(0)];
     let is_delivered = part.kind == MessageKind::Control || is_message_delivered(transaction, part.seed.derive_id())?;
-    let mut seals = superseded::record_opened_part(transaction, plan.address, part, is_delivered)?;
+    let mut seals = superseded::record_opened_part(transaction, plan.address, part, is_delivered, former_ids)?;
     seals.retain(|seal| seal.envelope_id != opened_id);
     discard_seals(transaction, plan, &seals)
 }
 
-/// Queues the tombstones of `seals`, which are of any epoch of the mailbox of `plan`, and marks them as opened.
+/// Queues the tombstones of `seals`, which are of any address, and marks them as opened.
 ///
 /// The next visit to each address sends them. Sending them at once would relate the two seals by their timing.
 pub(super) fn discard_seals(
@@ -170,8 +178,9 @@ pub(super) fn discard_seals(
         if is_envelope_committed(transaction, envelope_id)? {
             continue;
         }
+        let Some(secrets) = MAILBOX_SECRETS.get(transaction, &address.mailbox_id)? else { continue };
         ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
-        let key = plan.secrets.secret.derive_epoch_key(plan.directory.network_id(), address.epoch);
+        let key = secrets.secret.derive_epoch_key(plan.directory.network_id(), address.epoch);
         let tombstone = key.sign_tombstone(TombstoneTarget::new(token_id.into(), envelope_id));
         for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, &tombstone)) {
             ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;

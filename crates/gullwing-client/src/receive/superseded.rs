@@ -1,7 +1,8 @@
 //! The deletion of envelopes that have fewer than k fragments, once another seal of their message has been delivered.
 //!
 //! Either may be seen first, so both are stored until they expire, and each pair is tested once, when its second half
-//! arrives. Nothing here depends on another mailbox: a sender could otherwise test whether two have one owner.
+//! arrives. No deletion depends on another mailbox, unless the sender was moved there: it could otherwise test whether
+//! two have one owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 
 use super::address::AddressId;
+use super::inbox::is_envelope_committed;
 use super::progress::PendingEnvelope;
 use crate::event::MissingMessage;
 use crate::mailboxes::MailboxId;
@@ -65,12 +67,13 @@ impl IncompleteSeal {
 }
 
 /// Records that `part` was opened at `address`. If the message `is_delivered` and this mailbox has had all its parts,
-/// returns its incomplete seals for deletion.
+/// returns its incomplete seals there and in `former_ids` for deletion.
 pub(super) fn record_opened_part(
     transaction: &mut dyn Transaction,
     address: AddressId,
     part: &MessagePart,
     is_delivered: bool,
+    former_ids: &[MailboxId],
 ) -> Result<Vec<IncompleteSeal>, StoreError> {
     let (mailbox_id, key) = (address.mailbox_id, part.seed.derive_tag_key());
     let parts_key = (mailbox_id, key, part.part_count);
@@ -81,18 +84,22 @@ pub(super) fn record_opened_part(
         return OPENED_PARTS.put(transaction, &parts_key, &(epoch, indexes)).map(|()| Vec::new());
     }
     OPENED_PARTS.delete(transaction, &parts_key)?;
-    let (newest_epoch, index) = NEXT_KEY_INDEXES.get(transaction, &mailbox_id)?.unwrap_or_default();
-    NEXT_KEY_INDEXES.put(
-        transaction,
-        &mailbox_id,
-        &(newest_epoch.max(epoch), index.wrapping_add(1) % MAX_KEY_COUNT),
-    )?;
-    TAG_KEYS.put(transaction, &(mailbox_id, index), &(epoch, key))?;
+    let mailbox_ids = BTreeSet::from_iter(former_ids.iter().copied().chain([mailbox_id]));
+    for &mailbox_id in &mailbox_ids {
+        let (newest_epoch, index) = NEXT_KEY_INDEXES.get(transaction, &mailbox_id)?.unwrap_or_default();
+        NEXT_KEY_INDEXES.put(
+            transaction,
+            &mailbox_id,
+            &(newest_epoch.max(epoch), index.wrapping_add(1) % MAX_KEY_COUNT),
+        )?;
+        TAG_KEYS.put(transaction, &(mailbox_id, index), &(epoch, key))?;
+    }
 
     let mut superseded = Vec::new();
     for (address, mut seals) in INCOMPLETE_SEALS.list(transaction)? {
         let seal_count = seals.len();
-        superseded.extend(seals.extract_if(.., |seal| address.mailbox_id == mailbox_id && seal.matches_key(&key)));
+        superseded
+            .extend(seals.extract_if(.., |seal| mailbox_ids.contains(&address.mailbox_id) && seal.matches_key(&key)));
         if seals.len() < seal_count {
             save_seals(transaction, address, seals)?;
         }
@@ -144,7 +151,8 @@ pub(super) fn list_incomplete_seals(transaction: &mut dyn Transaction) -> Result
     Ok(INCOMPLETE_SEALS.list_values(transaction)?.into_iter().flatten().collect())
 }
 
-/// Returns the unreported incomplete seals of the addresses that are older than `oldest_epoch`.
+/// Returns the unreported incomplete seals of the addresses that are older than `oldest_epoch`, except those whose
+/// envelope has been opened or whose message any mailbox has delivered.
 pub(super) fn list_lost_envelopes(
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
@@ -152,8 +160,13 @@ pub(super) fn list_lost_envelopes(
     let mut envelopes = Vec::new();
     for (address, seals) in INCOMPLETE_SEALS.list(transaction)? {
         if address.epoch < oldest_epoch {
+            let mut keys = TAG_KEYS.list(transaction)?;
+            keys.retain(|((mailbox_id, _), _)| *mailbox_id != address.mailbox_id);
             for seal in seals {
-                if !LOST_ENVELOPES.contains(transaction, &seal.envelope_id)? {
+                if !LOST_ENVELOPES.contains(transaction, &seal.envelope_id)?
+                    && !is_envelope_committed(transaction, seal.envelope_id)?
+                    && !keys.iter().any(|(_, (_, key))| seal.matches_key(key))
+                {
                     envelopes.push((seal.envelope_id, address.epoch));
                 }
             }
@@ -219,7 +232,7 @@ mod tests {
                 body: Vec::new(),
                 header: None,
             };
-            record_opened_part(transaction.as_mut(), address, &part, true).unwrap();
+            record_opened_part(transaction.as_mut(), address, &part, true, &[]).unwrap();
         }
         assert_eq!(TAG_KEYS.count(transaction.as_mut()).unwrap(), usize::from(MAX_KEY_COUNT) + 1);
     }

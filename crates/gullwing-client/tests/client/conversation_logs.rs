@@ -1008,9 +1008,37 @@ async fn a_message_that_overtakes_the_first_of_two_notices_is_reported_under_its
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the message was reported under another name")]
 async fn a_full_envelope_that_overtakes_the_first_of_two_notices_is_reported_under_its_senders_name() {
     check_overtaken_notice(&"x".repeat(1000)).await;
+}
+
+/// After the notices of Bob's three moves are lost, he sends a full envelope with `spare_token_count` further tokens.
+async fn check_queued_notices(spare_token_count: usize) {
+    let (network, alice, bob) = create_mutual_contacts();
+    for mailbox in ["second", "third", "fourth"] {
+        move_alice(&bob, mailbox).await;
+    }
+    take_envelopes(&network);
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    bob.add_contact("carol", &User::new(&network, 3).get_link(None).unwrap()).unwrap();
+    while bob.count_tokens().unwrap() > 0 {
+        bob.send("carol", b"spends a token", TIMEOUT).await.unwrap();
+    }
+    bob.mint_tokens(spare_token_count);
+    bob.save_text("alice", &"x".repeat(1000)).await;
+    assert_eq!(receive_message(&alice).await.contact, "bob", "the message was reported under another name");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_envelope_is_saved_after_the_queued_notices_of_earlier_moves() {
+    check_queued_notices(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message was reported under another name")]
+async fn a_full_envelope_without_tokens_for_its_notices_is_reported_under_its_senders_name() {
+    check_queued_notices(0).await;
 }
 
 #[tokio::test(start_paused = true)]

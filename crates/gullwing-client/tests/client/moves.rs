@@ -9,6 +9,7 @@ use gullwing_client::{Contact, ContactLink, Event, Retirement};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use gullwing_protocol::time::{Calendar, Epoch};
 use gullwing_protocol::token_signer::TokenSigner;
 use itertools::{Itertools as _, iproduct};
 use tokio::time::sleep;
@@ -694,4 +695,35 @@ async fn follows_a_move_to_a_link_that_the_user_once_replaced() {
     flush_outbox(&bob).await;
     alice.run_poll(Full).await;
     assert_eq!(get_contact(&alice, "bob").link, work_link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mailbox_before_an_added_link_does_not_write_under_its_name_in_epoch_0() {
+    let network = TestNetwork::with_parameters(|parameters| {
+        parameters.calendar = Calendar::new(parameters.calendar.get_start(FIRST_EPOCH), DAY.as_millis() as u64);
+    });
+    let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
+    let signer = TokenSigner::from_pkcs8(Epoch(0), key).unwrap();
+    sleep(HOUR).await;
+    network.publish_version(|directory| {
+        directory.issuers[0].keys = vec![signer.public_key().clone()];
+        directory.issuers[0].updated_at = directory.timestamp;
+    });
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    let thief = bob.copy_identity(3);
+    for user in [&bob, &thief] {
+        user.run_poll(Full).await;
+        user.import_tokens((0..3).map(|_| signer.mint_token(&mut rand::rng())).collect()).unwrap();
+    }
+    for _ in 0..2 {
+        bob.send("alice", b"lost", TIMEOUT).await.unwrap();
+    }
+    take_envelopes(&network);
+    alice.add_contact("bob", &bob.create_mailbox("new").unwrap()).unwrap();
+    bob.move_contact("alice", "new").unwrap();
+    bob.retry_outbox(TIMEOUT).await.unwrap();
+    alice.run_poll(Full).await;
+    assert_eq!(thief.send("alice", b"forged", TIMEOUT).await.unwrap().pending_reason, None);
+    assert_ne!(receive_message(&alice).await.contact, "bob");
 }

@@ -4,12 +4,14 @@ use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::AccessMode;
 use gullwing_protocol::fragment::sign_manifest;
 use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
+use itertools::iproduct;
 use tokio::time::sleep;
 
 use crate::identity::store_part;
+use crate::moves::flush_outbox;
 use crate::network::{DAY, TOKEN_SIGNER, TestNetwork};
 use crate::receive::assert_acknowledged;
-use crate::user::{User, create_conversation};
+use crate::user::{User, create_conversation, create_mutual_contacts};
 
 fn build_parts(network: &TestNetwork, seed: u8, part_count: usize) -> Vec<MessagePart> {
     let coding = network.genesis.parameters.coding;
@@ -118,6 +120,42 @@ async fn erases_the_tag_keys_with_the_retention() {
         for table in ["tag_keys", "next_tag_key_indexes", "opened_parts", "incomplete_seals"] {
             assert_eq!(transaction.count_records(table).unwrap(), expected_count, "{table}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_an_abandoned_seal_only_in_the_mailbox_from_which_its_sender_was_moved() {
+    for (is_moved_sender, is_seal_first) in iproduct!([true, false], [true, false]) {
+        let (network, alice, bob) = create_mutual_contacts();
+        bob.create_mailbox("replacement").unwrap();
+        bob.move_contact("alice", "replacement").unwrap();
+        flush_outbox(&bob).await;
+        alice.run_poll(Full).await;
+        let (sender, part) =
+            (if is_moved_sender { alice } else { User::new(&network, 3) }, &build_parts(&network, 1, 1)[0]);
+        let mut seals = [("replacement", 5), ("default", 2)];
+        seals.rotate_left(is_seal_first.into());
+        for (mailbox, fragment_count) in seals {
+            store_part(&network, &sender, &bob, mailbox, part, fragment_count);
+            bob.run_poll(Full).await;
+        }
+        bob.run_poll(Full).await;
+        let expected = if is_moved_sender { (0, 0, 0) } else { (0, 1, 2) };
+        assert_eq!(poll_and_count(&network, &bob).await, expected, "is_seal_first={is_seal_first}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_seal_is_not_missing_if_another_mailbox_has_delivered_its_message() {
+    for is_delivered in [false, true] {
+        let (network, alice, bob) = create_conversation();
+        bob.create_mailbox("other").unwrap();
+        let part = &build_parts(&network, 1, 1)[0];
+        store_part(&network, &alice, &bob, "default", part, 2);
+        store_part(&network, &alice, &bob, "other", part, if is_delivered { 5 } else { 0 });
+        bob.run_poll(Full).await;
+        skip_days(&network, &bob, 9).await;
+        assert_eq!(bob.run_poll(Full).await.missing.len(), usize::from(!is_delivered));
     }
 }
 
