@@ -96,7 +96,8 @@ impl UnattributedMessage {
         let departures = former.departures.iter().copied();
         let departures =
             departures.filter(|departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation_id);
-        let is_early = former.departures.iter().any(|departure| self.epoch <= departure.epoch);
+        let is_early =
+            former.departures.iter().any(|departure| !departure.precedes_added_link && self.epoch <= departure.epoch);
         is_early.then(|| departures.max_set_by_key(|departure| departure.move_count))
     }
 
