@@ -151,16 +151,17 @@ impl Sender {
     /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
     /// fragments of every envelope. The caller then calls [`delete_progress`]. Cancel-safe.
     pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
-        let watch_queue = async {
-            loop {
-                tokio::time::sleep(QUEUE_CHECK_INTERVAL).await;
-                self.store.read(|transaction| message.check_queued(transaction))?;
-            }
+        let watch_queue = async || loop {
+            tokio::time::sleep(QUEUE_CHECK_INTERVAL).await;
+            self.store.read(|transaction| message.check_queued(transaction))?;
         };
-        tokio::select! {
-            biased;
-            result = self.upload_with_current_directory(message) => result,
-            result = watch_queue => result,
+        loop {
+            tokio::select! {
+                biased;
+                () = self.router.wait_for_send_class_replacement() => {}
+                result = self.upload_with_current_directory(message) => return result,
+                result = watch_queue() => return result,
+            }
         }
     }
 

@@ -56,6 +56,8 @@ const CLIENT_CELLS_PER_SECOND: u64 = 2_000;
 const CLIENT_BURST_CELL_COUNT: u64 = 8_000;
 /// One client connection may use the bandwidth limit divided by this.
 const CLIENT_BANDWIDTH_DIVISOR: u64 = 4;
+/// The responses to all clients that have exceeded a limit may use the bandwidth limit divided by this.
+const REFUSAL_BANDWIDTH_DIVISOR: u64 = 16;
 
 /// Names one link for the life of the process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -122,6 +124,7 @@ pub(crate) struct Links {
     /// The cells in all send queues beyond their reserves.
     shared_cell_count: usize,
     bandwidth: TokenBucket,
+    refusal_bandwidth: TokenBucket,
     client_bytes_per_second: u64,
     metrics: Arc<Metrics>,
     listener: AbortOnDropHandle<()>,
@@ -145,6 +148,7 @@ impl Links {
     ) -> Self {
         let (link_sender, accepted_links) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let bytes_per_second = config.bandwidth_limit_per_second.as_u64();
+        let refusal_bytes_per_second = bytes_per_second / REFUSAL_BANDWIDTH_DIVISOR;
         let ready_links = Arc::<ReadyQueue>::default();
         let listener_waker = ready_links.create_waker(LinkId::LISTENER);
         listener_waker.wake_by_ref();
@@ -177,6 +181,7 @@ impl Links {
             max_link_count: config.connection_limit,
             shared_cell_count: 0,
             bandwidth: TokenBucket::new(bytes_per_second, bytes_per_second),
+            refusal_bandwidth: TokenBucket::new(refusal_bytes_per_second, refusal_bytes_per_second),
             client_bytes_per_second: bytes_per_second / CLIENT_BANDWIDTH_DIVISOR,
             metrics,
         }

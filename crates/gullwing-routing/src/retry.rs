@@ -234,6 +234,17 @@ impl RequestState {
         self.deadline.get_or_insert(now + min_period.max((link_timeout + circuit.get_relay_timeout()) * 5));
     }
 
+    /// Shortens the deadline of an acknowledgement that has timed out on `link` to one further attempt, if the link is
+    /// slow and no overload is reported. It is stored, so a later poll repeats it.
+    pub fn limit_acknowledgement_deadline(&mut self, circuit: &Circuit, link: &GuardLink, now: Instant) {
+        if self.kind == RequestKind::Acknowledgement
+            && self.attempts.iter().all(|attempt| attempt.backoff < *Timers::OVERLOAD_BACKOFF.start())
+        {
+            let period = Timers::RECEIVE_RETRY_PERIOD.max(link.get_request_timeout() + self.get_relay_timeout(circuit));
+            self.deadline = self.deadline.min(Some(now + period));
+        }
+    }
+
     /// Marks the middle of an attempt as silent, and its guard too if several middles have failed behind it. Returns
     /// whether no path is left.
     pub fn handle_path_failure(

@@ -175,6 +175,17 @@ impl Router {
         self.0.update_context(|context| context.select_class(epoch, direction))
     }
 
+    /// Waits until a newer directory has replaced the class through which a send would start now.
+    pub async fn wait_for_send_class_replacement(&self) {
+        let epoch = self.get_current_epoch();
+        let class = self.select_class(epoch, Direction::Send);
+        let is_replaced = |context: &mut Context| {
+            context.find_substitute_phase(class, epoch).is_some()
+                && context.select_class(epoch, class.direction) != class
+        };
+        self.0.wait_until(is_replaced).await;
+    }
+
     /// Returns the operators of the guards that a send would connect to now, and after a delivery from
     /// `delivery_epoch`.
     pub fn list_reply_guard_operators(&self, delivery_epoch: Option<Epoch>) -> Vec<AccountId> {
@@ -335,6 +346,11 @@ impl Router {
                     .all(|task| task.is_none())
             })
             .await;
+    }
+
+    /// Returns when a directory download last received a chunk.
+    pub fn get_last_chunk_time(&self) -> Option<Instant> {
+        self.0.state.lock().last_chunk_time
     }
 
     /// Verifies a certified directory file, and uses it if it is newer than the current directory.

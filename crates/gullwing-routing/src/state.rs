@@ -19,6 +19,8 @@ pub(crate) struct State {
     pub context: Context,
     /// The link of each directory download in progress, and the receiver of its chunks.
     pub downloads: Vec<(LinkId, mpsc::WeakSender<Cell>)>,
+    /// When a download last received a chunk.
+    pub last_chunk_time: Option<Instant>,
     /// The link whose download spare guards last made unnecessary, and when.
     pub abandoned_download: Option<(LinkId, Instant)>,
     /// The timestamp of the last directory that each guard has served, by the epoch in which that link started.
@@ -33,6 +35,7 @@ impl State {
         Self {
             context,
             downloads: Vec::new(),
+            last_chunk_time: None,
             abandoned_download: None,
             served_timestamps: BTreeMap::new(),
             exchanges: Vec::new(),
@@ -129,6 +132,7 @@ impl State {
                 if let Some(sender) = download.and_then(|(_, sender)| sender.upgrade()) {
                     // A full queue is equivalent to a lost cell.
                     let _ = sender.try_send(cell);
+                    self.last_chunk_time = Some(received_at.instant);
                 }
             }
             _ => {}

@@ -10,6 +10,7 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Timestamp};
 use gullwing_testnet::network::{Machine, Packet, Route, Tap, Transit};
 use gullwing_transport::link::LinkProtocol;
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -198,4 +199,46 @@ fn recovers_on_a_link_that_is_two_thirds_full_in_normal_use() {
         fixture.fill_queues();
         fixture.assert_recovery().await;
     });
+}
+
+/// A relay that lacks CPU time answers every packet late, so its peers also dial it, and dial again at each timeout.
+#[test]
+fn relays_that_respond_late_from_their_start_accumulate_no_links() {
+    const RELAY_COUNT: u32 = 60;
+    for delay_ms in [500, 1000] {
+        run_simulation(0, async {
+            let calendar = Calendar::new(Timestamp(86_400_000), DAY.as_millis() as u64);
+            let parameters = Parameters { group_count: 36, ..Parameters::new(calendar) };
+            let mut world = World::new(&WorldPlan::new(0, parameters, RELAY_COUNT, 0)).unwrap();
+            let routes = Arc::new(Mutex::new(BTreeMap::new()));
+            let (tap_routes, end_time) = (Arc::clone(&routes), Instant::now() + 5 * MINUTE);
+            world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+                if matches!([route.source, route.destination], [Machine::Relay(_), Machine::Relay(_)]) {
+                    transit.delay += Duration::from_millis(delay_ms) * (Instant::now() < end_time).into();
+                    match packet {
+                        Packet::Frame(_) => _ = tap_routes.lock().entry(route.link_id).or_insert(Some(route)),
+                        Packet::Close => _ = tap_routes.lock().insert(route.link_id, None),
+                        _ => {}
+                    }
+                }
+            });
+            world.start_all_machines();
+            while Instant::now() < end_time {
+                sleep(MINUTE / 12).await;
+                let routes = routes.lock();
+                let ends = routes.values().flatten().flat_map(|route| [route.source, route.destination]);
+                let link_count = ends.counts().into_values().max().unwrap_or(0);
+                // Both ends of a pair may dial.
+                assert!(link_count < 2 * RELAY_COUNT as usize, "delay_ms={delay_ms}: link_count={link_count}");
+            }
+            assert!(!routes.lock().is_empty(), "no relay has dialed: delay_ms={delay_ms}");
+            // A session may take 10 minutes to replace a link, which closes after 10 idle minutes.
+            sleep(21 * MINUTE).await;
+            let link_count = routes.lock().values().flatten().count();
+            assert!(
+                link_count < 2 * RELAY_COUNT as usize,
+                "delay_ms={delay_ms}: the network keeps link_count={link_count}"
+            );
+        });
+    }
 }

@@ -189,12 +189,15 @@ impl Client {
             if is_synchronized && !is_routine && self.may_have_unknown_holders(started_at)? {
                 self.update_from_spare_guard(limit.get_remaining_time() / 4).await?;
             }
+            limit.record_download_progress(self.router());
             report.is_complete = is_synchronized || is_routine;
             report.is_directory_overdue = self.may_have_unknown_holders(started_at)?;
             let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
             report = report.merge(round.fetch_messages(limit).await?);
             if report.answer_count > 0 {
                 limit.record_progress();
+            } else {
+                Box::pin(limit.wait_for_download(self.router())).await;
             }
             is_narrow = round.is_narrow();
             if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {

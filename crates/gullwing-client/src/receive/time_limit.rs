@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::client::compute_deadline;
+use crate::routing::Router;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct TimeLimit {
@@ -21,6 +22,22 @@ impl TimeLimit {
 
     pub(super) fn record_progress(&mut self) {
         self.deadline = self.deadline.max(compute_deadline(self.idle_timeout));
+    }
+
+    /// Counts the last chunk of a directory download as progress, because responses wait behind it on a slow link.
+    /// Returns whether that has postponed the deadline.
+    pub(super) fn record_download_progress(&mut self, router: &Router) -> bool {
+        let remaining_time = router.get_last_chunk_time().map(|time| self.idle_timeout.saturating_sub(time.elapsed()));
+        let extension = remaining_time.filter(|&duration| duration > self.get_remaining_time());
+        extension.map(|duration| self.deadline = compute_deadline(duration)).is_some()
+    }
+
+    /// Waits for the end of a directory download for as long as it postpones the deadline.
+    pub(super) async fn wait_for_download(&mut self, router: &Router) {
+        let mut has_ended = false;
+        while self.record_download_progress(router) && !has_ended {
+            has_ended = timeout_at(self.deadline, router.wait_for_synchronization()).await.is_ok();
+        }
     }
 
     pub(super) fn get_remaining_time(self) -> Duration {

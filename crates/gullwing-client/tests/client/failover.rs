@@ -7,7 +7,7 @@ use gullwing_client::PollMode;
 use gullwing_client::routing::{CircuitKey, EventKind, RoutingError};
 use gullwing_client::send::{SendError, read_progress};
 use gullwing_protocol::compact::TokenPrefix;
-use gullwing_protocol::directory::Direction;
+use gullwing_protocol::directory::{Direction, OperatorClass};
 use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId};
 use gullwing_protocol::request::{FragmentForm, Request, ServedFragment};
 use gullwing_runtime::backoff::Backoff;
@@ -396,4 +396,27 @@ async fn sends_through_the_idle_phase_if_the_send_class_has_one_relay_left() {
     assert!(
         observations.iter().all(|observation| get_class(observation.guard).can_forward(FIRST_EPOCH, Direction::Send))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_at_the_rollover_leaves_a_failed_class_as_soon_as_its_directory_shows_the_failure() {
+    for (survivor_index, offset_ms) in itertools::iproduct!(0..=10, [0, 1_100]) {
+        let (network, alice, _bob) = create_conversation();
+        sleep(DAY / 2 - Duration::from_secs(61)).await;
+        let directory = network.publish_directory(&[]);
+        alice.import_directory(&directory.encode_file()).unwrap();
+        let delay = Duration::from_millis(60_000 + offset_ms);
+        let phase = directory.parameters().calendar.get_forwarding_phase(network.get_time() + delay);
+        let relays = directory.get_active_relays(OperatorClass { phase, direction: Direction::Send });
+        let failed_relays: Vec<_> =
+            relays.iter().copied().filter(|relay| relays.get(survivor_index) != Some(relay)).collect();
+        network.set_silent_relays(&failed_relays);
+        sleep(delay).await;
+        network.publish_directory(&failed_relays);
+        let started_at = Instant::now();
+        alice.save_text("bob", "text").await;
+        // A directory recovery starts after 5 s.
+        let duration = started_at.elapsed();
+        assert!(duration < Duration::from_secs(7), "survivor_index={survivor_index}: duration={duration:?}");
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::{PollMode, SendStatus};
+use gullwing_protocol::directory::Direction;
 use itertools::Itertools as _;
 use tokio::time::{Instant, sleep};
 
@@ -237,4 +238,62 @@ async fn a_directory_download_ends_with_its_link_and_dials_no_spare_guard() {
     tokio::time::timeout(Duration::from_millis(200), device.router.synchronize()).await.unwrap_err();
     tokio::time::timeout(Duration::from_secs(1), device.router.wait_for_synchronization()).await.unwrap();
     assert_eq!(take_guard_count(&network), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_poll_on_a_slow_link_leaves_the_receipt_of_a_silent_holder_to_a_later_one() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "text").await;
+    network.set_storage_fault(&holders[..1], StorageFault::DropsAcknowledgements);
+    limit_link(&network, 1_000_000, 850);
+    network.lock().faults.reported_queueing_delay_ms = 100;
+    for expected_count in [1, 0, 0] {
+        let started_at = Instant::now();
+        assert_eq!(bob.receive_texts(PollMode::Routine).await.len(), expected_count);
+        assert!(started_at.elapsed() < Duration::from_secs(16), "duration={:?}", started_at.elapsed());
+        bob.suspend();
+        sleep(Duration::from_secs(900)).await;
+    }
+    network.lock().nodes.storage.faults.clear();
+    bob.run_poll(PollMode::Routine).await;
+    assert_acknowledged(&network, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timeout_of_a_poll_restarts_while_a_directory_update_fills_the_link() {
+    for (bit_rate, padding_length) in itertools::iproduct!([6_000, 10_000], [0, 180, 400, 600]) {
+        let (_network, bob) = prepare_directory_update(bit_rate, padding_length).await;
+        let report = bob.poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
+        assert_eq!(report.delivered.len(), 1, "bit_rate={bit_rate}, padding_length={padding_length}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_times_out_after_its_directory_update_has_stalled() {
+    let (network, bob) = prepare_directory_update(6_000, 600).await;
+    let (started_at, stall_delay, timeout) = (Instant::now(), Duration::from_secs(15), Duration::from_secs(20));
+    let stall_link = async {
+        sleep(stall_delay).await;
+        limit_link(&network, 1, 0);
+    };
+    let (report, ()) = tokio::join!(bob.poll(PollMode::Full, timeout), stall_link);
+    assert_eq!(report.unwrap().answer_count, 0);
+    let duration = started_at.elapsed();
+    assert!(duration.abs_diff(stall_delay + timeout) < Duration::from_secs(3), "duration={duration:?}");
+}
+
+/// Returns a recipient with one message, whose directory update has `padding_length` further bytes per send relay.
+async fn prepare_directory_update(bit_rate: u32, padding_length: usize) -> (TestNetwork, User) {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    limit_link(&network, bit_rate, 0);
+    network.lock().nodes.chunk_length = 1_550;
+    sleep(Duration::from_secs(30)).await;
+    network.publish_changes(|relay, time| {
+        relay.updated_at = time;
+        if relay.class.direction == Direction::Send {
+            relay.node.address.insert_str(0, &"a.".repeat(padding_length / 2));
+        }
+    });
+    (network, bob)
 }

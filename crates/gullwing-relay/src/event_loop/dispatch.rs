@@ -74,7 +74,7 @@ impl EventLoop {
             // A new relay sends a few such cells before this relay's directory lists it.
             (Ok(cell), None) if links.admit_client_cells(link, 1, *now) => {
                 if let Some(refusal) = refuse_as_unreachable(metrics, cell) {
-                    links.send_on_link(link, refusal);
+                    links.send_refusal(link, refusal, *now);
                 }
             }
             _ => {
@@ -100,20 +100,18 @@ impl EventLoop {
     fn send_status(&mut self, link: LinkId) {
         let RelayContext { status_source, links, now, .. } = &mut self.context;
         if links.admit_client_cells(link, 1, *now) {
-            links.send_on_link(link, status_source.build_status());
+            links.send_status(link, status_source.build_status(), *now);
         }
     }
 
     fn handle_client_request(&mut self, link: LinkId, tag: CircuitTag, middle: RelayIndex, layer: Bytes) {
-        let RelayContext { links, now, .. } = &mut self.context;
-        let result = if links.admit_client_request(link, 1, layer.len(), *now) {
-            self.guard.forward_request(&mut self.context, link, tag, middle, layer)
-        } else {
-            Err(ForwardFailure::Overloaded)
-        };
-        if let Err(failure) = result {
+        let RelayContext { links, now, metrics, .. } = &mut self.context;
+        if !links.admit_client_request(link, 1, layer.len(), *now) {
+            metrics.count_refusal(ForwardFailure::Overloaded);
+            links.send_refusal(link, Cell::FromGuard { tag, layer: Err(ForwardFailure::Overloaded) }, *now);
+        } else if let Err(failure) = self.guard.forward_request(&mut self.context, link, tag, middle, layer) {
             self.context.metrics.count_refusal(failure);
-            self.context.links.send_refusal(link, Cell::FromGuard { tag, layer: Err(failure) });
+            self.context.links.send_on_link(link, Cell::FromGuard { tag, layer: Err(failure) });
         }
     }
 

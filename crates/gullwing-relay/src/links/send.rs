@@ -91,14 +91,24 @@ impl Links {
         }
     }
 
-    /// Sends the refusal `cell` to the client on link `id`, or drops it. It is not charged to the bandwidth limit: a
-    /// client can cause any number of refusals, and would exhaust that limit for all others.
-    pub(crate) fn send_refusal(&mut self, id: LinkId, cell: Cell) {
-        let frame = self.encode_for_link(id, &cell);
-        let length = frame.len() as u64;
-        match self.enqueue_frame(id, frame) {
-            Ok(()) => _ = self.metrics.sent_bytes.inc_by(length),
-            Err(_) => _ = self.metrics.dropped_cells.inc(),
+    /// Sends `cell` to the client on link `id`, which has exceeded a limit, or drops it. A client can cause any number
+    /// of such cells, so together they get a small share of the bandwidth limit.
+    pub(crate) fn send_refusal(&mut self, id: LinkId, cell: Cell, now: Instant) {
+        if self.refusal_bandwidth.try_spend_tokens(0, now) {
+            self.refusal_bandwidth.spend_tokens(cell.encode().len());
+            self.send_on_link(id, cell);
+        } else {
+            self.metrics.dropped_cells.inc();
+        }
+    }
+
+    /// Sends `status` on link `id`. Other clients cannot make it drop one that the link's own share covers, because
+    /// the relay would then appear to be down.
+    pub(crate) fn send_status(&mut self, id: LinkId, status: Cell, now: Instant) {
+        if self.entries.get_mut(&id).is_some_and(|entry| entry.client_bandwidth.try_spend_tokens(0, now)) {
+            self.send_on_link(id, status);
+        } else {
+            self.send_refusal(id, status, now);
         }
     }
 

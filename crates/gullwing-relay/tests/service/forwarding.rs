@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
-use futures::SinkExt as _;
+use futures::future::join_all;
+use futures::{SinkExt as _, StreamExt as _};
 use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
@@ -198,18 +199,43 @@ async fn reports_a_silent_next_hop_in_its_status_until_it_returns() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the refusals exceed the bandwidth limit")]
 async fn a_flood_of_requests_gets_no_more_than_the_bandwidth_limit() {
+    for (connection_count, length) in itertools::iproduct!([1, 20], [0, 100]) {
+        let (tag, layer) = (CircuitTag(1), Bytes::from(vec![0; length]));
+        assert_flood_is_limited(connection_count, |middle| Cell::ToGuard { tag, middle, layer: layer.clone() }).await;
+        assert_flood_is_limited(connection_count, |_| Cell::ToMiddle { tag, layer: layer.clone() }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_probes_on_one_connection_gets_no_more_than_the_bandwidth_limit() {
+    assert_flood_is_limited(1, |_| Cell::StatusRequest).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the responses exceed the bandwidth limit")]
+async fn a_flood_of_probes_on_many_connections_gets_no_more_than_the_bandwidth_limit() {
+    assert_flood_is_limited(20, |_| Cell::StatusRequest).await;
+}
+
+/// Sends a guard 4,000 cells at once, divided among `connection_count` connections. `build_cell` gets its index.
+async fn assert_flood_is_limited(connection_count: usize, build_cell: impl Fn(RelayIndex) -> Cell) {
     let mut network = TestNetwork::start().await;
     let (guard, limit) = (network.target.get_forwarders(Direction::Send)[0].clone(), ByteSize::kib(8));
     network.restart_relay(&guard, |inputs| inputs.config.bandwidth_limit_per_second = limit).await;
-    let request = Cell::ToGuard { tag: CircuitTag(1), middle: guard.index, layer: vec![0; 100].into() };
-    let mut link = connect_relay(&network.target.network, &guard).await;
-    let (start_time, mut total_length) = (tokio::time::Instant::now(), 0);
-    for _ in 0..4000 {
-        total_length += exchange_cell(&mut link, request.clone()).await.map_or(0, |cell| cell.encode().len() as u64);
-    }
+    let count_response_bytes = async |_| {
+        let (mut link, mut length) = (connect_relay(&network.target.network, &guard).await, 0);
+        for _ in 0..4000 / connection_count {
+            link.sink.send(build_cell(guard.index).encode()).await.unwrap();
+        }
+        while let Ok(Some(Ok(frame))) = tokio::time::timeout(Duration::from_secs(1), link.stream.next()).await {
+            length += frame.len() as u64;
+        }
+        length
+    };
+    let total_length: u64 = join_all((0..connection_count).map(count_response_bytes)).await.into_iter().sum();
+    assert!(total_length > 0, "the guard has not responded");
     // The limit allows a burst of one second, and an overdraft of another.
-    let max_length = limit.as_u64() * (start_time.elapsed().as_secs() + 3);
-    assert!(total_length <= max_length, "the refusals exceed the bandwidth limit: total_length={total_length}");
+    let max_length = 2 * limit.as_u64();
+    assert!(total_length <= max_length, "the responses exceed the bandwidth limit: total_length={total_length}");
 }

@@ -9,6 +9,7 @@ use super::RequestTable;
 use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::GuardLink;
+use crate::refusals::Priority;
 use crate::request::{RequestKind, RequestState};
 use crate::retry::SuspectedHop;
 
@@ -32,6 +33,9 @@ impl RequestTable {
                 timeout_time = request.check_timer(circuit, link, now);
                 if timeout_time.is_none() {
                     let suspect = request.handle_timeout(circuit, link, !self.has_response, now);
+                    if self.priority == Priority::Background {
+                        request.limit_acknowledgement_deadline(circuit, link, now);
+                    }
                     let is_late = suspect == SuspectedHop::Destination
                         || (suspect == SuspectedHop::Middle && is_silence_ambiguous);
                     if is_late && request.kind != RequestKind::Acknowledgement {
