@@ -13,6 +13,7 @@ use gullwing_protocol::hash::{compute_hash, encode_value};
 use crate::cipher::{Cipher, KeyHeader, run_key_derivation};
 use crate::data_directory::GENESIS;
 use crate::delivery_reports::AWAITED_CONFIRMATIONS;
+use crate::event_log::LAST_CURSOR;
 use crate::lists::LISTS;
 use crate::mailboxes::{DEFAULT_MAILBOX, MAILBOX_SECRETS, MAILBOXES, PENDING_RETIREMENTS};
 use crate::options::OPTIONS;
@@ -36,6 +37,7 @@ const IDENTITY_TABLES: &[&str] = &[
     AWAITED_CONFIRMATIONS.name(),
     IDEMPOTENCY_KEYS.name(),
     OUTBOX.name(),
+    LAST_CURSOR.name(),
 ];
 
 /// The keys and values of each table, in insertion order.
@@ -72,6 +74,10 @@ fn write_snapshot(transaction: &mut dyn Transaction, snapshot: &Snapshot) -> Res
         for (key, value) in snapshot.get(table).into_iter().flatten() {
             transaction.put_record(table, key, value)?;
         }
+    }
+    // An open event log stays open, without its entries.
+    if LAST_CURSOR.contains(transaction, &())? {
+        LAST_CURSOR.put(transaction, &(), &0)?;
     }
     Ok(())
 }

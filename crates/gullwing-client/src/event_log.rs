@@ -20,7 +20,7 @@ const ENTRIES: Table<u64, Entry> = Table::new("event_log");
 /// The committed deliveries whose events are still held back, so that a backlog is logged in its senders' order.
 const UNLOGGED_DELIVERIES: Table<MessageId, ()> = Table::new("unlogged_deliveries");
 /// The cursor of the newest entry. Absent until [`Client::open_event_log`], so that other clients write no log.
-const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
+pub(crate) const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
 
 /// The number of entries that are kept, at about 350 bytes each.
 const MAX_ENTRY_COUNT: u64 = 100_000;

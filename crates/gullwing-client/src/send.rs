@@ -185,6 +185,7 @@ impl Sender {
         let (mut reseal_count, mut allows_reseal) = (0, true);
         loop {
             let progress = self.seal_message(message).await?;
+            self.wallet.unlock_stock(message.id);
             match Upload::new(&self.router, &*self.store, message, progress).run(allows_reseal).await? {
                 UploadOutcome::Saved(saved) => return Ok(saved),
                 UploadOutcome::HolderDeparted => {}
@@ -230,6 +231,7 @@ impl Sender {
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
             self.router.connect_for_send(message.guard_half, message.envelope_count == 1).await?;
+            self.wallet.wait_for_stock(message.id).await;
             if is_accepting_puts(&self.router, epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use gullwing_protocol::directory::{Direction, DirectoryView};
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::{Notify, OnceCell, watch};
 
 use self::redemption::retry_during_overload;
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
@@ -114,6 +115,8 @@ struct SharedState {
     token_arrivals: Notify,
     reserved_ids: Mutex<BTreeSet<TokenId>>,
     reservation_ends: Condvar,
+    /// The message that has a [`reservation::StockLock`].
+    lock_owner: watch::Sender<Option<MessageId>>,
     last_refill: Mutex<Option<Refill>>,
     /// The sum of all [`Demand`]s.
     demanded_count: AtomicUsize,

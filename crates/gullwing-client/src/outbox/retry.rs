@@ -63,9 +63,17 @@ struct ActiveSend {
 }
 
 impl ActiveSend {
-    /// Returns at `deadline`, or `idle_timeout` after the last progress if that is later.
-    async fn wait_for_timeout(&self, mut deadline: Instant, idle_timeout: Duration) {
-        while timeout_at(deadline, self.progress.notified()).await.is_ok() {
+    /// Returns at `deadline`, or `idle_timeout` after the last progress if that is later. The messages of one send
+    /// share `group_progress`.
+    async fn wait_for_timeout(&self, mut deadline: Instant, idle_timeout: Duration, group_progress: &Notify) {
+        let wait_for_progress = || async {
+            tokio::select! {
+                biased;
+                () = self.progress.notified() => group_progress.notify_waiters(),
+                () = group_progress.notified() => {}
+            }
+        };
+        while timeout_at(deadline, wait_for_progress()).await.is_ok() {
             deadline = deadline.max(compute_deadline(idle_timeout));
         }
     }
@@ -180,12 +188,24 @@ impl Client {
 
     /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes. For
     /// [`RetryPolicy::Send`], each saved envelope restarts the time until `deadline`.
-    pub(super) async fn run_attempts(
+    async fn run_attempts(
+        &self,
+        id: MessageId,
+        policy: RetryPolicy,
+        delay: Duration,
+        deadline: Instant,
+    ) -> Result<SendReport, ClientError> {
+        self.run_attempts_in_group(id, policy, delay, deadline, &Notify::new()).await
+    }
+
+    /// Like [`Self::run_attempts`], but the envelopes of all calls with one `group_progress` restart that time.
+    pub(super) async fn run_attempts_in_group(
         &self,
         id: MessageId,
         policy: RetryPolicy,
         mut delay: Duration,
         deadline: Instant,
+        group_progress: &Notify,
     ) -> Result<SendReport, ClientError> {
         let (send, mut last_error) = (self.active_sends().join_send(id), None);
         let min_delay = if policy == RetryPolicy::Follow { SCAN_INTERVAL } else { MIN_RETRY_DELAY };
@@ -201,7 +221,7 @@ impl Client {
                         last_error = Some(error.into());
                     }
                     (Err(error), RetryPolicy::Follow) if !is_withdrawal(&error) => {}
-                    (result, _) => return result,
+                    (result, _) => return result.inspect(|_| group_progress.notify_waiters()),
                 }
                 delay = backoff.next_delay(&mut self.router().fork_rng());
             }
@@ -211,7 +231,7 @@ impl Client {
             report = send.saved_report.wait() => return Ok(report.clone()),
             () = self.active_sends().interruption.notified() => None,
             result = attempts => Some(result),
-            () = send.wait_for_timeout(deadline, idle_timeout) => None,
+            () = send.wait_for_timeout(deadline, idle_timeout, group_progress) => None,
         };
         result.unwrap_or_else(|| Ok(self.build_pending_report(id, last_error)?))
     }

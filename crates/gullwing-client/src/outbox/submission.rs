@@ -7,11 +7,13 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId, MessageSeed, MessageTooLong};
 use gullwing_protocol::time::Epoch;
 use rand::RngExt as _;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::retry::RetryPolicy;
 use super::{
-    OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, queue_move_notices, read_saved_report, withdraw_message,
+    OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, SendStatus, queue_move_notices, read_saved_report,
+    withdraw_message,
 };
 use crate::client::compute_deadline;
 use crate::contacts::{CONTACTS, ContactRecord, find_contact};
@@ -22,7 +24,7 @@ use crate::lists::find_recipients;
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::names::normalize_name;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, ErrorKind};
 
 /// The sends that had an idempotency key. Each is kept for the retention period of its last message.
 pub(crate) const IDEMPOTENCY_KEYS: Table<String, Submission> = Table::new("idempotency_keys");
@@ -60,16 +62,17 @@ impl Client {
     /// in the outbox and is reported as pending.
     ///
     /// After an error, such as an exhausted voucher, the message is in neither the outbox nor the history.
-    /// [`Client::send_message`] keeps it.
+    /// [`Client::send_message`] keeps it. A message whose store fails after its submission is pending.
     pub async fn send(&self, contact: &str, body: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
         let id = self.enqueue_message(contact, body)?;
         let result = self.transmit_message(id, timeout).await;
-        if result.is_err()
+        let Err(error) = result else { return result };
+        if error.kind() != ErrorKind::Storage
             && let Err(error) = self.delete_message(id)
         {
             tracing::warn!(%error, "the message that failed was not removed from the outbox");
         }
-        result
+        self.read_send_result(id, error)
     }
 
     /// Commits a message to the outbox and the history without using the network. [`Client::transmit_message`] or
@@ -104,10 +107,11 @@ impl Client {
                 _ = timeout_at(compute_deadline(timeout / 2), redemption) => {}
             }
         }
+        let progress = Notify::new();
         let transmit_message = async |(contact, id, result): QueuedMessage| {
             let result = match result {
                 Ok(()) if is_interrupted => self.build_pending_report(id, None).map_err(Into::into),
-                Ok(()) => self.transmit_or_withdraw(id, deadline).await,
+                Ok(()) => self.transmit_or_withdraw(id, deadline, &progress).await,
                 Err(error) => Err(error),
             };
             RecipientReport { contact, list: list.clone(), id, result }
@@ -123,17 +127,40 @@ impl Client {
             let (contact, state) = find_sent_message(transaction, id)?.ok_or(ClientError::UnknownMessage(id))?;
             self.queue_message(transaction, contact, id, state)
         })?;
-        self.transmit_or_withdraw(id, deadline).await
+        self.transmit_or_withdraw(id, deadline, &Notify::new()).await
     }
 
-    async fn transmit_or_withdraw(&self, id: MessageId, deadline: Instant) -> Result<SendReport, ClientError> {
-        let result = self.run_attempts(id, RetryPolicy::Send, Duration::ZERO, deadline).await;
+    async fn transmit_or_withdraw(
+        &self,
+        id: MessageId,
+        deadline: Instant,
+        group_progress: &Notify,
+    ) -> Result<SendReport, ClientError> {
+        let result = self.run_attempts_in_group(id, RetryPolicy::Send, Duration::ZERO, deadline, group_progress).await;
         let Err(error) = result else { return result };
-        let saved_report = self.store().write(|transaction| match read_saved_report(transaction, id)? {
-            None => withdraw_message(transaction, id).map(|_| None),
-            report => Ok(report),
-        })?;
-        saved_report.filter(|_| !matches!(error, ClientError::BlockedContact(_))).ok_or(error)
+        // After a failure of the store, the relays may have the message.
+        if error.kind() != ErrorKind::Storage
+            && let Ok(saved_report) = self.store().write(|transaction| match read_saved_report(transaction, id)? {
+                None => withdraw_message(transaction, id).map(|_| None),
+                report => Ok(report),
+            })
+        {
+            return saved_report.filter(|_| !matches!(error, ClientError::BlockedContact(_))).ok_or(error);
+        }
+        self.read_send_result(id, error)
+    }
+
+    /// Returns `error`, unless the message `id` is saved or may still be in the outbox.
+    fn read_send_result(&self, id: MessageId, error: ClientError) -> Result<SendReport, ClientError> {
+        let is_withdrawn = self.store().read(|transaction| {
+            Ok::<_, StoreError>(!OUTBOX.contains(transaction, &id)? && read_saved_report(transaction, id)?.is_none())
+        });
+        if is_withdrawn.unwrap_or(false) || matches!(error, ClientError::BlockedContact(_)) {
+            return Err(error);
+        }
+        let fallback =
+            SendReport { pending_reason: Some(error.to_string()), ..SendReport::new(id, SendStatus::Pending, None) };
+        Ok(self.build_pending_report(id, Some(error)).unwrap_or(fallback))
     }
 
     /// Returns the list that `name` is, and its members' messages.

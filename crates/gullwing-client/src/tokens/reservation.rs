@@ -1,5 +1,6 @@
 //! The choice of tokens for a seal, which happens before the transaction that spends them.
 
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{SpendableToken, TokenId};
 
@@ -14,7 +15,36 @@ pub(crate) struct Reservation<'a> {
     pub tokens: Vec<SpendableToken>,
 }
 
+/// Keeps the other messages of this client from being sealed, until the message `id` is sealed or this is dropped.
+pub(crate) struct StockLock<'a> {
+    wallet: &'a TokenWallet,
+    id: MessageId,
+}
+
+impl Drop for StockLock<'_> {
+    fn drop(&mut self) {
+        self.wallet.unlock_stock(self.id);
+    }
+}
+
 impl TokenWallet {
+    /// Gives the message `id` the tokens that are redeemed next.
+    pub(crate) async fn lock_stock(&self, id: MessageId) -> StockLock<'_> {
+        while !self.shared.lock_owner.send_if_modified(|owner| *owner.get_or_insert(id) == id) {
+            self.wait_for_stock(id).await;
+        }
+        StockLock { wallet: self, id }
+    }
+
+    pub(crate) fn unlock_stock(&self, id: MessageId) {
+        self.shared.lock_owner.send_if_modified(|owner| owner.take_if(|owner| *owner == id).is_some());
+    }
+
+    /// Returns once no message other than `id` has a [`StockLock`].
+    pub(crate) async fn wait_for_stock(&self, id: MessageId) {
+        self.shared.lock_owner.subscribe().wait_for(|owner| owner.is_none_or(|owner| owner == id)).await.ok();
+    }
+
     /// Reserves the `token_count` oldest tokens that are valid for `epoch`, or none if fewer are available.
     pub(crate) fn reserve_tokens(
         &self,

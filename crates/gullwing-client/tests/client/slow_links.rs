@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gullwing_client::{PollMode, SendStatus};
+use gullwing_client::{PollMode, SendOptions, SendStatus};
 use gullwing_protocol::directory::Direction;
 use itertools::Itertools as _;
 use tokio::time::{Instant, sleep};
@@ -296,4 +296,19 @@ async fn prepare_directory_update(bit_rate: u32, padding_length: usize) -> (Test
         }
     });
     (network, bob)
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_saved_envelope_restarts_the_timeout_of_all_members_of_a_list() {
+    let network = TestNetwork::new();
+    let (alice, names) = (User::new(&network, 0), Vec::from_iter((1..=60).map(|seed| format!("member-{seed}"))));
+    for (seed, name) in (1..).zip(&names) {
+        alice.add_contact(name, &User::new(&network, seed).get_link(None).unwrap()).unwrap();
+    }
+    alice.create_broadcast_list("team", &names).unwrap();
+    alice.mint_tokens(names.len());
+    limit_link(&network, 32_000, 0);
+    let reports = alice.send_message("team", b"alert", &SendOptions::default(), Duration::from_secs(30)).await.unwrap();
+    let statuses = reports.into_iter().map(|report| report.result.unwrap().status);
+    assert_eq!(statuses.filter(|status| *status == SendStatus::Saved).count(), names.len());
 }

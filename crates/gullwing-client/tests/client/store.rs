@@ -9,11 +9,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError, Transaction};
-use gullwing_client::{Client, ClientError, ClientOptions, Event, PollMode, StoreKey};
+use gullwing_client::{Client, ClientError, ClientOptions, Event, PollMode, SendOptions, StoreKey};
+use itertools::iproduct;
 use tokio::time::{sleep, timeout};
 
 use crate::network::TestNetwork;
-use crate::user::{User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 pub const PASSPHRASE: &str = "fixture passphrase";
 
@@ -286,4 +287,36 @@ async fn a_delivery_to_another_mailbox_does_not_reorder_the_log_of_a_backlog() {
     network.lock().faults.byte_duration = Duration::from_secs(8) / 64_000;
     timeout(Duration::from_secs(110), bob.follow()).await.unwrap_err();
     assert_eq!(list_logged_texts(&bob), [vec!["tip".to_owned()], texts].concat());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_whose_disk_is_full_at_any_write_fails_only_if_nothing_is_delivered() {
+    for (write_count, keeps_message) in iproduct!(0..10, [false, true]) {
+        let (network, alice, bob) = create_conversation();
+        alice.mint_tokens(1);
+        let store = Arc::new(LimitedStore { store: alice.store.clone(), remaining_write_count: write_count.into() });
+        let sender = User::open(&network, store.clone(), 3);
+        let result = match keeps_message {
+            true => (sender.send_message("bob", b"text", &SendOptions::default(), TIMEOUT).await)
+                .and_then(|mut reports| reports.remove(0).result),
+            false => sender.send("bob", b"text", TIMEOUT).await,
+        };
+        store.remaining_write_count.store(usize::MAX, SeqCst);
+        sender.retry_outbox(TIMEOUT).await.unwrap();
+        let delivered_count = bob.receive_texts(PollMode::Full).await.len();
+        assert_eq!(delivered_count, usize::from(result.is_ok()), "write_count={write_count}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_restored_identity_logs_events_from_cursor_0_if_its_log_was_open() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (network, original) = (TestNetwork::new(), create_client(directories[0].path()).await.unwrap());
+    let links = [1, 2, 3].map(|seed| User::new(&network, seed).get_link(None).unwrap());
+    original.open_event_log().unwrap();
+    links[..2].iter().for_each(|link| original.add_contact("bob", link).unwrap());
+    let backup = original.create_backup(PASSPHRASE).await.unwrap();
+    let restored = restore_backup(directories[1].path(), &backup).await.unwrap();
+    restored.add_contact("bob", &links[2]).unwrap();
+    assert_eq!(restored.open_event_log().unwrap(), 1);
 }

@@ -111,6 +111,25 @@ async fn the_voucher_of_a_link_pays_while_the_own_issuer_refuses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_voucher_of_a_link_pays_for_no_concurrent_message_to_another_contact() {
+    for delay_ms in (0..1500).step_by(50) {
+        let (network, alice, bob) = create_conversation();
+        let (tips, refused_voucher) = (User::new(&network, 3), generate_voucher(&network));
+        network.lock().nodes.voucher_refusals.push((refused_voucher, Refusal::UnknownVoucher));
+        for (name, user, voucher) in [("tips", &tips, generate_voucher(&network)), ("bob", &bob, refused_voucher)] {
+            alice.add_contact(name, &ContactLink { voucher: Some(voucher), ..user.get_link(None).unwrap() }).unwrap();
+        }
+        let send_later = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            alice.send("bob", b"unpaid", TIMEOUT).await
+        };
+        let (unpaid_result, result) = tokio::join!(send_later, alice.send("tips", b"tip", TIMEOUT));
+        assert!(unpaid_result.is_err(), "delay_ms={delay_ms}");
+        assert_eq!((result.unwrap().status, network.lock().nodes.voucher_quota), (SendStatus::Saved, 999));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_is_sealed_again_after_the_suspension_of_its_issuer() {
     let (network, alice, _bob) = create_conversation();
     alice.save_text("bob", "first").await;
