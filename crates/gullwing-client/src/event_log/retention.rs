@@ -1,7 +1,11 @@
 //! The durable queue of events that a consumer has yet to show, so that a failed consumer's successor shows them.
 
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt as _;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
+use gullwing_runtime::files::{FileError, WithPath as _};
 use rand::RngExt as _;
 
 use super::{Entry, build_entry, load_event};
@@ -17,7 +21,6 @@ pub struct RetainedEvent {
     /// The event.
     pub event: Event,
     key: u64,
-    entry: Entry,
 }
 
 impl Client {
@@ -43,8 +46,8 @@ impl Client {
         let (mut events, mut obsolete_keys) = (Vec::new(), Vec::new());
         self.store().read(|transaction| {
             RETAINED_ENTRIES.list(transaction)?.into_iter().try_for_each(|(key, entry)| {
-                load_event(transaction, entry.clone(), self.get_oldest_retained_epoch()).map(|event| match event {
-                    Some(event) => events.push(RetainedEvent { event, key, entry }),
+                load_event(transaction, entry, self.get_oldest_retained_epoch()).map(|event| match event {
+                    Some(event) => events.push(RetainedEvent { event, key }),
                     None => obsolete_keys.push(key),
                 })
             })
@@ -63,22 +66,59 @@ impl Client {
         Ok(events)
     }
 
-    /// Deletes `retained` and passes it to `show_event`, unless another process has done so. It is stored again if
-    /// `show_event` fails. An event is therefore shown at most once, and a kill omits at most this one.
+    /// Passes `retained` to `show_event` and deletes it, unless another process does so. It stays if `show_event`
+    /// fails. An event is shown at most once, and a kill omits at most this one.
+    ///
+    /// All processes must pass the same `marker_directory`, which has a file while the event is being shown.
     pub fn consume_event<E: From<ClientError>>(
         &self,
-        RetainedEvent { event, key, entry }: &RetainedEvent,
+        RetainedEvent { event, key }: &RetainedEvent,
+        marker_directory: &Path,
         show_event: impl FnOnce(&Event) -> Result<(), E>,
     ) -> Result<(), E> {
-        if !self.store().write(|transaction| RETAINED_ENTRIES.delete(transaction, key)).map_err(ClientError::from)? {
-            return Ok(());
+        let consume = || -> Result<Result<(), E>, StoreError> {
+            let Some(marker) = OutputMarker::lock_file(marker_directory.join(format!("output-{key:016x}")))? else {
+                return Ok(Ok(()));
+            };
+            if !marker.is_started()? && self.store().read(|transaction| RETAINED_ENTRIES.contains(transaction, key))? {
+                File::open(marker_directory).and_then(|directory| directory.sync_all()).with_path(marker_directory)?;
+                let result = marker.set_started(true).map(|()| show_event(event));
+                if !matches!(result, Ok(Ok(()))) {
+                    return Ok(marker.set_started(false).and(result)?);
+                }
+            }
+            self.store().write(|transaction| RETAINED_ENTRIES.delete(transaction, key))?;
+            // The entry is gone, so a second file with this name cannot repeat the event.
+            std::fs::remove_file(&marker.path).ok();
+            Ok(Ok(()))
+        };
+        consume().map_err(ClientError::from)?
+    }
+}
+
+/// A locked file whose length is 1 once the output of an event has started. It has no data block, so resetting it
+/// succeeds on a full disk, where a write to the store would fail together with the output.
+struct OutputMarker {
+    file: File,
+    path: PathBuf,
+}
+
+impl OutputMarker {
+    /// Returns `None` if another process has locked `path`.
+    fn lock_file(path: PathBuf) -> Result<Option<Self>, FileError> {
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path).with_path(&path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self { file, path })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error).with_path(&path),
         }
-        let result = show_event(event);
-        if result.is_err() {
-            self.store()
-                .write(|transaction| RETAINED_ENTRIES.put(transaction, key, entry))
-                .map_err(ClientError::from)?;
-        }
-        result
+    }
+
+    fn is_started(&self) -> Result<bool, FileError> {
+        Ok(self.file.metadata().with_path(&self.path)?.len() > 0)
+    }
+
+    fn set_started(&self, is_started: bool) -> Result<(), FileError> {
+        self.file.set_len(is_started.into()).and_then(|()| self.file.sync_all()).with_path(&self.path)
     }
 }

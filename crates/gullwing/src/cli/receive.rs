@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::contacts::print_contact_change;
 use super::context::{Context, parse_seconds};
 use super::history::{describe_delivery, print_message};
-use super::identity::open_client;
+use super::identity::{CLIENT_ROLE, open_client};
 use super::output::{Output, escape_text, format_time, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::process::{watch_hangup_signal, watch_termination_signals};
@@ -49,6 +50,7 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
     client.enable_event_retention();
     let mut printer = MessagePrinter {
         client,
+        data_directory: context.get_data_directory(CLIENT_ROLE)?,
         events,
         unprinted_events: Vec::new(),
         has_printed_earlier_events: false,
@@ -73,6 +75,7 @@ fn is_store_error(error: &anyhow::Error) -> bool {
 
 struct MessagePrinter {
     client: Client,
+    data_directory: PathBuf,
     events: UnboundedReceiver<Event>,
     unprinted_events: Vec<Event>,
     /// Whether it has printed what an earlier command that failed did not.
@@ -188,7 +191,8 @@ impl MessagePrinter {
     fn print_retained_events(&self, is_released: impl Fn(&MessageId) -> bool) -> anyhow::Result<()> {
         for retained in self.client.list_retained_events()? {
             if !matches!(&retained.event, Event::Delivered(delivery) if !is_released(&delivery.message.id)) {
-                self.client.consume_event(&retained, |event| anyhow::Ok(self.print_result(event)?))?;
+                self.client
+                    .consume_event(&retained, &self.data_directory, |event| anyhow::Ok(self.print_result(event)?))?;
             }
         }
         Ok(())

@@ -70,3 +70,26 @@ fn a_follower_prints_its_backlog_after_a_writer_has_outlasted_the_lock_timeout()
     process.wait().unwrap();
     assert!(second_line.is_some() && exit_status.is_none(), "exit_status={exit_status:?}");
 }
+
+/// A full disk fails the output and the store together too.
+#[test]
+fn the_next_receive_prints_a_message_whose_output_failed_while_the_store_was_unwritable() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    let text = "\u{1}".repeat(15_000);
+    alice.send_text("bob", &text);
+    bob.build_command(&["receive"]).stdout(create_closed_pipe()).status().unwrap();
+    let store: Box<dyn Store> = Box::new(SqliteStore::open(&bob.data_directory, PASSPHRASE).unwrap());
+    let mut process = bob.build_command(&["receive"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut stdout = BufReader::with_capacity(1, process.stdout.take().unwrap());
+    stdout.fill_buf().unwrap();
+    assert!(bob.receive_texts().is_empty(), "two processes printed the message");
+    let hold_lock = |_: &mut dyn Transaction| {
+        drop(stdout);
+        Ok::<_, StoreError>(process.wait().unwrap())
+    };
+    store.write(hold_lock).unwrap();
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+    assert!(bob.receive_texts() == [text], "the message was not printed again");
+    assert!(bob.receive_texts().is_empty());
+}
