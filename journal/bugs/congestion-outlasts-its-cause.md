@@ -41,3 +41,12 @@ rollover, and at most 8% of the polls in each later 30 s (one run each).
 Two attempts failed. Longer silence timeouts at relays made it worse, because their refusals shed load. Pacing cells at 4 to 20 s did not help,
 because that is the usual poll rate. The cost is up to 20 s for a client, and 24 s for a relay's TCP link, after a long silent outage,
 and slower repair during congestion.
+
+## The third attempt
+
+On the link that is two thirds full, a burst builds a queue of 2 s within 10 s, and the clients' dials to spare guards then use up to half of the link. After a full
+queue has drained, it stays at 0.5 to 2 s, which each request crosses six times. Retried polls and repairs keep it there.
+
+Longer timers together raised the first minute from 11 to 95% of the calls: at least 2 s for any timeout, 15 s for a fetch's retries, 4 s for reported queues, and
+replication that slows from a round trip of 0.3 s. After a full queue, the best of eight minutes fell from 22 to 7%. They would also slow every failover, so they
+were not kept. Pacing new calls by the measured delay, with repairs last, was not tried.

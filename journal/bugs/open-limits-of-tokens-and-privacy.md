@@ -1,18 +1,18 @@
 # Open limits of tokens, floods and privacy
 
-Model reviews found these. Each test is expected to fail. Only the first and the fourth had an attempt; the others have an argument.
+Model reviews found these. Each test is expected to fail. A row or entry that names no attempt rests on an argument.
 
 | Bug | Why it is open | Test |
 | --- | --- | --- |
 | A send on a dead link loses a token | See [its entry](silent-link-loses-token.md) | `a_send_on_a_link_that_has_silently_failed_costs_no_token` |
 | A token is reused elsewhere, or pays its holder's relays | Refusal needs a global record per token, which the design excludes. Blind tokens make a message to oneself look like any other | `refuses_a_token_that_was_spent_at_another_relay`, `pays_nothing_for_the_receipts_that_a_voucher_holder_signs_for_its_own_relay` |
-| Three false reports of reuse cost tokens | Three liars exceed n − k. A restored client gets the same three refusals, and must seal again. A fix needs the earlier signed manifest in the refusal, but relays keep only its digest after a deletion | `three_relays_that_falsely_report_reuse_cost_no_further_token` |
+| Three false reports of reuse cost tokens | Three liars exceed n − k. A restored client gets the same three refusals, and must seal again. An attempt required four refusals and passed the test, but a restored client with two new holders would then keep its spent tokens, which link its messages. A fix needs the earlier signed manifest in the refusal, but relays keep only its digest after a deletion | `three_relays_that_falsely_report_reuse_cost_no_further_token` |
 | A shared receive guard pairs correspondents | Cover traffic was the attempt, and only slows it. Only a constant rate hides the rhythm. A guard serves all of a mailbox's contacts, so it [cannot differ](receive-guard-pairs-correspondents.md) from each one's | `a_shared_receive_guard_pairs_correspondents_no_better_than_chance`, which fails for real if the advantage grows |
 | Small networks share send guards | See [its entry](late-guards-move-send-to-other-half.md) | `a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed` |
 | An immediate catch-up links addresses | It must ask a relay about both epochs at once, or omit one | `an_immediate_poll_shows_each_relay_one_address` |
 | A small issuer's key links addresses | A relay needs the key to verify the token and to be paid. Hiding it needs a proof of one among all issuers' keys, which is another token scheme | `the_issuer_key_of_a_single_sender_does_not_link_two_addresses` |
 | An active guard recognizes cover | See [its entry](receive-guard-pairs-correspondents.md) | `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message` |
-| Three false delays throttle a guard | A relay can also really delay its status, so nothing disproves a report. A longer median needs more liars, but reacts later to overload | `three_false_reports_do_not_raise_the_delay` |
+| Three false delays throttle a guard | A relay can also really delay its status, so nothing disproves a report. An attempt with a median of seven passed the test, but only moves the bound to four liars, and failed two tests because it reacts later to overload | `three_false_reports_do_not_raise_the_delay` |
 | Probes on many connections exceed the bandwidth limit | See [its entry](refusals-exceed-bandwidth-limit.md) | `a_flood_of_probes_on_many_connections_gets_no_more_than_the_bandwidth_limit` |
 | Repeated floods unlist a relay for days | To a validator it looks like a relay that forwards only while it is unlisted, which the growing exclusion exists to stop | `lists_a_relay_again_soon_after_a_second_flood` |
 | A guard recognizes probes | It sees every connection's address. Only a proxy that clients use too hides a validator's | `unlists_a_guard_that_serves_only_the_address_of_the_probes` |

@@ -1,6 +1,6 @@
 # A shared receive guard pairs correspondents, and an active one recognizes cover (open)
 
-Model reviews found both. These are arguments, not measurements.
+Model reviews found both. Apart from one attempt, these are arguments.
 
 **Pairing.** Either two contacts never share a receive guard, or its view must not depend on their messages.
 
@@ -12,6 +12,9 @@ Model reviews found both. These are arguments, not measurements.
 | More cover | Any finite random cover leaves a correlation that grows with observation |
 | A constant rate | It must cap deliveries per poll and abolish pushes. A complete poll must return every saved message, so a burst above the cap shows |
 
-**Cover.** Storing incomplete cover as pending would pass `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message`, but not stop the attack. A guard can drop either
-the acknowledgements or only their responses. The client sees the same, so it requests the same cover next, but the relays serve a real message again only in the first case.
-No client can imitate both. Relays would have to store and delete cover like messages, which is storage without a token.
+**Cover.** An attempt requested cover again if fewer than k of its relays had responded. In `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message`,
+cover then caused 18 fetches and a message 16, because a message's fragments are stored between polls. Storing incomplete cover too would pass that test, but not stop an active guard.
+
+A fetch fixes its cover when it is sealed, and a relay adds the messages that it has when the fetch arrives. A guard can withhold a fetch, forward the client's retry, which asks for the
+same cover, and release the first later. If the later page is longer, a real message has arrived. The client takes no part in that, so no rule of the client prevents it. The relays would have
+to schedule, store and delete cover like messages, which is storage without a token.

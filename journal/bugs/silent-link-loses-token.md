@@ -10,3 +10,6 @@
 **What stays open.** The link can fail between any response and the puts. The client then sees the same as if only the responses were lost, in which case a second seal
 with that token would link two addresses and void the relays' pay. So it must count the token as spent, however many round trips precede the seal.
 `a_send_on_a_link_that_has_silently_failed_costs_no_token` shows this. A resumed send also keeps its documented risk of one token, which buys a round trip.
+
+A second attempt made every seal wait for any cell that arrives after the send has started. It passed that test and failed five others. A send that followed
+another took 400 instead of 250 ms, and a short message behind a long one exceeded its 7 s at 32 kbit/s.

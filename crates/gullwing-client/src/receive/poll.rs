@@ -50,7 +50,7 @@ impl Client {
     /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
     /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
     /// that [`PollMode::Full`] does not count that delay, and that only [`PollMode::Routine`] ends a visit before
-    /// `timeout` has passed without progress.
+    /// `timeout` has passed without progress. The other modes also allow their sends the whole `timeout`.
     ///
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
@@ -59,7 +59,9 @@ impl Client {
         let mut reception = std::pin::pin!(maybe_done(self.receive_and_search_gaps(mode, timeout)));
         // A waiting notice of a move must redirect the pending messages before they go to the former mailbox.
         timeout_at(compute_deadline(timeout / 2), &mut reception).await.ok();
-        let outbox_timeout = deadline.saturating_duration_since(Instant::now());
+        // Each send needs a connection of its own, which can take as long as that of the fetch.
+        let get_send_deadline = || if mode == PollMode::Routine { deadline } else { compute_deadline(timeout) };
+        let outbox_timeout = get_send_deadline().saturating_duration_since(Instant::now());
         let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
         let mut report = reception.take_output().expect("the reception has ended")?;
         if report.is_complete && report.is_directory_overdue {
@@ -67,8 +69,8 @@ impl Client {
             report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
         }
         if report.answer_count > 0 {
-            let deadline = if mode == PollMode::Full { compute_deadline(timeout) } else { deadline };
-            outbox_result = self.send_delayed_messages(deadline).await.map_err(Into::into).and(outbox_result);
+            outbox_result =
+                self.send_delayed_messages(get_send_deadline()).await.map_err(Into::into).and(outbox_result);
         }
         if let Err(error) = outbox_result {
             tracing::warn!(%error, "the outbox was not retried");

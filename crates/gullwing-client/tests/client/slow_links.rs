@@ -312,3 +312,19 @@ async fn each_saved_envelope_restarts_the_timeout_of_all_members_of_a_list() {
     let statuses = reports.into_iter().map(|report| report.result.unwrap().status);
     assert_eq!(statuses.filter(|status| *status == SendStatus::Saved).count(), names.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_explicit_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout() {
+    for mode in [PollMode::Full, PollMode::Immediate] {
+        let ((network, alice, bob), timeout) = (create_conversation(), Duration::from_secs(20));
+        let relays = network.genesis.directory.relays.iter();
+        network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(12))).collect();
+        alice.save_text("bob", "first").await;
+        alice.suspend();
+        alice.mint_tokens(1);
+        assert_eq!(alice.send("bob", b"second", Duration::ZERO).await.unwrap().status, SendStatus::Pending);
+        User::open(&network, alice.store.clone(), 3).poll(mode, timeout).await.unwrap();
+        network.lock().faults.handshake_delays.clear();
+        assert_eq!(bob.receive_texts(PollMode::Full).await, ["first", "second"], "mode={mode:?}");
+    }
+}
