@@ -136,7 +136,12 @@ pub(crate) fn accept_envelope(
             conversation.received.ignore_messages(header.sequence);
         } else {
             let saved_sequence = header.saved_sequence;
-            conversation.received.record_statement(SaveStatement { saved_sequence, time: sealed_by, written_at });
+            conversation.received.record_statement(SaveStatement {
+                saved_sequence,
+                time: sealed_by,
+                written_at,
+                expiry,
+            });
             if envelope.sender == contact.link.keys {
                 let source = ConfirmationSource { sender_id: contact.get_mailbox_id(), received_at };
                 events.extend(apply_header(client, transaction, &contact, &mut conversation, header, source)?);

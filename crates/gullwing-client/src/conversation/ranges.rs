@@ -255,6 +255,16 @@ impl RangeSet {
         self.ranges.iter().zip(missing_counts).rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT)
     }
 
+    /// Records that the message with `sequence` was pending at the seal of an envelope with `expiry`, so it cannot
+    /// expire earlier. A gap with other messages keeps its deadline, because those may be lost.
+    pub(super) fn record_pending_message(&mut self, sequence: u32, expiry: Timestamp, ignored_sequence: u32) {
+        for (index, gap, sequences) in self.list_gaps(ignored_sequence) {
+            if sequences == (sequence..=sequence) && !gap.is_searched && gap.deadline >= gap.expiry {
+                self.ranges[index].gap = Some(Gap { deadline: gap.deadline.max(expiry), ..gap });
+            }
+        }
+    }
+
     /// Returns whether a message skips the end of a gap. That gap is then on another branch than the message.
     pub(super) fn has_skipped_gap(&self) -> bool {
         let mut highest_gap_end = None::<MessageReference>;

@@ -54,6 +54,8 @@ pub(crate) struct SaveStatement {
     pub time: Timestamp,
     /// When the header's message was written.
     pub written_at: Timestamp,
+    /// When the header's envelope expires.
+    pub expiry: Timestamp,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -221,6 +223,13 @@ impl Conversation {
         let ranges = RECEIVED_RANGES.get(transaction, &self.id)?.unwrap_or_default();
         let (mut set, log) = (RangeSet { conversation_id: self.id, ranges }, &self.received);
         log.new_ranges.iter().try_for_each(|range| set.insert_range(transaction, *range))?;
+        if let Some(statement) = log.latest_statement {
+            set.record_pending_message(
+                statement.saved_sequence.saturating_add(1),
+                statement.expiry,
+                log.ignored_sequence,
+            );
+        }
         if let Some(statement) = if log.has_fork { log.latest_statement } else { log.highest_statement } {
             set.ranges
                 .iter_mut()

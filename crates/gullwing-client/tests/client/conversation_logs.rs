@@ -249,6 +249,28 @@ async fn a_message_that_is_saved_during_a_poll_is_not_missing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_message_is_not_missing_while_its_sender_states_that_it_is_pending() {
+    for has_lost_message in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        if has_lost_message {
+            lose_text(&network, &alice, "lost").await;
+        }
+        alice.enqueue_message("bob", b"pending").unwrap();
+        let mut missing_counts = Vec::new();
+        for index in 0..3 {
+            if index < 2 {
+                alice.save_text("bob", "later").await;
+            }
+            sleep(5 * DAY).await;
+            network.publish_directory(&[]);
+            missing_counts.push(list_missing_ids(&bob).await.len());
+        }
+        // After the last statement has expired, the message may have been saved and have expired too.
+        assert_eq!(missing_counts, if has_lost_message { [0, 2, 0] } else { [0, 0, 1] });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn version_1_messages_precede_numbered_ones() {
     let (network, alice, bob) = create_mutual_contacts();
     let (time, coding) = (network.get_time(), network.genesis.parameters.coding);
