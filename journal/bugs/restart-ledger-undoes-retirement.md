@@ -15,6 +15,8 @@ holds for a relay whose entry has expired.
 - **Cost:** An unlisted relay that has not retired registers again under the current limits, and its report loses its past claims. A restart
   that has no directory cancels nothing.
 - **Open:** The bond returns, but the relay is unregistered instead of `retired`.
-  `a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed` is expected to fail.
+  `a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed` is expected to fail. Its restart block has the same relay entries as that of
+  `an_unlisted_relay_registers_again_after_a_restart_without_another_grant`, so only a new directory format could separate them. Only the relay's and the
+  operator's keys together [can register it again](restart-lets-transactions-replay.md).
 - **Tests:** `a_restart_returns_the_bond_of_a_retired_relay_that_was_never_listed`, `a_restart_returns_the_bond_of_a_retired_relay_whose_entry_has_expired`
   and `an_unlisted_relay_registers_again_after_a_restart_without_another_grant`.

@@ -14,11 +14,11 @@ member had just left. Its poll then needs the reporter's response.
 cannot tell a hidden message from an empty group. A list of groups in the directory needs a new format, and grows most in a mass failure.
 
 **Cost.** A report names no group, and an address change looks the same. Either can make polls incomplete in the relay's groups that
-had a departure in the 5 minutes before and have k inactive members: by calculation 4% of them at 5% churn an hour. A report uses one of a
-relay's two address changes per epoch.
+had a departure in the 5 minutes before and have k inactive members: by calculation 4% of them at 5% churn an hour. A relay can report
+twice per epoch.
 
 **Tests.** `a_poll_after_staggered_departures_is_complete_only_if_they_were_repaired` and
 `reports_a_stranded_envelope_only_if_its_holders_left_apart_without_a_repair`.
 
-**Still open.** There is no report if each remaining holder restarts at the deciding departure or has used its two changes, and a later
+**Still open.** There is no report if each remaining holder restarts at the deciding departure or has used its two reports, and a later
 change replaces the time. `possible_holders::a_poll_is_incomplete_after_staggered_departures_without_repair` has no report, and is expected to fail.

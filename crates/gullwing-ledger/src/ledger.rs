@@ -147,6 +147,7 @@ impl Ledger {
         }
         state.start_block(timestamp.max(Timestamp(base.timestamp.0 + 1)));
         state.apply_restart();
+        state.skip_sequences();
         if newest.is_some() {
             state.cancel_unlisted_registrations(&base, parameters);
         }

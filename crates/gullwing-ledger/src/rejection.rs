@@ -81,6 +81,8 @@ pub enum Rejection {
     UsedNonce,
     #[error("the onion key is a low-order point, to which nothing can be encrypted")]
     InvalidOnionKey,
+    #[error("the relay has reported stranded fragments too often within an epoch")]
+    TooManyReports,
 }
 
 /// Returns `rejection` unless `condition` holds.

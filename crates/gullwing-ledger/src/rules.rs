@@ -35,7 +35,9 @@ impl Rules {
             | Action::FundKey { .. }
             | Action::Claim { .. }
             | Action::Audit(_) => true,
-            Action::CompleteHandOver | Action::ReportStrandedFragments { .. } => return self >= Self::V3,
+            Action::CompleteHandOver | Action::ReportStrandedFragments { .. } | Action::RegisterAfterRestart { .. } => {
+                return self >= Self::V3;
+            }
             _ => false,
         };
         is_in_version_1 || self >= Self::V2

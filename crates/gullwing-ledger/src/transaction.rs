@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::define_bytes_type;
-use gullwing_protocol::directory::{Mirror, NodeDescriptor};
+use gullwing_protocol::directory::{DirectoryView, Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
+use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId, PossessionProof};
 use gullwing_protocol::token_signer::TokenSigner;
 use serde::Serialize;
@@ -160,23 +161,36 @@ pub enum Action {
     /// A retired relay states that other relays hold all that it held. That withdraws its onion key.
     CompleteHandOver,
     /// A relay states that recent departures have left one of its envelopes with fewer than k indexes. That sets the
-    /// `updated_at` of its entry, and counts as an address change.
+    /// `updated_at` of its entry.
     ReportStrandedFragments {
         /// Greater than any sequence that the signer has used.
         sequence: u64,
     },
+    /// Like [`Self::RegisterRelay`], and also valid for a relay whose registration a restart has cancelled.
+    RegisterAfterRestart {
+        /// The relay's keys and address.
+        node: NodeDescriptor,
+        /// The relay's signature of `node` and the operator.
+        node_signature: Signature,
+        /// The time of the last restart, which is the next sequence of a relay that it cancelled.
+        restarted_at: Timestamp,
+    },
 }
 
 impl Action {
-    /// Returns the registration of the relay with `node` and `identity_key`, for `operator` to sign.
+    /// Returns the registration of the relay with `node` and `identity_key`, for `operator` to sign. It has no effect
+    /// once a restart that is later than `view` has cancelled it.
     pub fn build_registration(
         node: NodeDescriptor,
         identity_key: &SigningKey,
         operator: AccountId,
-        network_id: &NetworkId,
+        view: &DirectoryView,
     ) -> Self {
-        let node_signature = identity_key.sign_value(REGISTRATION_LABEL, &(network_id, &node, operator));
-        Self::RegisterRelay { node, node_signature }
+        let node_signature = identity_key.sign_value(REGISTRATION_LABEL, &(view.network_id(), &node, operator));
+        match view.directory().settings.restarted_at {
+            Timestamp(0) => Self::RegisterRelay { node, node_signature },
+            restarted_at => Self::RegisterAfterRestart { node, node_signature, restarted_at },
+        }
     }
 
     /// Returns the funding of the key of `token_signer`, for `issuer` to sign.
@@ -210,7 +224,9 @@ impl Transaction {
     }
 
     pub(crate) fn verify_signatures(&self, network_id: &NetworkId) -> Result<(), SignatureError> {
-        if let Action::RegisterRelay { node, node_signature } = &self.action {
+        if let Action::RegisterRelay { node, node_signature }
+        | Action::RegisterAfterRestart { node, node_signature, .. } = &self.action
+        {
             verify_signature(&node.id.0, REGISTRATION_LABEL, &(network_id, node, self.signer), node_signature)?;
         }
         verify_signature(&self.signer, TRANSACTION_LABEL, &(network_id, &self.action), &self.signature)

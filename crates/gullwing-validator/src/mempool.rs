@@ -38,6 +38,7 @@ impl Class {
             Action::Audit(_) => Self::Audit,
             Action::Claim { .. } => Self::Claim,
             Action::RegisterRelay { .. }
+            | Action::RegisterAfterRestart { .. }
             | Action::UpdateNode { .. }
             | Action::RetireRelay { .. }
             | Action::CompleteHandOver

@@ -29,7 +29,10 @@ impl State {
         let signer = NodeId(transaction.signer);
         require_condition(self.rules.supports_action(&transaction.action), Rejection::UnsupportedAction)?;
         match &transaction.action {
-            Action::RegisterRelay { node, .. } => self.check_registration(AccountId(signer.0), node, parameters),
+            Action::RegisterRelay { node, .. } => self.check_registration(AccountId(signer.0), node, 0, parameters),
+            Action::RegisterAfterRestart { node, restarted_at, .. } => {
+                self.check_registration(AccountId(signer.0), node, restarted_at.0, parameters)
+            }
             Action::UpdateNode { node, sequence } => self.check_update(&signer, node, *sequence),
             Action::RetireRelay { relay: id } => {
                 let relay = self.registry.relays.get(id).ok_or(Rejection::UnknownRelay)?;
@@ -44,7 +47,7 @@ impl State {
             Action::ReportStrandedFragments { sequence } => {
                 self.registry.relays.get(&signer).ok_or(Rejection::UnknownRelay)?;
                 self.check_sequence(&signer, *sequence)?;
-                self.limits.check_change_count(&signer, self.timestamp)
+                self.limits.check_report(&signer, self.timestamp)
             }
             Action::Attest { sequence, .. } => {
                 self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
@@ -96,12 +99,16 @@ impl State {
         &self,
         operator: AccountId,
         node: &NodeDescriptor,
+        sequence: u64,
         parameters: &Parameters,
     ) -> Result<(), Rejection> {
         let existing = self.registry.relays.get(&node.id);
         let is_repeated = existing.is_some_and(|relay| relay.operator == operator && relay.retired_at.is_none());
         require_condition(!is_repeated, Rejection::AlreadyApplied)?;
         self.check_new_node(node)?;
+        if self.rules >= Rules::V3 {
+            self.check_sequence(&node.id, sequence)?;
+        }
         if self.rules >= Rules::V2 {
             self.limits.check_registration(&self.registry, operator, node)?;
         }
@@ -169,7 +176,7 @@ impl State {
             self.next_sequences.insert(signer, sequence + 1);
         }
         match &transaction.action {
-            Action::RegisterRelay { node, .. } => {
+            Action::RegisterRelay { node, .. } | Action::RegisterAfterRestart { node, .. } => {
                 self.accounts.remove_units(account, parameters.relay_bond);
                 self.registry.relays.insert(node.id, Registration::new(node.clone(), account));
             }
@@ -188,7 +195,7 @@ impl State {
                 self.registry.relays.get_mut(&signer).expect(CHECKED).node.onion_key = OnionKey::WITHDRAWN;
             }
             Action::ReportStrandedFragments { .. } => {
-                self.limits.record_address_change(signer, self.timestamp + parameters.calendar.epoch_duration());
+                self.limits.record_report(signer, self.timestamp + parameters.calendar.epoch_duration());
             }
             Action::Attest { changes, .. } => {
                 let validator_index = self.committee.find_index(&signer).expect(CHECKED);

@@ -22,6 +22,7 @@ const MAX_ADDRESS_CHANGE_COUNT: usize = 2;
 pub(super) struct Limits {
     relay_limits: BTreeMap<AccountId, u32>,
     /// Each recent address change or report of stranded fragments, with the time until which it counts, oldest first.
+    /// A report has the [`invert_id`] of its relay, which keeps the snapshot format of release 0.2.0.
     address_changes: VecDeque<(NodeId, Timestamp)>,
 }
 
@@ -65,7 +66,12 @@ impl Limits {
         self.check_change_count(&node.id, now)
     }
 
-    pub(super) fn check_change_count(&self, node: &NodeId, now: Timestamp) -> Result<(), Rejection> {
+    /// Checks a report of stranded fragments. Reports have the same limit as address changes, and are counted separately.
+    pub(super) fn check_report(&self, relay: &NodeId, now: Timestamp) -> Result<(), Rejection> {
+        require_condition(self.check_change_count(&invert_id(*relay), now).is_ok(), Rejection::TooManyReports)
+    }
+
+    fn check_change_count(&self, node: &NodeId, now: Timestamp) -> Result<(), Rejection> {
         let mut changes = self.address_changes.iter().rev().filter(|(id, _)| id == node);
         changes.nth(MAX_ADDRESS_CHANGE_COUNT - 1).map_or(Ok(()), |(_, expiry)| {
             Err(Rejection::TooManyAddressChanges { delay_s: expiry.saturating_duration_since(now).as_secs() + 1 })
@@ -76,14 +82,28 @@ impl Limits {
         self.address_changes.push_back((node, expiry));
     }
 
-    /// Returns the node and the expiry of each recent change.
-    pub(super) fn list_changes(&self) -> impl Iterator<Item = &(NodeId, Timestamp)> {
-        self.address_changes.iter()
+    pub(super) fn record_report(&mut self, relay: NodeId, expiry: Timestamp) {
+        self.address_changes.push_back((invert_id(relay), expiry));
+    }
+
+    /// Returns the relay and the expiry of each recent address change or report of a relay in `registry`.
+    pub(super) fn list_changes<'a>(
+        &self,
+        registry: &'a Registry,
+    ) -> impl Iterator<Item = (&'a Registration, Timestamp)> {
+        self.address_changes.iter().filter_map(|&(id, expiry)| {
+            Some((registry.relays.get(&id).or_else(|| registry.relays.get(&invert_id(id)))?, expiry))
+        })
     }
 
     pub(super) fn expire_address_changes(&mut self, now: Timestamp) {
         self.address_changes.retain(|(_, expiry)| *expiry > now);
     }
+}
+
+/// Returns the bitwise complement of `id`. Nobody can have the private keys of both.
+fn invert_id(id: NodeId) -> NodeId {
+    NodeId(id.0.map(|byte| !byte))
 }
 
 /// Counts the relays that have not retired and satisfy `predicate`.

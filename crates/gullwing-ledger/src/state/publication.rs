@@ -3,10 +3,10 @@
 use gullwing_protocol::directory::{Directory, IssuerEntry, NetworkSettings, RelayIndex};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::placement::get_history_start;
-use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 
 use super::State;
+use super::registry::Registration;
 use super::settlement::Settlement;
 use crate::rules::Rules;
 
@@ -62,11 +62,12 @@ impl State {
 
     /// Returns the relays whose last address change or report of stranded fragments is newer than their entry.
     fn list_updated_relays(&self, current: &Directory, parameters: &Parameters) -> Vec<RelayIndex> {
-        let find_outdated_entry = |(id, expiry): &(NodeId, Timestamp)| {
-            let entry = current.get_relay(self.registry.relays.get(id)?.index?)?;
-            (entry.updated_at + parameters.calendar.epoch_duration() < *expiry).then_some(entry.index)
+        let find_outdated_entry = |(relay, expiry): (&Registration, Timestamp)| {
+            let entry = current.get_relay(relay.index?)?;
+            (entry.updated_at + parameters.calendar.epoch_duration() < expiry).then_some(entry.index)
         };
-        self.limits.list_changes().filter(|_| self.rules >= Rules::V3).filter_map(find_outdated_entry).collect()
+        let changes = self.limits.list_changes(&self.registry);
+        changes.filter(|_| self.rules >= Rules::V3).filter_map(find_outdated_entry).collect()
     }
 
     fn build_settings(&self, current: &NetworkSettings) -> NetworkSettings {

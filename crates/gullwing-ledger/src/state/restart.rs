@@ -18,6 +18,14 @@ impl State {
         self.membership.skip_rounds(self.timestamp);
     }
 
+    /// Makes each sequence that a relay or issuer used in a lost block stale, since the directory keeps its effect.
+    pub(crate) fn skip_sequences(&mut self) {
+        for id in self.registry.relays.keys().chain(self.issuers.values().map(|node| &node.id)) {
+            let sequence = self.next_sequences.entry(*id).or_default();
+            *sequence = self.restarted_at.0.max(*sequence);
+        }
+    }
+
     /// Adopts the content of a `directory` that a lost block published. Removes each relay from it whose bond
     /// [`Self::withdraw_units`] cannot pay.
     pub(crate) fn import_directory(

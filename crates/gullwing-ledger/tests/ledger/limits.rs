@@ -22,10 +22,14 @@ fn update_node(network: &mut Network, party: Party, node: NodeDescriptor) -> Res
 }
 
 fn register_at(network: &mut Network, relay: Party, operator: Party, address: &str) -> Result<(), Rejection> {
-    let (account, network_id) = (operator.derive_account(), network.genesis.compute_network_id());
+    let account = operator.derive_account();
     network.approve_decision(Decision::Grant { account, amount: network.genesis.parameters.relay_bond });
-    let registration =
-        Action::build_registration(describe_at(relay, address), &relay.derive_key(), account, &network_id);
+    let registration = Action::build_registration(
+        describe_at(relay, address),
+        &relay.derive_key(),
+        account,
+        network.ledger.directory(),
+    );
     network.apply_action(operator, registration)
 }
 
@@ -192,8 +196,7 @@ fn refuses_a_new_node_whose_onion_key_has_low_order() {
     for first_byte in [0, 1] {
         let onion_key = OnionKey(std::array::from_fn(|index| if index == 0 { first_byte } else { 0 }));
         let node = NodeDescriptor { onion_key, ..describe_at(relay, "10.0.0.1:1") };
-        let action =
-            Action::build_registration(node, &relay.derive_key(), account, network.ledger.directory().network_id());
+        let action = Action::build_registration(node, &relay.derive_key(), account, network.ledger.directory());
         assert_eq!(network.apply_action(operator, action), Err(Rejection::InvalidOnionKey));
     }
 }

@@ -153,8 +153,8 @@ impl Network {
     }
 
     pub fn build_registration(&self, relay: Party, operator: Party) -> Action {
-        let network_id = self.ledger.directory().network_id();
-        Action::build_registration(relay.describe_node(), &relay.derive_key(), operator.derive_account(), network_id)
+        let view = self.ledger.directory();
+        Action::build_registration(relay.describe_node(), &relay.derive_key(), operator.derive_account(), view)
     }
 
     pub fn register_relay(&mut self, relay: Party, operator: Party) {

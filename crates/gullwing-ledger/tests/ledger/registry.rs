@@ -185,5 +185,25 @@ fn publishes_the_time_of_a_report_of_stranded_fragments() {
     network.advance_time(HOUR);
     assert_eq!(get_report_time(&network), Some(report_time));
     network.apply_action(relay, build_report(1)).unwrap();
-    assert!(matches!(network.apply_action(relay, build_report(2)), Err(Rejection::TooManyAddressChanges { .. })));
+    assert_eq!(network.apply_action(relay, build_report(2)), Err(Rejection::TooManyReports));
+}
+
+#[test]
+fn limits_stranding_reports_and_address_changes_independently() {
+    let relay = Party::Relay(0);
+    for report_mask in 0..1 << 6 {
+        let (mut network, mut counts) = (Network::new(build_plan(24)), [0; 2]);
+        for sequence in 0..6 {
+            let is_report = report_mask >> sequence & 1 == 1;
+            let mut node = relay.describe_node();
+            node.address = format!("host-{sequence}.example:7400");
+            let action = match is_report {
+                true => Action::ReportStrandedFragments { sequence },
+                false => Action::UpdateNode { node, sequence },
+            };
+            counts[usize::from(is_report)] += 1;
+            let result = network.apply_action(relay, action);
+            assert_eq!(result.is_ok(), counts[usize::from(is_report)] <= 2, "counts={counts:?}: {result:?}");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use gullwing_ledger::Rejection;
 use gullwing_ledger::report::{Query, RelayState};
 use gullwing_ledger::transaction::{Action, Decision};
 use gullwing_ledger::trie::KeyPrefix;
@@ -196,4 +197,42 @@ fn an_unlisted_relay_registers_again_after_a_restart_without_another_grant() {
     network.publish_beacons();
     network.advance_time(MINUTE);
     assert_eq!((network.query_relay(relay).state, network.sum_balances([operator])), (RelayState::Active, 0));
+}
+
+#[test]
+fn a_registration_that_a_restart_cancelled_cannot_be_replayed() {
+    let (mut network, relay, operator) = (Network::new(build_plan(24)), Party::Relay(30), Party::Operator(30));
+    let mut registrations = vec![network.build_registration(relay, operator)];
+    network.register_relay(relay, operator);
+    for _ in 0..2 {
+        restart_after_lost_retirement(&mut network, relay);
+        for registration in registrations.clone() {
+            let result = network.apply_action(operator, registration);
+            assert!(matches!(result, Err(Rejection::StaleSequence { .. })), "{result:?}");
+        }
+        assert_eq!(network.sum_balances([operator]), network.genesis.parameters.relay_bond);
+        let registration = network.build_registration(relay, operator);
+        network.apply_action(operator, registration.clone()).unwrap();
+        assert_eq!(network.apply_action(operator, registration.clone()), Err(Rejection::AlreadyApplied));
+        registrations.push(registration);
+    }
+}
+
+#[test]
+fn an_address_change_that_a_restart_kept_cannot_be_replayed() {
+    for party in [Party::Relay(0), Party::Issuer(0)] {
+        let build_update = |sequence| {
+            let mut node = party.describe_node();
+            node.address = format!("host-{sequence}.example:7400");
+            Action::UpdateNode { node, sequence }
+        };
+        let mut network = Network::new(build_plan(24));
+        let mut lost = network.clone();
+        (0..2).for_each(|sequence| lost.apply_action(party, build_update(sequence)).unwrap());
+        lost.advance_time(MINUTE);
+        network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()));
+        let result = network.apply_action(party, build_update(0));
+        assert!(matches!(result, Err(Rejection::StaleSequence { .. })), "{result:?}");
+        network.apply_action(party, build_update(network.ledger.get_next_sequence(&party.derive_id()))).unwrap();
+    }
 }

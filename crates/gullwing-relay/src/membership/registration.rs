@@ -140,7 +140,10 @@ impl MembershipContext {
             None if is_retiring => return None,
             None => {
                 let operator = AccountId(self.operator_key.public_key());
-                (Action::build_registration(node, &self.identity, operator, network_id), &self.operator_key)
+                (
+                    Action::build_registration(node, &self.identity, operator, &self.directory.borrow()),
+                    &self.operator_key,
+                )
             }
             Some(report) if report.state == RelayState::Retired => return None,
             Some(_) if is_retiring => (Action::RetireRelay { relay: node.id }, &self.identity),
