@@ -65,8 +65,10 @@ impl ForwardingRecord {
         if self.is_excluded() && !was_excluded {
             let get_duration =
                 |exponent| heartbeat_interval * FIRST_EXCLUSION_PERIOD * EXCLUSION_GROWTH_FACTOR.pow(exponent);
-            let recent = self.exclusion.filter(|(_, end)| end.elapsed() < get_duration(MAX_EXCLUSION_EXPONENT));
-            let exponent = recent.map_or(0, |(exponent, _)| MAX_EXCLUSION_EXPONENT.min(exponent + 1));
+            // A relay that has forwarded for as long as its next exclusion would last gains little from the earlier ones.
+            let next = self.exclusion.map(|(exponent, end)| (MAX_EXCLUSION_EXPONENT.min(exponent + 1), end));
+            let recent = next.filter(|(exponent, end)| end.elapsed() < get_duration(*exponent));
+            let exponent = recent.map_or(0, |(exponent, _)| exponent);
             self.exclusion = Some((exponent, Instant::now() + get_duration(exponent)));
         }
     }
@@ -105,6 +107,20 @@ mod tests {
             assert!(record.is_excluded());
             tokio::time::advance(Duration::from_mins(1)).await;
             assert!(!record.is_excluded());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn resets_the_exclusion_of_a_relay_that_has_forwarded_for_eight_times_as_long() {
+        let record = &mut ForwardingRecord::default();
+        for (listed_minutes, expected_minutes) in [(0, 10), (1_440, 10), (80, 10), (79, 80), (639, 640), (5_120, 10)] {
+            tokio::time::advance(Duration::from_mins(listed_minutes)).await;
+            record_failures(record, 0..6);
+            record.record_success(Role::Middle);
+            tokio::time::advance(Duration::from_mins(expected_minutes - 1)).await;
+            assert!(record.is_excluded(), "listed_minutes={listed_minutes}");
+            tokio::time::advance(Duration::from_mins(1)).await;
+            assert!(!record.is_excluded(), "listed_minutes={listed_minutes}");
         }
     }
 }
