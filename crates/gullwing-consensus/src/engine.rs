@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use commonware_consensus::Reporter as _;
 use commonware_consensus::marshal::Identifier;
-use commonware_consensus::simplex::types::Certificate;
+use commonware_consensus::simplex::types::{Activity, Certificate};
+use commonware_consensus::types::Height;
 use commonware_cryptography::Signer as _;
 use commonware_p2p::{Receiver as _, Recipients};
 use commonware_runtime::tokio::{Config as RuntimeConfig, Context as Runtime, Runner};
@@ -221,6 +223,7 @@ impl Engine {
         let proposer = Proposer { application: Arc::clone(&application), progress: progress.clone() };
         let simplex_channels = [channels.votes, channels.certificates, channels.certificate_backfill];
         actors.start_simplex(proposer, archive.clone(), recorder.clone(), simplex_channels).await?;
+        let replay_height = find_replay_height(&archive, &recorder, progress).await;
 
         let peers = Peers::new(
             scheme.clone(),
@@ -243,7 +246,7 @@ impl Engine {
             downloads,
         };
         tokio::select! {
-            result = executor.run(download_receiver, signer) => result?,
+            result = executor.run(download_receiver, signer, replay_height) => result?,
             () = resolve_host_names(&peer_addresses, &recovery.peers, &oracle) => {}
             () = recovery.peers.serve_channel(channels.recovery) => {}
             _ = futures::future::join(recovery.open_gate(stored_view, &*application), recovery.transfer_snapshots()) => {}
@@ -265,6 +268,20 @@ async fn load_archive_progress(archive: &Archive, recorder: &EvidenceRecorder, p
         recorder.record_certificate(&Certificate::Finalization(finalization));
     }
     progress.get().finalized_view
+}
+
+/// Returns the greatest height that this validator can apply without its peers. After a crash, the vote journal can
+/// have a finalization that the archive lacks, and the archive can have blocks that it has not reported.
+async fn find_replay_height(archive: &Archive, recorder: &EvidenceRecorder, progress: &SharedProgress) -> u64 {
+    if let Some(Certificate::Finalization(finalization)) = recorder.get_finalization() {
+        archive.clone().report(Activity::Finalization(finalization));
+    }
+    let finalized_height = archive.get_info(Identifier::Latest).await.map_or(0, |(height, _)| height.get());
+    let mut height = progress.get().stored_height.min(finalized_height);
+    while height < finalized_height && archive.get_block(Height::new(height + 1)).await.is_some() {
+        height += 1;
+    }
+    height
 }
 
 async fn deliver_messages(mut receiver: ChannelReceiver, application: &dyn Application) {

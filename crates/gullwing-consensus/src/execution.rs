@@ -71,11 +71,13 @@ impl Executor {
         Ok(())
     }
 
-    /// Applies each finalized block, and each snapshot from `downloads`, until a disk operation fails.
+    /// Applies each finalized block, and each snapshot from `downloads`, until a disk operation fails. The replay
+    /// ends at `replay_height`.
     pub(crate) async fn run(
         self: Arc<Self>,
         mut downloads: mpsc::Receiver<(Snapshot, Bytes)>,
         signer: &ThresholdSigner,
+        replay_height: u64,
     ) -> io::Result<()> {
         let executor = Arc::clone(&self);
         spawn_blocking(move || executor.load_snapshot()).await??;
@@ -86,7 +88,7 @@ impl Executor {
                 uncertified.as_ref().map(|snapshot| signer.sign_message(snapshot.id.compute_message(&self.chain_id))),
             );
             tokio::select! {
-                block = self.read_next_block() => {
+                block = self.read_next_block(replay_height) => {
                     uncertified = spawn_blocking(move || executor.apply_block(&block)).await??.or(uncertified);
                 }
                 Some(certificate) = signing => {
@@ -101,9 +103,9 @@ impl Executor {
         }
     }
 
-    async fn read_next_block(&self) -> Digested<Block> {
+    async fn read_next_block(&self, replay_height: u64) -> Digested<Block> {
         let height = self.progress.get().applied.height + 1;
-        self.progress.update(|progress| progress.has_replayed |= progress.get_provable_height() < height);
+        self.progress.update(|progress| progress.has_replayed |= replay_height < height);
         self.progress.wait_until(|progress| progress.get_provable_height() >= height).await;
         loop {
             if let Some(block) = self.archive.get_block(Height::new(height)).await {

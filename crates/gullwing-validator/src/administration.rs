@@ -60,6 +60,13 @@ impl Administrator {
         Ok(self.fetch_committee().await?.membership)
     }
 
+    /// Returns the certified term, and whether its committee has certified a block.
+    pub async fn fetch_term(&self) -> Result<(u64, bool), ValidatorError> {
+        let answer = self.ledger.query_recent_state(Query::Committee, self.clock.now()).await?;
+        let Membership { term, started_at, .. } = answer.committee.expect("a verified answer is complete").membership;
+        Ok((term, answer.summary.timestamp > started_at))
+    }
+
     /// Returns whether `proposal` is among the recent decisions.
     pub async fn is_recently_decided(&self, proposal: &Proposal) -> Result<bool, ValidatorError> {
         Ok(self.fetch_committee().await?.recently_decided.contains(&proposal.compute_id()))

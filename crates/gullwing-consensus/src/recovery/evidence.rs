@@ -97,6 +97,10 @@ impl EvidenceRecorder {
         }
     }
 
+    pub(crate) fn get_finalization(&self) -> Option<Certificate> {
+        self.records.lock().finalization.clone()
+    }
+
     fn record_vote(&self, signer: Participant, vote: Vote) {
         let mut records = self.records.lock();
         let votes = records.votes.entry(signer.into()).or_default();

@@ -20,6 +20,8 @@ impl Node {
         } else if term.commitment.is_some() || watermark.restart_height == Some(status.applied_height) {
             let height = watermark.restart_height.max(term.commitment.as_ref().map(|commitment| commitment.height))?;
             Some(format!("waiting for a quorum to restart the ledger from height {height}"))
+        } else if !status.has_replayed {
+            Some("replaying the stored blocks".to_owned())
         } else if status.finalized_height < watermark.height {
             let (height, watermark) = (status.applied_height, watermark.height);
             Some(format!("waiting for blocks that this validator has lost: height={height}, watermark={watermark}"))

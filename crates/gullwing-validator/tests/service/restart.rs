@@ -328,3 +328,33 @@ async fn a_validator_starts_from_a_copy_whose_metadata_is_newer_than_its_blocks(
     committee.wait_for_block(ALL).await;
     committee.stop_validators(ALL).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_lost_blocks_only_after_it_has_replayed_the_stored_ones() {
+    let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    let backup_height = committee.fetch_field(0, "height").await.unwrap();
+    committee.stop_validators(&[0]).await;
+    copy_directory(&committee.get_path(0, "state"), &backups.path().join("state"));
+    committee.start_validators(&[0]);
+    committee.wait_for_block(ALL).await;
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
+    committee.erase_states(&[0]);
+    copy_directory(&backups.path().join("state"), &committee.get_path(0, "state"));
+
+    // The engine applies no block until it has read this FIFO.
+    let path = committee.get_path(0, "state/snapshot");
+    let snapshot = fs::read(&path).inspect(|_| fs::remove_file(&path).unwrap()).unwrap_or_default();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    committee.start_validators(&[0]);
+    let mut fifo = fs::File::options().write(true).open(path).unwrap();
+    let health = committee.fetch_page(0, "/health").await;
+    std::io::Write::write_all(&mut fifo, &snapshot).unwrap();
+    drop(fifo);
+    assert!(health.contains("replaying the stored blocks"), "{health}");
+    committee.wait_for_health(&[0], LOST_BLOCKS).await;
+    assert!(committee.fetch_field(0, "height").await >= Some(backup_height));
+    committee.stop_validators(ALL).await;
+}

@@ -292,16 +292,22 @@ async fn reshare_key(context: &Context, data_directory: &Path) -> anyhow::Result
     let progress = show_progress("Replacing the key shares");
     let administrator = Administrator::open(data_directory, context.build_host())?;
     let (former_term, deadline) = (administrator.start_resharing().await?, Instant::now() + RESHARING_TIMEOUT);
-    let term = loop {
-        match administrator.fetch_membership().await {
-            Ok(membership) if membership.term > former_term => break membership.term,
+    let mut term = former_term;
+    loop {
+        let result = administrator.fetch_term().await.inspect(|(certified_term, _)| term = *certified_term);
+        match result {
+            Ok((_, true)) if term > former_term => break,
             _ if Instant::now() < deadline => tokio::time::sleep(RESHARING_POLL_INTERVAL).await,
+            _ if term > former_term => bail!(
+                "the new shares are confirmed, but term {term} has certified no block after {RESHARING_TIMEOUT:?}, so the \
+                 old shares may still be on disk: check each validator's /health"
+            ),
             _ => bail!(
                 "the resharing is not complete after {RESHARING_TIMEOUT:?}, so the old shares are still valid. It continues \
                  once every validator is running: start or remove the missing ones"
             ),
         }
-    };
+    }
     drop(progress);
     let text = format!("Term {term} has started. Its key shares do not combine with earlier ones.");
     Ok(context.output.print_record(&json!({"term": term}), text)?)

@@ -1,7 +1,7 @@
 //! Changes of the committee, resharings, and the loss of a quorum's ledger state, as operators handle them.
 
 use std::fs;
-use std::process::Output;
+use std::process::{Output, Stdio};
 
 use gullwing::localnet::LocalNode;
 use gullwing::monitoring_client::fetch_text;
@@ -10,10 +10,11 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{NETWORK_FILE_NAME, STATE_DIRECTORY_NAME};
+use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::{Value, json};
 
 use super::{ALL, HEALTHY, TestCommittee, copy_directory, edit_config};
-use crate::harness::{assert_error, build_command, parse_records, read_ledger, wait_until};
+use crate::harness::{TestClient, assert_error, build_command, parse_records, read_ledger, wait_until};
 
 const ACCOUNT: &str = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c";
 const KEY_SHARE_FILE_NAME: &str = "key-share.key";
@@ -80,6 +81,25 @@ impl TestCommittee {
         wait_until("the issuer funds another key", || read_newest_epoch() > epoch);
     }
 
+    /// Asserts that the first poll of `bob` delivers `text` from `alice`, and that his later polls are complete.
+    fn assert_deliveries(&self, alice: &TestClient, bob: &TestClient, text: &str) {
+        alice.send_text("bob", text);
+        // One of Bob's unread addresses expires every 2 s, and a poll that may have missed it is incomplete.
+        let parameters = &self.network.genesis.parameters;
+        let get_oldest_epoch = |time| parameters.calendar.get_oldest_retained_epoch(time);
+        let certified_time = Timestamp(self.read_ledger("status")[0]["timestamp"].as_u64().unwrap());
+        let output = bob.get_output(&["receive"]);
+        let has_expiry =
+            get_oldest_epoch(certified_time - parameters.directory_interval()) < get_oldest_epoch(SystemClock.now());
+        let records = parse_records(&output, if has_expiry && !output.status.success() { 3 } else { 0 });
+        assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), [text]);
+        assert!(bob.receive_texts().is_empty());
+
+        // Bob has now read every address that expires soon, so this poll must be complete.
+        alice.send_text("bob", "a second message");
+        assert_eq!(bob.receive_texts(), ["a second message"]);
+    }
+
     /// Creates and starts a validator that is not a member, and returns the path of its description.
     fn start_candidate(&mut self) -> String {
         let data_directory = self.network.path().join(format!("validator-{}", self.ids.len()));
@@ -137,8 +157,7 @@ fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     wait_until("the new committee reaches every relay", || {
         committee.read_ledger("relays").iter().all(|relay| relay["reachable_vote_count"] == 4)
     });
-    alice.send_text("bob", "after the change");
-    assert_eq!(bob.receive_texts(), ["after the change"]);
+    committee.assert_deliveries(&alice, &bob, "after the change");
     committee.assert_no_equivocation(&[4, 5, 6, 7]);
     committee.assert_supply_is_conserved();
 
@@ -233,33 +252,27 @@ fn three_wiped_validators_wait_for_the_fourth_and_recover_from_it() {
     committee.assert_no_equivocation(ALL);
 }
 
-/// Runs `restart-ledger` on all validators. Returns false if the request lapsed because validator 0 found a later block.
-fn restart_from_common_height(committee: &mut TestCommittee) -> bool {
-    let mut heights = Vec::new();
-    wait_until("every validator has the restored blocks", || {
-        heights = ALL.iter().map(|&index| committee.observer.fetch_status(index).map(|status| status.height)).collect();
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        heights == [committee.observer.fetch_status(0).map(|status| status.height); 4] && heights[0].is_some()
+#[test]
+fn reshare_returns_only_once_the_next_term_certifies_blocks() {
+    let mut committee = TestCommittee::start("2");
+    // The engine of term 1 applies no block until it has read this FIFO.
+    let fifo_paths = Vec::from_iter(ALL.iter().map(|&index| {
+        let directory = committee.get_data_directory(index).join(STATE_DIRECTORY_NAME).join("term-1");
+        fs::create_dir(&directory).unwrap();
+        mkfifoat(CWD, directory.join("snapshot"), Mode::RWXU).unwrap();
+        directory.join("snapshot")
+    }));
+    let mut command = build_command();
+    command.arg("--data-dir").arg(committee.get_data_directory(0)).args(["--json", "validator", "reshare"]);
+    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("the validators enter term 1", || {
+        ALL.iter().all(|&index| committee.observer.fetch_status(index).is_some_and(|status| status.term == 1))
     });
-    committee.wait_for_health_error(0, "waiting for blocks that this validator has lost");
-    let height = heights[0].unwrap();
-    let arguments = ["restart-ledger", "--height", &height.to_string()];
-    assert_error(&committee.run_command(0, &arguments), "another process is using this data directory");
-    committee.network.kill_nodes(&committee.ids);
-    for &index in ALL {
-        assert!(parse_records(&committee.run_command(index, &arguments), 0)[0]["lost_block_count"].as_u64() > Some(0));
-    }
-    committee.network.spawn_nodes(&committee.ids);
-    let mut has_lapsed = false;
-    wait_until("the validators are healthy, or the request has lapsed", || {
-        let health = committee.network.get_node(committee.ids[0]).check_health();
-        let error = health.err().map(|error| format!("{error:#}")).unwrap_or_default();
-        has_lapsed = (height + 1..height + 10).any(|later| error.contains(&format!("has lost: height={later},")));
-        has_lapsed || committee.ids.iter().all(|&id| committee.network.get_node(id).check_health().is_ok())
-    });
-    let log = fs::read_to_string(committee.get_data_directory(0).join(gullwing::localnet::LOG_FILE_NAME)).unwrap();
-    assert!(!has_lapsed || log.contains("the request for a restart lapses"));
-    !has_lapsed
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let early_status = process.try_wait().unwrap();
+    fifo_paths.iter().for_each(|path| fs::write(path, "").and_then(|()| fs::remove_file(path)).unwrap());
+    assert_eq!(parse_records(&process.wait_with_output().unwrap(), 0), [json!({"term": 1})]);
+    assert_eq!(early_status, None, "`reshare` returned before term 1 had a block");
 }
 
 #[test]
@@ -278,25 +291,28 @@ fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks(
     ALL.iter().for_each(|&index| committee.erase_state(index));
     fs::rename(&backup, committee.get_data_directory(0).join(STATE_DIRECTORY_NAME)).unwrap();
     committee.network.spawn_nodes(&committee.ids);
-    // A backup from a crash can yield a further block at the next start. The procedure then repeats its last step.
-    if !restart_from_common_height(&mut committee) {
-        assert!(restart_from_common_height(&mut committee), "the second request lapsed too");
+    let read_restored_height = |index: usize| {
+        let error = format!("{:#}", committee.network.get_node(committee.ids[index]).check_health().err()?);
+        let (_, fields) = error.split_once("waiting for blocks that this validator has lost: height=")?;
+        Some(fields.split_once(',')?.0.to_owned())
+    };
+    let mut height = None;
+    wait_until("every validator has the restored blocks", || {
+        height = read_restored_height(0);
+        height.is_some() && HEALTHY.iter().all(|&index| read_restored_height(index) == height)
+    });
+    let arguments = ["restart-ledger", "--height", &height.unwrap()];
+    assert_error(&committee.run_command(0, &arguments), "another process is using this data directory");
+    committee.network.kill_nodes(&committee.ids);
+    for &index in ALL {
+        assert!(parse_records(&committee.run_command(index, &arguments), 0)[0]["lost_block_count"].as_u64() > Some(0));
     }
+    committee.network.restart_nodes(&committee.ids);
 
     assert_eq!(committee.read_balance(), 10);
     committee.assert_supply_is_conserved();
     committee.wait_for_directory(&committee.network.list_ids(Role::Relay), 1000 + lost_version);
-    alice.send_text("bob", "after the restart");
-    // One of Bob's unread addresses expires every 2 s, and a poll that may have missed it is incomplete.
-    let parameters = &committee.network.genesis.parameters;
-    let get_oldest_epoch = |time| parameters.calendar.get_oldest_retained_epoch(time);
-    let certified_time = Timestamp(committee.read_ledger("status")[0]["timestamp"].as_u64().unwrap());
-    let output = bob.get_output(&["receive"]);
-    let has_expiry =
-        get_oldest_epoch(certified_time - parameters.directory_interval()) < get_oldest_epoch(SystemClock.now());
-    let records = parse_records(&output, if has_expiry && !output.status.success() { 3 } else { 0 });
-    assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), ["after the restart"]);
-    assert!(bob.receive_texts().is_empty());
+    committee.assert_deliveries(&alice, &bob, "after the restart");
 }
 
 #[test]
