@@ -20,8 +20,13 @@ the second too. Expected-to-fail test: `refuses_to_nullify_a_view_after_the_loss
 V also still votes to notarize in those views, since a peer with a lower bound may propose there. That conflicts only if the leader signs two blocks. Either
 way V is one of the f faults, and cannot fork the chain alone.
 
-Two designs were rejected on paper:
+One attempt refused a nullify vote in those views whenever the disk was behind. It passed that test, but
+`resumes_without_equivocation_when_the_quorum_needs_a_validator_with_an_empty_disk` then timed out after 180 s.
 
+Three designs were rejected on paper:
+
+- V could wait until a quorum has stored the notarization before it votes to finalize, at one more round trip per block. Its peers in that quorum and in the
+  one that it later asks have only f in common. They can all lie, unless V counts as one of the f faults, and then the vote is harmless already.
 - Waiting for every peer stops the ledger in the case of `resumes_without_equivocation_when_the_quorum_needs_a_validator_with_an_empty_disk`.
 - A log of votes outside `state/` is restored with the disk. And if two validators lose `state/` just after a finalize vote, they could neither
   finalize nor nullify that view, so a complete copy would no longer resume the ledger.

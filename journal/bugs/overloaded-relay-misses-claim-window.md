@@ -7,5 +7,10 @@
 - **Cost:** Until its late copy is durable, a claim fails if one of its receipts is lost.
 - **Test:** `pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window`.
 
-The fleet run was neither traced nor repeated, and its relays may have lacked CPU time instead. A relay that cannot read and hash its receipts
-within a window is down, as far as the ledger can tell. The window must end, because the audit's beacon must follow every claim.
+The fleet run was neither traced nor repeated, and its relays may have lacked CPU time instead.
+
+## Open: a relay without CPU time
+
+`pays_a_relay_that_gets_no_cpu_time_for_the_whole_claim_window` is expected to fail. Such a relay is down, as far as the ledger can tell, and the window must end,
+because the audit's beacon must follow every claim. An earlier claim would only move the problem to the audit window. By calculation, a fleet relay's 400,000
+daily receipts take about 10 s of CPU time in a window of 48 hours.

@@ -29,6 +29,10 @@ Only a record outside the disk, made before each response, separates them. These
 | A checkpoint that counts an allowance in advance | L10: every crash would withhold the unused allowance from every voucher. |
 | A second file | Nothing, but it is restored with the disk. |
 
+One attempt used the escrow as that allowance: after a run without a confirmed checkpoint, the issuer recorded its unused escrow as lost debits. The spent voucher
+then paid nothing, but `debits_each_token_once_across_retries_and_a_crash` failed: an ordinary crash withheld a voucher's remaining tokens. A file's change time can show that it
+is a copy, but not that it is an old one, and L13 requires a restore of the newest copy to end the withholding.
+
 Expected-to-fail test: `keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint`.
 
 Withholding the lost debits from every voucher is what L13 promises. Sparing the others needs a count per voucher on the ledger. Its length would

@@ -26,6 +26,8 @@ use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{ProbeInputs, Sequencer, ServiceInputs, SoloKey};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -79,6 +81,27 @@ fn create_genesis(address: &str, group_key: &SoloKey, signer: &TokenSigner) -> A
     Arc::new(build_genesis(plan).unwrap())
 }
 
+fn derive_group_key() -> SoloKey {
+    SoloKey::generate(&mut StdRng::seed_from_u64(VALIDATOR_SEED.into()))
+}
+
+/// Starts the validator in the genesis state, and returns its task and a client.
+fn spawn_validator(genesis: &Arc<Genesis>, clock: &Arc<SteppedClock>) -> (AbortOnDropHandle<()>, LedgerClient) {
+    let sockets = Arc::new(SystemSockets::default());
+    let inputs = ServiceInputs {
+        genesis: Arc::clone(genesis),
+        identity: derive_key(VALIDATOR_SEED),
+        listen_address: genesis.validators[0].address.clone(),
+        clock: clock.clone(),
+        network: Arc::new(TlsNetwork::for_node(sockets.clone(), &derive_key(VALIDATOR_SEED))),
+        probes: ProbeInputs::new(sockets.clone()),
+        executor: Arc::new(SerialExecutor),
+    };
+    let task = tokio::spawn(async { Sequencer::new(derive_group_key()).run(inputs).await.unwrap() });
+    let network = Arc::new(TlsNetwork::for_client(sockets));
+    (AbortOnDropHandle::new(task), LedgerClient::new(Arc::clone(genesis), network, &mut rand::make_rng()))
+}
+
 struct Scenario {
     genesis: Arc<Genesis>,
     clock: Arc<SteppedClock>,
@@ -86,40 +109,25 @@ struct Scenario {
     factory: DeliveryFactory,
     disk: MemoryDisk,
     status: watch::Sender<ClaimsStatus>,
-    _validator: AbortOnDropHandle<()>,
+    validator: AbortOnDropHandle<()>,
 }
 
 impl Scenario {
     /// Starts at the opening of the claim window, with `RECEIPT_COUNT` receipts that survived a power loss.
     async fn start() -> Self {
         let address = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_address().unwrap();
-        let (group_key, signer) = (SoloKey::generate(&mut rand::make_rng()), TokenSigner::generate(Epoch(0)));
+        let (group_key, signer) = (derive_group_key(), TokenSigner::generate(Epoch(0)));
         let (genesis, clock) = (create_genesis(&address, &group_key, &signer), Arc::new(SteppedClock::default()));
         clock.set_time(get_claim_opening(&genesis.parameters, Epoch(0)));
-        let sockets = Arc::new(SystemSockets::default());
-        let inputs = ServiceInputs {
-            genesis: Arc::clone(&genesis),
-            identity: derive_key(VALIDATOR_SEED),
-            listen_address: address,
-            clock: clock.clone(),
-            network: Arc::new(TlsNetwork::for_node(sockets.clone(), &derive_key(VALIDATOR_SEED))),
-            probes: ProbeInputs::new(sockets.clone()),
-            executor: Arc::new(SerialExecutor),
-        };
+        let (validator, ledger) = spawn_validator(&genesis, &clock);
         let mut scenario = Self {
-            ledger: LedgerClient::new(
-                Arc::clone(&genesis),
-                Arc::new(TlsNetwork::for_client(sockets)),
-                &mut rand::make_rng(),
-            ),
+            ledger,
             factory: DeliveryFactory::new(&signer, genesis.parameters.coding),
             genesis,
             clock,
             disk: MemoryDisk::default(),
             status: watch::Sender::default(),
-            _validator: AbortOnDropHandle::new(tokio::spawn(async {
-                Sequencer::new(group_key).run(inputs).await.unwrap()
-            })),
+            validator,
         };
         scenario.add_receipts(1..RECEIPT_COUNT + 1, Epoch(0)).await;
         scenario.wait_until(Duration::ZERO, |answer| answer.summary.directory_version > 0).await;
@@ -389,4 +397,38 @@ async fn pays_nothing_for_the_receipts_that_a_voucher_holder_signs_for_its_own_r
     timeout(TIMEOUT, scenario.spawn_worker().await).await.unwrap().unwrap();
     let balance = scenario.wait_until(Duration::ZERO, |_| true).await.relays[0].operator_balance;
     assert_eq!(balance, 0, "invented traffic has earned the sponsor's escrow");
+}
+
+/// A known issue: the ledger cannot distinguish this relay from one that is down.
+#[tokio::test]
+#[should_panic(expected = "the starved relay was not paid")]
+async fn pays_a_relay_that_gets_no_cpu_time_for_the_whole_claim_window() {
+    let scenario = Scenario::start().await;
+    let worker = finish_claims(scenario.build_context().await);
+    let is_closed = |answer: &Answer| {
+        answer.summary.settlements.iter().all(|key| !matches!(key.phase, Phase::Collecting | Phase::Claiming { .. }))
+    };
+    scenario.wait_until(CALENDAR_STEP, is_closed).await;
+    timeout(TIMEOUT, worker).await.unwrap();
+    let balance = scenario.wait_until(Duration::ZERO, |_| true).await.relays[0].operator_balance;
+    assert_eq!(balance, FULL_CREDIT, "the starved relay was not paid");
+}
+
+/// A known issue: the relay has erased the receipts of the payment that the lost blocks made.
+#[tokio::test]
+#[should_panic(expected = "the undone payment was not repeated")]
+async fn pays_a_relay_again_after_the_loss_of_the_blocks_that_paid_it() {
+    let mut scenario = Scenario::start().await;
+    scenario.publish_claim().await;
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+    scenario.validator.abort();
+    (&mut scenario.validator).await.unwrap_err();
+    let deadline = Instant::now() + TIMEOUT;
+    while let Err(error) = std::net::TcpListener::bind(&scenario.genesis.validators[0].address) {
+        assert!(Instant::now() < deadline, "the validator's address is still in use: {error}");
+        sleep(Duration::from_millis(20)).await;
+    }
+    (scenario.validator, scenario.ledger) = spawn_validator(&scenario.genesis, &scenario.clock);
+    let credit = scenario.measure_credit(Duration::ZERO, scenario.genesis.parameters.calendar.epoch_duration()).await;
+    assert_eq!(credit, FULL_CREDIT, "the undone payment was not repeated");
 }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gullwing_ledger::audit::AuditFailure;
+use gullwing_ledger::audit::{AuditFailure, compute_bucket_bit_count};
 use gullwing_ledger::report::{Answer, BalanceReport, ClaimState, Phase, Query, RelayReport};
 use gullwing_ledger::trie::KeyPrefix;
+use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::signature::{AccountId, NodeId};
-use gullwing_protocol::token::IssuerKeyId;
+use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_relay::store::list_stored_receipts;
 use gullwing_testnet::network::Machine;
 use rand::RngExt as _;
@@ -27,6 +28,55 @@ type Receipts = BTreeMap<IssuerKeyId, Vec<HeldReceipts>>;
 /// Each key's claims in the last answer before its settlement, with which the ledger can remove a retired relay.
 type OpenClaims = BTreeMap<IssuerKeyId, BTreeMap<NodeId, ClaimState>>;
 
+/// What the lower bound of each operator's balance is computed from.
+#[derive(Default)]
+struct PayEvidence {
+    /// Each receipt that was ever read from a disk.
+    receipts: BTreeMap<(IssuerKeyId, TokenId), BTreeSet<ReceiptSummary>>,
+    /// The leaf count of each claim whose audit opens every leaf. The pay of any other is an estimate.
+    leaf_counts: BTreeMap<(IssuerKeyId, NodeId), u32>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct ReceiptSummary {
+    private_hash: [u8; 32],
+    index: u8,
+    relay: NodeId,
+    operator: AccountId,
+}
+
+impl PayEvidence {
+    fn record_claims(&mut self, answer: &Answer, audit_budget: u64) {
+        let keys = &answer.summary.settlements;
+        for key in keys {
+            let epoch_escrow = keys.iter().filter(|other| other.epoch == key.epoch).map(|other| other.escrow).sum();
+            let claims = answer.relays.iter().flat_map(|relay| relay.claims.iter().map(|claim| (relay.node.id, claim)));
+            if compute_bucket_bit_count(epoch_escrow, audit_budget) == 0 {
+                let claims = claims.filter(|(_, claim)| claim.key_id == key.key_id);
+                self.leaf_counts.extend(claims.map(|(relay, claim)| ((key.key_id, relay), claim.root.leaf_count)));
+            }
+        }
+    }
+
+    /// Returns the least that the claims of `relay` earn if they pass: the pay of the leaves that no other receipt voids.
+    fn compute_min_credit(&self, relay: NodeId, payout_percent: u8) -> u64 {
+        let count_contested = |receipts: &BTreeSet<ReceiptSummary>| {
+            let is_contested = |own: &&ReceiptSummary| {
+                receipts.iter().filter(|other| other != own).any(|other| {
+                    other.private_hash != own.private_hash || other.index == own.index || other.operator == own.operator
+                })
+            };
+            receipts.iter().filter(|receipt| receipt.relay == relay).filter(is_contested).count() as u64
+        };
+        let compute_credit = |(&(key_id, _), &leaf_count): (&(IssuerKeyId, NodeId), &u32)| {
+            let tokens = self.receipts.iter().filter(|((other_id, _), _)| *other_id == key_id);
+            let contested_count = tokens.map(|(_, receipts)| count_contested(receipts)).sum();
+            u64::from(leaf_count).saturating_sub(contested_count) * u64::from(payout_percent) / 100
+        };
+        self.leaf_counts.iter().filter(|((_, claimant), _)| *claimant == relay).map(compute_credit).sum()
+    }
+}
+
 /// Stops the devices, skips the calendar to the claim windows, and cuts a server's power before each query.
 pub(super) async fn settle_credit(
     execution: &mut Execution,
@@ -41,13 +91,16 @@ pub(super) async fn settle_credit(
         .filter(|machine| matches!(machine, Machine::Client(_)))
         .for_each(|machine| world.crash_machine(machine));
     sleep(QUERY_INTERVAL).await;
-    let mut receipts = Receipts::new();
-    world.keys.list_machines().try_for_each(|machine| collect_receipts(world, machine, &mut receipts))?;
+    let (mut receipts, mut evidence) = (Receipts::new(), PayEvidence::default());
+    world
+        .keys
+        .list_machines()
+        .try_for_each(|machine| collect_receipts(world, machine, &mut receipts, &mut evidence))?;
     let claimable_receipts = receipts.clone();
     let parameters = &world.genesis.parameters;
     let epoch_count = parameters.token_lifetime_epochs + parameters.calendar.retention_epochs + 1;
     world.clock.advance_calendar(parameters.calendar.epoch_duration() * epoch_count);
-    if !wait_for_settlements(world, query, &mut receipts, &mut open_claims).await? {
+    if !wait_for_settlements(world, query, &mut receipts, &mut open_claims, &mut evidence).await? {
         violations.push(format!("unsettled: a key is open after {MAX_QUERY_COUNT} queries"));
     }
 
@@ -66,14 +119,30 @@ pub(super) async fn settle_credit(
     }
     violations.extend(list_wrong_verdicts(execution, &claimable_receipts, &relays, &open_claims));
     violations.extend(list_unexplained_balances(execution, &receipts, &relays, &balances));
+    violations.extend(list_underpaid_operators(execution, &evidence, &relays, &balances));
     Ok(tally)
 }
 
 /// Adds the valid receipts that are readable on the disk of `machine` now.
-fn collect_receipts(world: &World, machine: Machine, receipts: &mut Receipts) -> anyhow::Result<()> {
+fn collect_receipts(
+    world: &World,
+    machine: Machine,
+    receipts: &mut Receipts,
+    evidence: &mut PayEvidence,
+) -> anyhow::Result<()> {
     let (Some(relay), disk) = (world.keys.get_node_id(machine), world.get_disk(machine)) else { return Ok(()) };
-    let key_ids: BTreeSet<_> =
-        list_stored_receipts(&disk)?.iter().map(|record| record.manifest.token.issuer_key_id).collect();
+    let Machine::Relay(index) = machine else { return Ok(()) };
+    let operator = AccountId(world.keys.relays[index as usize].operator.public_key());
+    let mut key_ids = BTreeSet::new();
+    for ReceiptRecord { manifest, receipt } in list_stored_receipts(&disk)? {
+        let summary = ReceiptSummary { private_hash: manifest.private_hash, index: receipt.index, relay, operator };
+        evidence
+            .receipts
+            .entry((manifest.token.issuer_key_id, manifest.token.compute_id()))
+            .or_default()
+            .insert(summary);
+        key_ids.insert(manifest.token.issuer_key_id);
+    }
     for key_id in key_ids {
         let (mut held, holders) = (HeldReceipts::read(&disk, relay, key_id)?, receipts.entry(key_id).or_default());
         held.nullifiers
@@ -91,6 +160,7 @@ async fn wait_for_settlements(
     query: Query,
     receipts: &mut Receipts,
     open_claims: &mut OpenClaims,
+    evidence: &mut PayEvidence,
 ) -> anyhow::Result<bool> {
     let mut rng = world.fork_rng();
     let epoch_duration = world.genesis.parameters.calendar.epoch_duration();
@@ -100,12 +170,13 @@ async fn wait_for_settlements(
         let machine = if rng.random_bool(0.03) { Machine::Validator } else { relay };
         world.crash_machine(machine);
         // A power loss can undo transient damage.
-        collect_receipts(world, machine, receipts)?;
+        collect_receipts(world, machine, receipts, evidence)?;
         sleep(QUERY_INTERVAL).await;
         world.clock.advance_calendar(skipped_duration);
         world.start_machine(machine);
         let Ok(answer) = world.ledger.query_state(query).await else { continue };
         record_open_claims(&answer, skipped_duration + QUERY_INTERVAL, open_claims);
+        evidence.record_claims(&answer, world.genesis.parameters.audit_budget);
         if answer.summary.settlements.iter().all(|key| !receipts.contains_key(&key.key_id)) {
             return Ok(true);
         }
@@ -219,4 +290,35 @@ fn list_unexplained_balances(
             .then(|| format!("invalid_credit: operator {operator} has balance={balance}, max_balance={max_balance}"))
     };
     max_balances.into_iter().filter_map(describe_excess).collect()
+}
+
+/// Each operator must have the pay of its honest relays' claims, and the bonds of the relays that the ledger has removed.
+fn list_underpaid_operators(
+    execution: &Execution,
+    evidence: &PayEvidence,
+    relays: &[RelayReport],
+    balances: &[BalanceReport],
+) -> Vec<String> {
+    let (world, schedule) = (&execution.world, &execution.schedule);
+    let (parameters, mut min_balances) = (&world.genesis.parameters, BTreeMap::<AccountId, u64>::new());
+    for (index, keys) in (0..).zip(&world.keys.relays) {
+        let id = NodeId(keys.identity.public_key());
+        let min_balance = min_balances.entry(AccountId(keys.operator.public_key())).or_default();
+        if relays.iter().all(|relay| relay.node.id != id) {
+            *min_balance += parameters.relay_bond;
+        }
+        let pads_claims = |fault: &Fault| {
+            matches!(fault.kind, FaultKind::Dishonesty(EventKind::ForgeClaims | EventKind::DuplicateClaims))
+        };
+        if !schedule.list_faults(Machine::Relay(index), schedule.now()).any(pads_claims) {
+            *min_balance += evidence.compute_min_credit(id, parameters.payout_percent);
+        }
+    }
+    let describe_shortfall = |(operator, min_balance): (AccountId, u64)| {
+        let balance =
+            balances.iter().find(|entry| entry.account == operator.to_string()).map_or(0, |entry| entry.balance);
+        (balance < min_balance)
+            .then(|| format!("unpaid_claim: operator {operator} has balance={balance}, min_balance={min_balance}"))
+    };
+    min_balances.into_iter().filter_map(describe_shortfall).collect()
 }
