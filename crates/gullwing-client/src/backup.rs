@@ -15,7 +15,7 @@ use crate::data_directory::GENESIS;
 use crate::delivery_reports::AWAITED_CONFIRMATIONS;
 use crate::event_log::LAST_CURSOR;
 use crate::lists::LISTS;
-use crate::mailboxes::{DEFAULT_MAILBOX, MAILBOX_SECRETS, MAILBOXES, PENDING_RETIREMENTS};
+use crate::mailboxes::{DEFAULT_MAILBOX, MAILBOX_SECRETS, MAILBOXES, PENDING_RETIREMENTS, SUCCESSORS};
 use crate::options::OPTIONS;
 use crate::outbox::{IDEMPOTENCY_KEYS, OUTBOX};
 use crate::store::{SqliteStore, StoreError, Transaction};
@@ -32,6 +32,7 @@ const IDENTITY_TABLES: &[&str] = &[
     DEFAULT_MAILBOX.name(),
     MAILBOX_SECRETS.name(),
     PENDING_RETIREMENTS.name(),
+    SUCCESSORS.name(),
     OPTIONS.name(),
     LISTS.name(),
     AWAITED_CONFIRMATIONS.name(),

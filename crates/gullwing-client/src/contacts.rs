@@ -176,16 +176,20 @@ impl Client {
     }
 
     /// Receives the later messages of a blocked contact again. Emits [`crate::Event::ContactChanged`] if its keys changed during
-    /// the block.
+    /// the block. A named contact is told the successor of a mailbox that was retired meanwhile.
     pub fn unblock_contact(&self, name: &str) -> Result<(), ClientError> {
         let events = self.store().write(|transaction| {
-            let mut contact = ContactRecord { is_blocked: false, ..find_contact(transaction, name)? };
+            let mut contact = find_contact(transaction, name)?;
+            let was_blocked = std::mem::take(&mut contact.is_blocked);
             let mut events = Vec::new();
             if let Some(link) = contact.last_reported_link.take().filter(|link| link.keys != contact.link.keys) {
                 contact.report_change(ContactChangeReason::Moved, link, &mut events);
             }
             contact.save(transaction)?;
             resume_notices(transaction, contact.id)?;
+            if was_blocked {
+                self.move_unblocked_contact(transaction, &mut contact)?;
+            }
             for mailbox_id in contact.former_mailboxes {
                 apply_proofs(transaction, mailbox_id, &mut events)?;
             }

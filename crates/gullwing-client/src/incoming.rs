@@ -71,6 +71,11 @@ pub(crate) fn accept_envelope(
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
     let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
     arrival.apply_moves(transaction, &mut events)?;
+    if let Some(keys) = &envelope.previous_sender
+        && let Some(contact) = find_owner(transaction, keys.into())?.filter(|contact| !contact.is_blocked)
+    {
+        repeat_acknowledged_notice(client, transaction, &contact, arrival)?;
+    }
     let (contact, is_blocked) = match arrival.identify_sender(transaction)? {
         Sender::Contact(contact) if contact.is_blocked => (Some(*contact), true),
         Sender::Contact(contact) => (Some(*contact), false),

@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 
 pub use self::retirement::Retirement;
 use self::retirement::has_pending_notice;
-pub(crate) use self::retirement::{PENDING_RETIREMENTS, complete_retirements};
+pub(crate) use self::retirement::{PENDING_RETIREMENTS, SUCCESSORS, complete_retirements};
 use crate::contacts::CONTACTS;
 use crate::names::{normalize_name, parse_name};
 use crate::store::{StoreError, Table, Transaction};
@@ -140,6 +140,7 @@ pub(crate) fn erase_expired_keys(transaction: &mut dyn Transaction, oldest_epoch
     }
     for id in erased_ids {
         MAILBOX_SECRETS.delete(transaction, &id)?;
+        SUCCESSORS.delete(transaction, &id)?;
     }
     for (id, mut secrets) in MAILBOX_SECRETS.list(transaction)? {
         secrets.key_chain.erase_keys_before(oldest_epoch);

@@ -13,6 +13,9 @@ use crate::{Client, ClientError};
 /// The retired mailboxes that keep receiving, because a contact has not been told where else to write.
 pub(crate) const PENDING_RETIREMENTS: Table<MailboxId, Retirement> = Table::new("pending_retirements");
 
+/// The latest successor of each retired mailbox that has one, for the contacts that were blocked at the retirement.
+pub(crate) const SUCCESSORS: Table<MailboxId, MailboxId> = Table::new("mailbox_successors");
+
 /// When a retired mailbox stops receiving, counted from when the last notice to its contacts is saved.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Retirement {
@@ -72,8 +75,8 @@ impl Client {
     }
 
     /// Retires a mailbox, and erases its keys once its last messages have expired. Its contacts are moved to
-    /// `successor` as by [`Client::move_contact`], except strangers and blocked ones. Without a successor none is told.
-    /// The successor of the default mailbox becomes the default.
+    /// `successor` as by [`Client::move_contact`], except strangers, and blocked ones until their unblock. Without a
+    /// successor none is told. The successor of the default mailbox becomes the default.
     pub fn retire_mailbox(
         &self,
         name: &str,
@@ -93,7 +96,12 @@ impl Client {
                 if is_default {
                     DEFAULT_MAILBOX.put(transaction, &(), &successor_id)?;
                 }
-                self.move_contacts(transaction, &mailbox, successor_id)?;
+                let predecessors = SUCCESSORS.list(transaction)?.into_iter().filter(|(_, id)| *id == mailbox.id);
+                for id in predecessors.map(|(id, _)| id).chain([mailbox.id]) {
+                    SUCCESSORS.put(transaction, &id, &successor_id)?;
+                }
+                let mut contacts = CONTACTS.list_values(transaction)?;
+                self.move_contacts(transaction, &mut contacts, &mailbox, successor_id)?;
             }
             Ok(PENDING_RETIREMENTS.put(transaction, &mailbox.id, &retirement)?)
         })
@@ -108,21 +116,37 @@ impl Client {
             .write(|transaction| complete_retirements(transaction, &self.parameters().calendar, self.router().now()))
     }
 
+    /// Makes the moves from retired mailboxes that the block of `contact` has prevented.
+    pub(crate) fn move_unblocked_contact(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &mut ContactRecord,
+    ) -> Result<(), StoreError> {
+        for (id, successor_id) in SUCCESSORS.list(transaction)? {
+            if let Some(mailbox) = MAILBOXES.get(transaction, &id)?
+                && MAILBOXES.get(transaction, &successor_id)?.is_some_and(|successor| successor.last_epoch.is_none())
+            {
+                self.move_contacts(transaction, std::slice::from_mut(contact), &mailbox, successor_id)?;
+            }
+        }
+        Ok(())
+    }
+
     fn move_contacts(
         &self,
         transaction: &mut dyn Transaction,
+        contacts: &mut [ContactRecord],
         mailbox: &MailboxRecord,
         successor_id: MailboxId,
     ) -> Result<(), StoreError> {
-        let contacts = CONTACTS.list_values(transaction)?.into_iter();
-        for mut contact in contacts.filter(|contact| !contact.is_stranger && !contact.is_blocked) {
+        for contact in contacts.iter_mut().filter(|contact| !contact.is_stranger && !contact.is_blocked) {
             for index in 0..contact.endpoints.len() {
                 let endpoint = &contact.endpoints[index];
                 // A notice from a public mailbox that never answered would show that its owner knows the contact.
                 if endpoint.get_mailbox() == mailbox.id
                     && (endpoint.is_accepted || !mailbox.is_published || index == contact.get_reply_index())
                 {
-                    self.announce_move(transaction, &mut contact, index, successor_id)?;
+                    self.announce_move(transaction, contact, index, successor_id)?;
                 }
             }
         }

@@ -78,7 +78,8 @@ pub(crate) fn repeat_notices_after_moves(
 }
 
 /// Queues a notice if `contact` has written its latest message to a mailbox whose move it had acknowledged. It was
-/// restored to before that move, and its messages would be lost once that mailbox is retired.
+/// restored to before that move, and its messages would be lost once that mailbox is retired. The same holds for the
+/// notice of its own move, which is not followed there. It repeats that notice when it gets this one.
 pub(crate) fn repeat_acknowledged_notice(
     client: &Client,
     transaction: &mut dyn Transaction,
@@ -86,9 +87,10 @@ pub(crate) fn repeat_acknowledged_notice(
     arrival: Arrival<'_>,
 ) -> Result<(), StoreError> {
     let Some(endpoint) = contact.find_endpoint(arrival.mailbox_id) else { return Ok(()) };
+    let is_latest_message =
+        arrival.envelope.sender == contact.link.keys && arrival.written_at >= endpoint.last_written_at;
     if endpoint.expects_envelopes_at(arrival.mailbox_id)
-        || arrival.written_at < endpoint.last_written_at
-        || arrival.envelope.sender != contact.link.keys
+        || !(is_latest_message || arrival.envelope.previous_sender == Some(contact.link.keys))
     {
         return Ok(());
     }

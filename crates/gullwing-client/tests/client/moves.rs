@@ -727,3 +727,49 @@ async fn a_mailbox_before_an_added_link_does_not_write_under_its_name_in_epoch_0
     assert_eq!(thief.send("alice", b"forged", TIMEOUT).await.unwrap().pending_reason, None);
     assert_ne!(receive_message(&alice).await.contact, "bob");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_was_blocked_during_a_retirement_is_moved_at_its_unblock() {
+    for mailboxes in [&["default", "new"][..], &["default", "second", "new"]] {
+        let (_network, alice, bob) = create_mutual_contacts();
+        bob.block_contact("alice").unwrap();
+        for (mailbox, successor) in mailboxes.iter().tuple_windows() {
+            retire_mailbox(&bob, mailbox, successor).await;
+        }
+        bob.unblock_contact("alice").unwrap();
+        flush_outbox(&bob).await;
+        alice.run_poll(Full).await;
+        assert_eq!(get_contact(&alice, "bob").link, bob.get_link(Some("new")).unwrap());
+    }
+}
+
+/// Alice moves after Bob's backup, and his phone acknowledges that. After `delay` he retires the phone's mailbox.
+async fn check_notice_to_former_mailbox(delay: std::time::Duration) {
+    let (network, alice, phone) = create_mutual_contacts();
+    let bob = phone.copy_identity(3);
+    retire_mailbox(&alice, "default", "second").await;
+    phone.run_poll(Full).await;
+    phone.save_text("alice", "acknowledges the move").await;
+    alice.run_poll(Full).await;
+    sleep(delay).await;
+    network.publish_directory(&[]);
+    let link = retire_mailbox(&bob, "default", "new").await;
+    for user in [&alice, &bob] {
+        user.run_poll(Full).await;
+        send_delayed_messages(user).await;
+    }
+    alice.run_poll(Full).await;
+    let contact = get_contact(&alice, "bob");
+    assert!(contact.link == link && !contact.has_conflict, "the contact kept the lost phone's link");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_to_a_former_mailbox_is_answered_with_the_move_from_it() {
+    check_notice_to_former_mailbox(HOUR).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the contact kept the lost phone's link")]
+async fn a_notice_reaches_a_contact_whose_mailbox_in_the_backup_has_stopped_receiving() {
+    check_notice_to_former_mailbox(2 * DAY).await;
+}
