@@ -104,7 +104,12 @@ impl StoreDecorator for DishonestStore {
     }
 
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError> {
-        let record_count = self.inner.flush_receipts(key_id).await?;
+        // After a failed flush the claim worker reads the journal too, and that claim must have the forgeries as well.
+        let record_count = self.inner.flush_receipts(key_id).await.or_else(|error| {
+            let is_forging = self.faults.is_active(ForgeClaims);
+            let key = self.inner.list_receipt_keys().into_iter().find(|(other, _)| is_forging && other == key_id);
+            key.map(|(_, record_count)| record_count).ok_or(error)
+        })?;
         let receipts = self.inner.read_receipts(key_id, 0..record_count)?.into_iter().map(|(_, receipt)| receipt);
         let forgeries = receipts.clone().filter(|_| self.faults.is_active(ForgeClaims)).map(forge_receipt);
         let mut copies = self.faults.copy_receipts()?;
