@@ -1,10 +1,12 @@
 //! The deletion of seals with fewer than k fragments.
 
-use gullwing_client::PollMode::{Full, Routine};
+use std::mem::{replace, take};
+
+use gullwing_client::PollMode::{Full, Immediate, Routine};
 use gullwing_client::store::AccessMode;
 use gullwing_protocol::fragment::sign_manifest;
 use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
-use itertools::iproduct;
+use itertools::{Itertools as _, iproduct};
 use tokio::time::sleep;
 
 use crate::identity::store_part;
@@ -169,4 +171,38 @@ async fn deletes_an_abandoned_seal_whose_message_was_delivered_to_another_mailbo
     store_part(&network, &alice, &bob, "replacement", part, 5);
     assert_eq!(poll_and_count(&network, &bob).await.0, 1);
     assert_eq!(poll_and_count(&network, &bob).await.2, 0, "an abandoned seal outlasts the delivery");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catch_up_deletes_an_abandoned_seal_at_any_two_relays() {
+    let mut remaining_ranks = Vec::new();
+    for ranks in (0..8).tuple_combinations::<(usize, usize)>() {
+        let (network, alice, bob) = create_conversation();
+        bob.run_poll(Full).await;
+        for seed in 2..5 {
+            store_part(&network, &alice, &bob, "default", &build_parts(&network, seed, 1)[0], 5);
+            skip_days(&network, &bob, 1).await;
+        }
+        let (part, earlier_fragments) = (&build_parts(&network, 1, 1)[0], take(&mut network.lock().nodes.fragments));
+        store_part(&network, &alice, &bob, "default", part, 2);
+        {
+            let nodes = &mut network.lock().nodes;
+            let fragments = replace(&mut nodes.fragments, earlier_fragments).into_values().flatten();
+            for (fragment, rank) in fragments.zip([ranks.0, ranks.1]) {
+                let placement = nodes.directory.get_placement(fragment.manifest.public.epoch, fragment.manifest.public.group);
+                nodes.fragments.entry(placement.preference_list[rank]).or_default().push(fragment);
+            }
+        }
+        store_part(&network, &alice, &bob, "default", &build_parts(&network, 5, 1)[0], 5);
+        skip_days(&network, &bob, 1).await;
+        store_part(&network, &alice, &bob, "default", part, 5);
+        assert_eq!(bob.run_poll(Full).await.delivered.len(), 5);
+        bob.run_poll(Immediate).await;
+        let c = network.lock().nodes.count_fragments();
+        bob.run_poll(Immediate).await;
+        if c > 0 {
+            remaining_ranks.push((ranks, c, network.lock().nodes.count_fragments()));
+        }
+    }
+    assert_eq!(remaining_ranks, [], "an abandoned seal remains");
 }
