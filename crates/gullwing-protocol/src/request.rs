@@ -227,4 +227,7 @@ pub enum Refusal {
     /// The validators have suspended the token's issuer.
     #[error("the network has suspended the token's issuer")]
     IssuerSuspended,
+    /// The relay has started to repair another index of the envelope.
+    #[error("the relay is repairing another fragment of the message")]
+    IndexReserved,
 }

@@ -116,7 +116,7 @@ impl StoreError {
     pub fn to_refusal(&self) -> Refusal {
         match self {
             Self::Full | Self::ShareUsed => Refusal::StorageFull,
-            Self::IndexReserved { .. } => Refusal::Overloaded,
+            Self::IndexReserved { .. } => Refusal::IndexReserved,
             Self::EpochClosed(_) => Refusal::EpochClosed,
             Self::TokenReused => Refusal::TokenReused,
             Self::ForeignTombstone => Refusal::Unauthorized,

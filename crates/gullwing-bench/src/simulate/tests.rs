@@ -50,6 +50,13 @@ fn a_follower_replaces_the_directory_of_an_outage() {
     assert_eq!(supervise_seed(1780).violations, Vec::<String>::new());
 }
 
+#[test]
+fn reservations_and_a_forgers_failed_flush_cause_no_violation() {
+    for seed in [11104, 11117] {
+        assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
 /// These seeds have 4-of-7 on eight or nine relays.
 #[test]
 fn hedges_leave_a_relay_for_repair_on_a_short_list() {

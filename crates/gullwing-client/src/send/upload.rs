@@ -63,6 +63,8 @@ pub(super) struct Upload<'a> {
     /// When each relay that is still reserved for repairs is released, the latest first.
     release_times: Vec<Instant>,
     relays_refusing_token: BTreeSet<RelayIndex>,
+    /// The relays that have refused a fragment because they have reserved another index for a repair.
+    reserving_relays: BTreeSet<RelayIndex>,
     last_error: PutError,
 }
 
@@ -102,6 +104,7 @@ impl<'a> Upload<'a> {
             unstored_puts: BTreeSet::new(),
             release_times,
             relays_refusing_token: BTreeSet::new(),
+            reserving_relays: BTreeSet::new(),
             last_error: PutError::TooFewRelays,
         }
     }
@@ -188,6 +191,13 @@ impl<'a> Upload<'a> {
         self.relays_refusing_token.len() > usize::from(self.coding.fragment_count - self.coding.required_count)
     }
 
+    /// Returns whether more relays than may be dishonest wait for a repair that has too few holders to succeed. They
+    /// refuse every other index of this seal until the epoch closes.
+    fn is_blocked_by_reservations(&self) -> bool {
+        self.reserving_relays.len() > usize::from(self.coding.fragment_count - self.coding.required_count)
+            && self.progress.get_acknowledged_count() < self.coding.required_count.into()
+    }
+
     fn is_saved(&self) -> bool {
         self.progress.get_acknowledged_count() == usize::from(self.coding.fragment_count)
     }
@@ -239,6 +249,9 @@ impl<'a> Upload<'a> {
         }
         if matches!(error, PutError::Refused(Refusal::TokenForged | Refusal::TokenExpired | Refusal::TokenReused)) {
             self.relays_refusing_token.insert(put.relay.index);
+        }
+        if matches!(error, PutError::Refused(Refusal::IndexReserved)) {
+            self.reserving_relays.insert(put.relay.index);
         }
         self.last_error = error;
     }
@@ -300,11 +313,13 @@ impl<'a> Upload<'a> {
     }
 
     /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
-    /// than may be dishonest, the seal is discarded instead, so that the next attempt uses new tokens.
+    /// than may be dishonest, or reservations block the seal, it is discarded, so that the next attempt uses new tokens.
     fn save_progress(&mut self) -> Result<(), StoreError> {
         self.store.write(|transaction| match PROGRESS.get(transaction, &self.message.id)? {
             Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),
-            Some(_) if self.is_token_refused() => delete_progress(transaction, self.message.id),
+            Some(_) if self.is_token_refused() || self.is_blocked_by_reservations() => {
+                delete_progress(transaction, self.message.id)
+            }
             Some(stored) => {
                 self.progress.merge_progress(stored);
                 PROGRESS.put(transaction, &self.message.id, &self.progress)

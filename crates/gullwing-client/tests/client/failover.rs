@@ -233,6 +233,45 @@ async fn seals_a_pending_message_again_after_its_epoch_closes() {
     assert_eq!((saved.epoch, device.wallet.get_token_count().unwrap()), (FIRST_EPOCH + 1, 0));
 }
 
+/// Retries a message that `holder_count` relays have, after the next `reserving_count` have reserved index 0 for a
+/// repair that failed. The others stay silent. Returns whether it is saved, and the number of spent tokens.
+async fn retry_past_reservations(holder_count: usize, reserving_count: usize) -> (bool, usize) {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let (device, other_relays) = (Device::new(&network, 3), &route.preference_list[holder_count..]);
+    network.lock().faults.silent_relays.extend(other_relays);
+    device.send_bytes(0, 10).await.unwrap_err();
+    for &relay in &other_relays[..reserving_count] {
+        let state = &mut *network.lock();
+        let token_id = state.nodes.fragments[&route.preference_list[0]][0].manifest.public.token.compute_id();
+        state.nodes.reserved_indexes.insert((relay, token_id), 0);
+        state.faults.silent_relays.retain(|&other| other != relay);
+    }
+    sleep(HOUR).await;
+    network.publish_directory(&[]);
+    let result = match device.send_bytes(0, 10).await {
+        Err(_) => device.send_bytes(0, 10).await,
+        result => result,
+    };
+    (result.inspect(|saved| device.assert_stored(saved)).is_ok(), 3 - device.wallet.get_token_count().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn seals_again_if_reservations_leave_fewer_than_k_relays() {
+    assert_eq!(retry_past_reservations(2, 3).await, (true, 2));
+    assert_eq!(retry_past_reservations(1, 4).await, (true, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_relays_that_report_reservations_cost_no_token() {
+    assert_eq!(retry_past_reservations(2, 2).await, (false, 1));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message stays pending")]
+async fn saves_on_five_relays_of_which_one_has_reserved_an_acknowledged_index() {
+    assert!(retry_past_reservations(4, 1).await.0, "the message stays pending");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_attempt_ends_when_its_epoch_closes() {
     let (route, network) = (find_route().await, TestNetwork::new());

@@ -9,7 +9,7 @@ use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
-use gullwing_protocol::token::BlindedToken;
+use gullwing_protocol::token::{BlindedToken, TokenId};
 use gullwing_protocol::voucher::Voucher;
 use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, ResponseEntry};
 use gullwing_transport::onion::{
@@ -49,6 +49,8 @@ pub struct Nodes {
     /// Until then the issuer sheds every request.
     pub issuer_overload_end: Timestamp,
     pub voucher_refusals: Vec<(Voucher, Refusal)>,
+    /// The index of a token that a relay has started to repair.
+    pub reserved_indexes: BTreeMap<(RelayIndex, TokenId), u8>,
     prefixes: PrefixTable<ChannelId>,
     debited_tokens: BTreeSet<BlindedToken>,
     relay_secrets: Vec<OnionSecret>,
@@ -79,6 +81,7 @@ impl Nodes {
             voucher_quota: 1000,
             issuer_overload_end: Timestamp(0),
             voucher_refusals: Vec::new(),
+            reserved_indexes: BTreeMap::new(),
             prefixes: PrefixTable::default(),
             debited_tokens,
             relay_secrets,
@@ -233,6 +236,13 @@ impl Nodes {
             != manifest.into()
         {
             return Response::Refused(Refusal::TokenReused);
+        }
+        if self
+            .reserved_indexes
+            .get(&(relay, manifest.token.compute_id()))
+            .is_some_and(|&index| index != fragment.index)
+        {
+            return Response::Refused(Refusal::IndexReserved);
         }
         let fragments = self.fragments.entry(relay).or_default();
         if !fragments.contains(&fragment) {

@@ -189,7 +189,8 @@ async fn a_catch_up_deletes_an_abandoned_seal_at_any_two_relays() {
             let nodes = &mut network.lock().nodes;
             let fragments = replace(&mut nodes.fragments, earlier_fragments).into_values().flatten();
             for (fragment, rank) in fragments.zip([ranks.0, ranks.1]) {
-                let placement = nodes.directory.get_placement(fragment.manifest.public.epoch, fragment.manifest.public.group);
+                let placement =
+                    nodes.directory.get_placement(fragment.manifest.public.epoch, fragment.manifest.public.group);
                 nodes.fragments.entry(placement.preference_list[rank]).or_default().push(fragment);
             }
         }
