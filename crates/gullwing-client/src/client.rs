@@ -173,11 +173,11 @@ impl Client {
         let mut refill_task = self.0.refill_task.lock();
         if refill_task.as_ref().is_none_or(AbortOnDropHandle::is_finished) {
             let wallet = self.wallet().clone();
-            *refill_task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            *refill_task = Some(self.router().spawn_task(async move {
                 if let Err(error) = wallet.refill().await {
                     tracing::debug!(%error, "the background token refill failed");
                 }
-            })));
+            }));
         }
     }
 

@@ -20,6 +20,7 @@ use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
 use crate::refusals::Refusals;
 use crate::sample::Samples;
+use crate::suspension::is_task_suspended;
 use crate::timers::Timers;
 
 /// The age, in directory intervals, at which a guard is suspected of withholding newer versions.
@@ -121,7 +122,7 @@ impl Context {
         let max_dial_count = count_dials_since(self.directory.timestamp()).saturating_add(MIN_DIAL_COUNT);
         let dial_count =
             max_dial_count.min(self.dial_budget_start.0.abs_diff(self.device_time.0) / self.get_dial_interval_ms());
-        if self.recovery_task.is_none() && dial_count >= MIN_DIAL_COUNT {
+        if self.recovery_task.is_none() && dial_count >= MIN_DIAL_COUNT && !is_task_suspended() {
             self.dial_budget_start = self.device_time;
             self.recovery_task =
                 Some((self.start_task)(Task::RecoverDirectory(dial_count.try_into().unwrap_or(usize::MAX))));

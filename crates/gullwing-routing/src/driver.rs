@@ -16,15 +16,16 @@ use crate::context::Task;
 
 /// Runs `task` until it ends, or until the state drops the result.
 pub(crate) fn spawn_task(shared: Arc<Shared>, task: Task) -> AbortOnDropHandle<()> {
-    AbortOnDropHandle::new(match task {
+    let spawner = &Arc::clone(&shared).spawner;
+    match task {
         Task::RunLink(plan, node, ticket, frames) => {
-            tokio::spawn(link_task::run_link(shared, plan, node, ticket, frames))
+            spawner.spawn_task(link_task::run_link(shared, plan, node, ticket, frames))
         }
-        Task::CompareClocks => tokio::spawn(async move { shared.run_clock_comparison().await }),
-        Task::Synchronize(sources) => tokio::spawn(async move { shared.run_synchronization(sources).await }),
-        Task::RecoverDirectory(dial_count) => tokio::spawn(async move {
+        Task::CompareClocks => spawner.spawn_task(async move { shared.run_clock_comparison().await }),
+        Task::Synchronize(sources) => spawner.spawn_task(async move { shared.run_synchronization(sources).await }),
+        Task::RecoverDirectory(dial_count) => spawner.spawn_task(async move {
             shared.recover_directory(dial_count).await;
             shared.update_context(|context| (context.recovery_task, context.has_changed) = (None, true));
         }),
-    })
+    }
 }

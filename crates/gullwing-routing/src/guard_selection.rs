@@ -13,6 +13,7 @@ use crate::link_table::{MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
 use crate::overlap::RelayContact;
 use crate::refusals::{Priority, RefusalRecord};
 use crate::sample::{PRIMARY_GUARD_COUNT, SAMPLE_LENGTH};
+use crate::suspension::is_task_suspended;
 use crate::timers::Timers;
 
 /// The multiple of the step timeout for a background operation's TCP handshake.
@@ -50,6 +51,9 @@ impl Context {
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due. Fails if no
     /// guard is left, if the query has timed out, or if the backoff after a refusal outlasts it.
     pub fn select_link(&mut self, query: &LinkQuery) -> Result<LinkSelection, RoutingError> {
+        if is_task_suspended() {
+            return Err(RoutingError::NoGuard);
+        }
         let (now, deadline) = (self.now, self.get_query_deadline(query));
         // The cause of an overdue probe may be a change of the device's network, so that guard is not marked as failed.
         self.has_changed |= self

@@ -40,6 +40,7 @@ mod roles;
 mod router;
 mod sample;
 mod state;
+mod suspension;
 mod timers;
 mod window;
 

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::clock::ClockOffset;
@@ -90,8 +91,8 @@ impl Router {
                 directory,
                 rng,
             };
-            let (state, (changes, download_lock)) = (Mutex::new(State::new(context)), Default::default());
-            Shared { clock, network, store, directory_cache, options, state, changes, download_lock }
+            let (state, (changes, download_lock, spawner)) = (Mutex::new(State::new(context)), Default::default());
+            Shared { clock, network, store, directory_cache, options, state, changes, download_lock, spawner }
         });
         Ok(Self(Arc::new(SharedOwner(shared))))
     }
@@ -143,7 +144,16 @@ impl Router {
 
     /// Closes every connection. Circuits keep their keys, and the next request reconnects.
     pub fn suspend(&self) {
+        self.0.spawner.record_suspension();
         self.0.update_context(Context::stop_tasks);
+    }
+
+    /// Spawns `task`. After the next [`Self::suspend`], its requests fail instead of reconnecting.
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        self.0.spawner.spawn_task(task)
     }
 
     /// Starts an exchange on the circuit `key`. Nothing is sent before [`Exchange::next_event`].

@@ -20,7 +20,6 @@ use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::{Destination, ForwardFailure};
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::{TokenError, TokenWallet, VOUCHERS, put_tokens};
 use crate::routing::{CircuitKey, EventKind, Router, RoutingError};
@@ -101,9 +100,7 @@ impl TokenWallet {
     pub(super) async fn fetch_tokens(&self, voucher: Voucher, token_count: usize) -> Result<(), TokenError> {
         let spawn_task = |first_index: usize| {
             let (wallet, task_token_count) = (self.clone(), TOKENS_PER_TASK.min(token_count - first_index));
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                wallet.blind_and_submit_tokens(voucher, task_token_count).await
-            }))
+            self.router.spawn_task(async move { wallet.blind_and_submit_tokens(voucher, task_token_count).await })
         };
         let mut results =
             stream::iter((0..token_count).step_by(TOKENS_PER_TASK)).map(spawn_task).buffer_unordered(MAX_TASK_COUNT);

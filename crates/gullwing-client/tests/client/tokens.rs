@@ -1,13 +1,16 @@
 //! Voucher redemption.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::send::SendError;
+use gullwing_client::store::{AccessMode, MemoryStore, Store, StoreError, Transaction};
 use gullwing_client::tokens::TokenError;
-use gullwing_client::{ContactLink, SendOptions, SendStatus};
+use gullwing_client::{Client, ContactLink, SendOptions, SendStatus};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::device::Device;
@@ -209,4 +212,43 @@ async fn the_second_voucher_pays_while_the_first_issuer_lacks_its_key() {
     vouchers.iter().for_each(|voucher| alice.add_voucher(voucher).unwrap());
     network.lock().nodes.voucher_refusals.push((vouchers[0], Refusal::UnknownIssuerKey));
     assert_saved(&alice, "bob").await;
+}
+
+/// Suspends a client during one of its writes, as another thread can.
+#[derive(Default)]
+struct SuspendingStore {
+    store: MemoryStore,
+    /// The client, and the number of writes that precede its suspension.
+    trigger: Mutex<Option<(Client, usize)>>,
+}
+
+impl Store for SuspendingStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        let trigger = self.trigger.lock().take_if(|_| matches!(mode, AccessMode::Write));
+        match trigger {
+            Some((client, 0)) => client.suspend(),
+            Some((client, write_count)) => *self.trigger.lock() = Some((client, write_count - 1)),
+            None => {}
+        }
+        self.store.begin_transaction(mode)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refill_that_is_running_during_a_suspension_opens_no_connection() {
+    for write_count in 0.. {
+        let ((network, _, bob), store) = (create_conversation(), Arc::<SuspendingStore>::default());
+        let alice = User::open(&network, store.clone(), 1);
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        alice.add_voucher(&generate_voucher(&network)).unwrap();
+        alice.save_text("bob", "text").await;
+        *store.trigger.lock() = Some((Client::clone(&alice), write_count));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        if store.trigger.lock().take().is_some() {
+            return assert!(write_count > 1, "no refill has run");
+        }
+        assert_eq!(network.lock().open_link_count, 0, "write_count={write_count}");
+        alice.refill_tokens().await.unwrap();
+        assert_eq!(alice.get_status().unwrap().token_count, 32, "write_count={write_count}");
+    }
 }

@@ -23,6 +23,7 @@ use crate::guard_set::GuardSet;
 use crate::options::RoutingOptions;
 use crate::refusals::Priority;
 use crate::state::State;
+use crate::suspension::TaskSpawner;
 
 pub(crate) struct Shared {
     pub clock: Arc<dyn Clock>,
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     /// Signals [`Context::has_changed`].
     pub changes: Notify,
     pub download_lock: tokio::sync::Mutex<()>,
+    pub spawner: TaskSpawner,
 }
 
 /// Stops the tasks, which hold references to the [`Shared`], when no router or exchange is left.
