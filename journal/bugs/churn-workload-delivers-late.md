@@ -8,7 +8,17 @@
 | dc9caa6, with `--settle` | 20 s | 876 | 159 | 662 | 1,302 s | 96% |
 | dc9caa6 | 70 s | 0 | 154 | 5 | 1,879 s | 94% |
 
-- Symptom: The workload fails. The longer drain shows that the `lost` messages are late. The five late deletions are not traced.
-- Cause: Not traced. Deliveries lag before the machine is full: 2,523 against 3,612 after 20 s. The [additional full polls](fast-clock-suppresses-hints.md)
-  and the wait for a mailbox's older epochs are candidates.
-- Open, and no fix was tried. It has no expected-to-fail test yet: the workload needs a release build and the whole machine.
+- Symptom: The workload fails. The longer drain shows that the `lost` messages are late. The median from a poll to its delivery rose from 0.7 s to 5.8 s.
+- Cause, from a log of every visit in a copy of the workload with 500 devices: At this churn nearly every address has k members that left within 5 minutes,
+  so no poll is complete and no epoch closes. Three fixes then combined.
+  1. Only a single visit's final responses count, so each poll asked every member of each old epoch again. Visits past the cutoff made about two thirds of 432,000 queries.
+  2. Inactive members are asked too, and a visit waited 5 s for them. [Newer epochs waited](later-epoch-is-opened-before-move-notice.md) for that visit: a median of 4.9 s.
+  3. A deferred visit to an old epoch took all its relays from the current epoch of the same phase, whose messages and deletions were then deferred.
+- Fix: An address remembers its last queries. A routine visit repeats one within a minute only after the other responses show that it can become complete, or in
+  the search for an envelope. For 5 minutes a repetition yields its relay to the other addresses. Newer epochs wait only for responses that can open an envelope.
+  The evidence for a complete poll and for closing an epoch is unchanged.
+- Cost: A routine poll can find a message up to a minute later, if repair has moved it unseen or an inactive holder answers again. It is incomplete meanwhile.
+  A notice of a move that has fewer than k active holders, and whose holders are all late, is opened after newer envelopes, and reverts their effects.
+  The client's record of an address has one more field. Queries and bytes stay above those of 0.2.0, which did not ask inactive members.
+- Failed attempt: Postponing only the relays with a final response, with the shorter wait, left 33 of 2,062 messages late. The lower priority left 16. Both ran on a busy machine.
+- Tests: The module `open_epochs`. Its first three tests fail without the fix, and the other two bound its cost.

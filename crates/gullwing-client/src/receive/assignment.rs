@@ -121,13 +121,12 @@ pub(super) fn assign_relays(plans: &[&Plan], contacts: &Contacts, is_first_due: 
     for (index, plan) in plans.iter().enumerate().filter(|(_, plan)| !plan.predates_mailbox()) {
         let needs_all = plan.scope == Scope::All && get_urgency(plan) != Urgency::None;
         for relay in list_destinations(plan) {
-            let is_needed = needs_all
-                || plan.is_first_choice(relay)
-                || plan.acknowledgements.iter().any(|entry| entry.relay == relay);
-            requests.push((!is_needed, index, relay));
+            let has_acknowledgement = plan.acknowledgements.iter().any(|entry| entry.relay == relay);
+            let is_needed = needs_all || plan.is_first_choice(relay) || has_acknowledgement;
+            requests.push(((plan.has_low_priority(relay) && !has_acknowledgement, !is_needed), index, relay));
         }
     }
-    // Every address gets its likely holders before any gets the rest of its list.
+    // Every address gets its likely holders before any gets the rest of its list. Repeated queries come last.
     requests.sort_unstable();
     let (mut assignments, mut deferred_relays) = (BTreeMap::new(), vec![Vec::new(); plans.len()]);
     for (_, index, relay) in requests {

@@ -14,7 +14,7 @@ use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
 use super::departures::{Departures, find_departures};
-use super::progress::{PROGRESS, Progress};
+use super::progress::{PROGRESS, Progress, Query, QueryResult};
 use super::report::PollMode;
 use super::retry_schedule::RetrySchedule;
 use super::withheld_parts::{list_released_acknowledgements, release_parts};
@@ -26,6 +26,12 @@ use crate::store::{StoreError, Transaction};
 
 /// The range, in epochs, of the time after which a routine poll becomes a full one.
 const FULL_POLL_INTERVAL: std::ops::Range<f64> = 0.25..0.5;
+
+/// For how long a routine visit that cannot become complete does not repeat one of [`Progress::last_queries`].
+const MIN_QUERY_INTERVAL: Duration = Duration::from_mins(1);
+
+/// For how long the repetition of such a query yields its relay to the other addresses of a round.
+const LOW_PRIORITY_DURATION: Duration = Duration::from_mins(5);
 
 /// An epoch that expires within this many epochs gets its relays first, and only a full poll waits for its messages.
 pub(super) const EXPIRY_MARGIN_EPOCHS: u32 = 2;
@@ -163,9 +169,12 @@ impl Plan {
         }
     }
 
-    /// Returns whether an envelope is pending, or inactive members may hide one.
+    /// Returns whether an envelope is pending, or inactive members may hide one and are not all postponed.
     fn needs_retry(&self) -> bool {
-        !self.progress.pending.is_empty() || self.departures.may_hide_messages
+        let mut inactive_members =
+            self.placement.members.iter().filter(|&&relay| !is_relay_active(&self.directory, relay));
+        !self.progress.pending.is_empty()
+            || (self.departures.may_hide_messages && !inactive_members.all(|&relay| self.is_postponed(relay)))
     }
 
     /// Returns whether k members without a final response have left or returned since the last full poll. They can
@@ -187,6 +196,27 @@ impl Plan {
     /// Returns whether an earlier final response of `relay` still shows that it has no unseen envelope.
     pub(super) fn has_final_response(&self, relay: RelayIndex) -> bool {
         self.is_listed() && self.progress.final_relays.contains(&relay)
+    }
+
+    /// Returns whether `relay` is asked only once the other responses show that the visit can become complete.
+    pub(super) fn is_postponed(&self, relay: RelayIndex) -> bool {
+        !self.is_explicit && self.was_queried_within(relay, MIN_QUERY_INTERVAL)
+    }
+
+    /// Returns whether every other address of a round has precedence at `relay`.
+    pub(super) fn has_low_priority(&self, relay: RelayIndex) -> bool {
+        self.was_queried_within(relay, LOW_PRIORITY_DURATION)
+    }
+
+    /// Ignores earlier queries if an envelope is pending or the epoch is about to expire.
+    fn was_queried_within(&self, relay: RelayIndex, duration: Duration) -> bool {
+        let is_recent = |query: &Query| {
+            (query.time..query.time + duration).contains(&self.now)
+                && (query.result != QueryResult::Departed) == is_relay_active(&self.directory, relay)
+        };
+        self.progress.last_queries.get(&relay).is_some_and(is_recent)
+            && self.progress.pending.is_empty()
+            && !self.is_near_expiry()
     }
 
     /// Returns the relays that are no longer members because they have handed their fragments over. It may repeat one.

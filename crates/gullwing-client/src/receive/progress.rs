@@ -1,6 +1,6 @@
 //! What the client remembers about one address between polls.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -60,20 +60,44 @@ pub(crate) struct Progress {
     pub last_full_poll: Option<Timestamp>,
     pub starvation: StarvationTimer,
     /// The relays that listed their fragments in the last full poll.
-    #[borsh(deserialize_with = "deserialize_listed_relays")]
+    #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub listed_relays: BTreeSet<RelayIndex>,
+    /// The last query of each relay that has a [`QueryResult`]. It only schedules later requests, and is no evidence
+    /// that an envelope is absent. Empty once one visit has had enough final responses.
+    #[borsh(deserialize_with = "deserialize_trailing_field")]
+    pub last_queries: BTreeMap<RelayIndex, Query>,
 }
 
-/// An older record ends before this field.
-fn deserialize_listed_relays(reader: &mut impl io::Read) -> io::Result<BTreeSet<RelayIndex>> {
-    let mut bytes = Vec::new();
-    if reader.read_to_end(&mut bytes)? == 0 { Ok(BTreeSet::new()) } else { borsh::from_slice(&bytes) }
+/// A fetch from one relay.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Query {
+    pub time: Timestamp,
+    pub result: QueryResult,
+}
+
+/// A result that a prompt repetition of the query would probably have too.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum QueryResult {
+    /// An active relay listed its fragments after the cutoff. One that is new or has lost its disk is never final.
+    Listed { is_final: bool },
+    /// An inactive relay did not respond.
+    Departed,
+}
+
+/// Returns the default if the record ends before the field, as those of earlier releases do.
+fn deserialize_trailing_field<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut io::Read::chain(first_byte.as_slice(), reader)),
+    }
 }
 
 impl Progress {
     /// Makes the next poll ask every member, for an address with `put_cutoff`.
     pub(crate) fn clear_final_responses(&mut self, put_cutoff: Timestamp) {
         self.final_relays.clear();
+        self.last_queries.clear();
         self.last_full_poll.take_if(|time| *time >= put_cutoff);
     }
 

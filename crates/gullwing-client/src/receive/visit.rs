@@ -228,7 +228,7 @@ impl<'a> Visit<'a> {
             if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
                 self.end_listing();
             }
-            if !is_commit_delayed && !self.is_awaiting_pages() && !self.is_resuming() {
+            if !is_commit_delayed && !self.is_awaiting_envelopes() && !self.is_resuming() {
                 self.order.end_listing();
             }
             let next_search =
@@ -415,19 +415,36 @@ impl<'a> Visit<'a> {
             return true;
         }
         let required_count = usize::from(self.plan.coding().required_count);
-        let can_be_completed = |assembly: &Assembly| {
-            let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
-            assembly.search_start.is_some() && assembly.count_indexes() + late_count >= required_count
-        };
         match self.count_sources(Source::is_late) {
             0 => false,
             late_count => {
+                let can_become_complete =
+                    !(self.sources.iter().any(|source| source.is_postponed) && self.has_departed_holders());
                 late_count >= required_count
-                    || !self.has_enough_responses()
-                    || self.may_have_hidden_messages()
-                    || self.assembler.iter().any(can_be_completed)
+                    || (can_become_complete && (!self.has_enough_responses() || self.may_have_hidden_messages()))
+                    || self.can_late_sources_complete_envelope()
             }
         }
+    }
+
+    fn can_late_sources_complete_envelope(&self) -> bool {
+        self.assembler.iter().filter(|assembly| assembly.search_start.is_some()).any(|assembly| {
+            let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
+            assembly.count_indexes() + late_count >= self.plan.coding().required_count.into()
+        })
+    }
+
+    /// Returns whether the awaited pages may open an envelope, and not only decide whether the poll is complete. An
+    /// inactive member that is late has most likely left, and counts only for an envelope that was seen.
+    fn is_awaiting_envelopes(&self) -> bool {
+        let possible_holder_count = self.count_sources(|source| {
+            let is_unqueried = source.state == SourceState::Unqueried && !source.is_postponed;
+            source.is_candidate && (source.is_late() || is_unqueried)
+        });
+        self.is_awaiting_pages()
+            && (self.sources.iter().any(Source::is_responsive)
+                || possible_holder_count >= self.plan.coding().required_count.into()
+                || self.can_late_sources_complete_envelope())
     }
 
     /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.

@@ -20,6 +20,7 @@ mod long_messages;
 mod moves;
 mod network;
 mod nodes;
+mod open_epochs;
 mod outbox;
 mod overload;
 mod pending_floods;

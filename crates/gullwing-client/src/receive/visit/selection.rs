@@ -10,6 +10,7 @@ use super::Visit;
 use super::source::{Source, SourceState};
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Scope;
+use crate::receive::progress::QueryResult;
 use crate::routing::Overlap;
 
 impl Visit<'_> {
@@ -54,16 +55,34 @@ impl Visit<'_> {
 
     /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
     fn query_all_candidates(&mut self) {
-        self.query_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
+        if self.sources.iter().any(|source| source.is_postponed) && self.needs_postponed_sources() {
+            self.sources.iter_mut().for_each(|source| source.is_postponed = false);
+        }
+        let is_due = |source: &Source| source.is_candidate && !source.is_postponed;
+        self.query_sources(usize::MAX, |source| is_due(source) && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
             let unlisted_count = self.plan.departures.recent_count
                 + self.count_sources(|source| source.is_candidate && !source.is_usable());
             let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
-            self.query_sources(excess_count, |source| source.is_candidate && source.overlap == Some(overlap));
+            self.query_sources(excess_count, |source| is_due(source) && source.overlap == Some(overlap));
         }
         if self.plan.departures.may_hide_messages {
-            self.query_sources(usize::MAX, |source| !source.is_candidate);
+            self.query_sources(usize::MAX, |source| !source.is_candidate && !source.is_postponed);
         }
+    }
+
+    /// Returns whether the responses of the postponed sources would make the poll complete, or the listing final.
+    fn needs_postponed_sources(&self) -> bool {
+        let tolerated_count = usize::from(self.plan.coding().required_count) - 1 - self.find_departures().recent_count;
+        let candidates = self.sources.iter().filter(|source| source.is_candidate);
+        let is_unlisted = |source: &&Source| !(source.is_deferred() || source.is_postponed || source.is_finished());
+        let lacks_final_response = |source: &&Source| {
+            let last_result = self.plan.progress.last_queries.get(&source.relay).map(|query| query.result);
+            let was_final = source.is_postponed && last_result == Some(QueryResult::Listed { is_final: true });
+            source.is_deferred() || !(was_final || source.has_final_response())
+        };
+        (candidates.clone().filter(is_unlisted).count() <= tolerated_count && !self.has_departed_holders())
+            || candidates.filter(lacks_final_response).count() <= tolerated_count
     }
 
     fn search_for_holders(&mut self, now: Instant) {

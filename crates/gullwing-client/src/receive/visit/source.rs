@@ -78,6 +78,8 @@ pub(crate) struct Source {
     pub state: SourceState,
     /// Whether it is active, so that every full poll asks it.
     pub is_candidate: bool,
+    /// Whether it is asked only in a search, or once the other responses show that the visit can become complete.
+    pub is_postponed: bool,
     /// The role in which its operator has just met the client for another address.
     pub overlap: Option<Overlap>,
     /// Whether it is among the first n relays, which hold every envelope that was not hedged.
@@ -124,6 +126,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         relay,
         state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unqueried },
         is_candidate: is_active(relay),
+        is_postponed: plan.is_postponed(relay),
         overlap: None,
         is_first_choice: rank < fragment_count && is_active(relay),
         is_silent: exchange.is_silent(relay),

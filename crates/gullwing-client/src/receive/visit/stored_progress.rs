@@ -6,11 +6,12 @@ use gullwing_protocol::cover::CoverRequest;
 use tokio::time::Instant;
 
 use super::Visit;
+use super::source::SourceState;
 use crate::event::Event;
 use crate::receive::cover;
 use crate::receive::inbox::{discard_seals, is_envelope_committed};
 use crate::receive::plan::{Plan, Scope};
-use crate::receive::progress::{PendingEnvelope, Progress};
+use crate::receive::progress::{PendingEnvelope, Progress, Query, QueryResult};
 use crate::receive::retry_schedule::RetrySchedule;
 use crate::receive::superseded::record_pending_envelopes;
 use crate::store::StoreError;
@@ -45,6 +46,10 @@ impl Visit<'_> {
         progress.pending = self.assembler.list_pending_envelopes();
         let is_truncated = self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT;
         let is_listing_final = self.record_final_responses(&mut progress, is_truncated);
+        match is_listing_final || is_truncated {
+            true => progress.last_queries.clear(),
+            false => self.record_queries(&mut progress),
+        }
         if progress.pending.is_empty() && !plan.departures.may_hide_messages {
             progress.pending_retry = RetrySchedule::default();
         } else if plan.is_exhaustive {
@@ -94,6 +99,20 @@ impl Visit<'_> {
             progress.final_relays.extend(plan.list_former_members());
         }
         unlisted_count + self.find_departures().recent_count < plan.coding().required_count.into()
+    }
+
+    /// Updates the `last_queries` of `progress`.
+    fn record_queries(&self, progress: &mut Progress) {
+        for source in &self.sources {
+            let result = match source.state {
+                SourceState::Unqueried | SourceState::Deferred => None,
+                _ if source.is_candidate => (self.plan.is_past_cutoff() && source.is_finished())
+                    .then(|| QueryResult::Listed { is_final: source.has_final_response() }),
+                // Without any response, the device may be offline.
+                _ => (!source.has_responded && self.has_response()).then_some(QueryResult::Departed),
+            };
+            progress.last_queries.extend(result.map(|result| (source.relay, Query { time: self.plan.now, result })));
+        }
     }
 
     /// Reports the `pending` envelopes that have changed, and removes those whose messages are delivered. The next visit

@@ -1,0 +1,112 @@
+//! The cost of an old epoch that departures keep open.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode::{Full, Immediate, Routine};
+use gullwing_protocol::directory::RelayIndex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::network::{DAY, FIRST_EPOCH, TestNetwork};
+use crate::possible_holders::{get_placement, move_fragments};
+use crate::user::{User, create_conversation};
+
+/// After `day_count` days, stops four members of [`FIRST_EPOCH`] and unlists three of them. Returns the four.
+async fn stop_members(network: &TestNetwork, recipient: &User, day_count: u32) -> Vec<RelayIndex> {
+    let relays = get_placement(network, recipient).preference_list[..4].to_vec();
+    sleep(DAY * day_count).await;
+    network.set_silent_relays(&relays);
+    recipient.import_directory(&network.publish_directory(&relays[..3]).encode_file()).unwrap();
+    relays
+}
+
+#[tokio::test(start_paused = true)]
+async fn departed_members_of_an_old_epoch_do_not_delay_a_new_message() {
+    for mode in [Routine, Full] {
+        let (network, alice, bob) = create_conversation();
+        stop_members(&network, &bob, 1).await;
+        alice.save_text("bob", "hello").await;
+        timeout(Duration::from_secs(2), bob.run_poll(mode)).await.ok();
+        assert_eq!(bob.list_received_texts(), ["hello"], "{mode:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_polls_repeat_no_final_fetch_within_a_minute_if_they_cannot_become_complete() {
+    let (network, _alice, bob) = create_conversation();
+    stop_members(&network, &bob, 1).await;
+    let started_at = Instant::now();
+    bob.run_poll(Routine).await;
+    network.lock().nodes.storage.fetched_epochs.clear();
+    for _ in 0..8 {
+        sleep(Duration::from_secs(3)).await;
+        assert!(bob.run_poll(Routine).await.retry_deadline.is_some());
+    }
+    let fetched_epochs = network.lock().nodes.storage.fetched_epochs.clone();
+    assert_eq!(fetched_epochs.values().filter(|epochs| epochs.contains(&FIRST_EPOCH)).count(), 0);
+    assert!(started_at.elapsed() < Duration::from_secs(45), "the polls took {:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_epoch_that_was_just_listed_leaves_its_relays_to_the_current_one() {
+    let (network, alice, bob) = create_conversation();
+    stop_members(&network, &bob, 3).await;
+    for index in 0..4 {
+        bob.run_poll(Immediate).await;
+        // The interrupted poll leaves deferred visits, which are due at the next one.
+        timeout(Duration::from_secs(8), bob.run_poll(Full)).await.ok();
+        sleep(Duration::from_mins(4)).await;
+        network.publish_directory(&[]);
+        alice.save_text("bob", "hello").await;
+        timeout(Duration::from_secs(8), bob.run_poll(Routine)).await.ok();
+        assert_eq!(bob.list_received_texts().len(), index + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fragment_at_a_postponed_relay_is_found_by_a_full_poll_or_after_a_minute() {
+    for (mode, delay) in [(Full, Duration::ZERO), (Routine, Duration::from_mins(1))] {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        stop_members(&network, &bob, 1).await;
+        network.set_silent_relays(&holders);
+        assert!(bob.run_poll(Routine).await.retry_deadline.is_some());
+        move_fragments(&network, &holders, &get_placement(&network, &bob).preference_list[5..]);
+        sleep(delay).await;
+        assert_eq!(bob.receive_texts(mode).await, ["hello"], "{mode:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_rapid_sequence_of_polls_outages_and_repairs_hides_a_message() {
+    for seed in 0..60 {
+        let ((network, alice, bob), mut rng) = (create_conversation(), StdRng::seed_from_u64(seed));
+        let (mut holders, mut departed_relays) = (alice.save_text("bob", "hello").await, Vec::new());
+        alice.suspend();
+        sleep(DAY * rng.random_range(0..4)).await;
+        network.publish_directory(&[]);
+        for index in (0..5).cycle().take(12) {
+            let members = get_placement(&network, &bob).members.into_iter();
+            let outage = members.filter(|relay| rng.random_bool(if holders.contains(relay) { 0.95 } else { 0.1 }));
+            network.set_silent_relays(&Vec::from_iter(outage.chain(departed_relays.iter().copied())));
+            let time = network.get_time();
+            network.lock().nodes.storage.hint_time = Some(time);
+            let report = bob.run_poll(*[Routine, Routine, Routine, Immediate].choose(&mut rng).unwrap()).await;
+            let is_seen = !report.pending.is_empty() || !bob.list_received_texts().is_empty();
+            assert!(is_seen || report.retry_deadline.is_some(), "seed={seed}: {report:?}");
+            sleep(Duration::from_secs(rng.random_range(1..20))).await;
+            if !is_seen && departed_relays.len() < 5 && rng.random_bool(0.4) {
+                departed_relays.push(holders[index]);
+                network.publish_directory(&[holders[index]]);
+                let relays = get_placement(&network, &bob).preference_list;
+                let target = relays.into_iter().find(|relay| !holders.contains(relay)).unwrap();
+                move_fragments(&network, &[std::mem::replace(&mut holders[index], target)], &[target]);
+            }
+        }
+        network.set_silent_relays(&departed_relays);
+        bob.run_poll(Full).await;
+        assert_eq!(bob.list_received_texts(), ["hello"], "seed={seed}");
+    }
+}
