@@ -6,12 +6,12 @@
 
 **Cause.** Departures before `created_at` count only if there are n, and that time is from the uncorrected clock.
 
-**Fix.** The current clock correction is applied to it, if that makes it earlier.
+**First attempt.** The current clock correction was applied to it. None remains if the device's clock is set back before the poll.
 
-**Open.** If the device's clock is set back before the poll, no correction remains. A new client has no certified lower bound but the genesis.
-Ignoring `created_at` would make a new user's polls incomplete for days after any k departures together in the week before.
+**Fix.** The creation time excludes no departure. A new client has no certified lower bound for it but the genesis.
 
-**Cost.** On a device whose clock is ahead, departures up to that long before a mailbox's creation can make its polls incomplete.
+**Cost.** After k to n − 1 members have left together and stay away, a new mailbox's polls are incomplete for as long as an older mailbox's in the same
+groups: until the address of that day expires. After n departures they already were.
 
-**Tests.** `a_fast_clock_at_the_creation_of_a_mailbox_hides_no_departure`.
-`a_fast_clock_that_is_set_back_after_the_creation_of_a_mailbox_hides_no_departure` is expected to fail.
+**Tests.** `a_fast_clock_at_the_creation_of_a_mailbox_hides_no_departure` and
+`a_fast_clock_that_is_set_back_after_the_creation_of_a_mailbox_hides_no_departure`.

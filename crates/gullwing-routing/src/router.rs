@@ -102,11 +102,6 @@ impl Router {
         self.0.read_context(|context| context.correct_time(self.0.clock.now()))
     }
 
-    /// Applies the current clock correction to `device_time`.
-    pub fn correct_time(&self, device_time: Timestamp) -> Timestamp {
-        self.0.read_context(|context| context.clock_offset.correct_time(device_time))
-    }
-
     /// Returns the epoch that contains [`Self::now`].
     pub fn get_current_epoch(&self) -> Epoch {
         self.genesis().parameters.calendar.get_epoch(self.now())

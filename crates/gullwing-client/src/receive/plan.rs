@@ -128,8 +128,6 @@ pub(crate) struct Plan {
     pub group: PlacementGroup,
     pub placement: Arc<Placement>,
     pub now: Timestamp,
-    /// The time before which nobody can have used the address.
-    first_use: Timestamp,
     pub progress: Progress,
     pub(super) departures: Departures,
     /// The queued acknowledgements that are due.
@@ -242,7 +240,9 @@ impl Plan {
             return Departures::default();
         }
         let is_listed = |relay| self.has_final_response(relay) || is_listed(relay);
-        find_departures(&self.directory, &self.placement, is_listed, self.first_use)
+        // The creation time of the mailbox is from an uncorrected clock, and so excludes no departure.
+        let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
+        find_departures(&self.directory, &self.placement, is_listed, put_opening)
     }
 
     /// Returns whether there is nothing to send.
@@ -303,11 +303,8 @@ impl Plan {
         let key = client.receive_state().key_cache.get_or_derive_key(address, oldest_epoch, derive_key);
         let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
         let placement = directory.get_placement(address.epoch, group);
-        // `created_at` may precede the clock's first correction.
-        let created_at = mailbox.created_at.min(client.router().correct_time(mailbox.created_at)).min(now);
         let mut plan = Self {
             placement,
-            first_use: created_at.max(directory.parameters().calendar.get_put_opening(address.epoch)),
             departures: Departures::default(),
             is_exhaustive: false,
             push_duration: None,

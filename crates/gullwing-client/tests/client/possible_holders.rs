@@ -492,7 +492,6 @@ async fn a_fast_clock_at_the_creation_of_a_mailbox_hides_no_departure() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed departures before the recorded creation")]
 async fn a_fast_clock_that_is_set_back_after_the_creation_of_a_mailbox_hides_no_departure() {
     let report = poll_mailbox_of_fast_clock(true).await;
     assert!(!report.is_complete, "a complete poll missed departures before the recorded creation");
