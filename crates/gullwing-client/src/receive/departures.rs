@@ -7,6 +7,7 @@
 use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::placement::{Placement, REPAIR_DURATION};
 use gullwing_protocol::time::Timestamp;
+use itertools::Itertools as _;
 
 /// The inactive members of one placement.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -30,10 +31,19 @@ pub(super) fn find_departures(
     let count_until =
         |end: Timestamp| times.iter().filter(|&&time| (time..time + REPAIR_DURATION).contains(&end)).count();
     let coding = directory.parameters().coding;
-    let may_hide_messages = times.iter().any(|&time| {
-        // Relays that left before `first_use` hold a message only if its sender was partitioned together with them.
-        let min_count = if time < first_use { coding.fragment_count } else { coding.required_count };
-        count_until(time) >= min_count.into()
+    let may_hide_messages = entries.clone().flat_map(list_unrepaired_departures).any(|end| {
+        let is_joint = |time: Timestamp| (time..time + REPAIR_DURATION).contains(&end);
+        let absent_count = entries.clone().filter(|entry| list_unrepaired_departures(entry).any(is_joint)).count();
+        // Relays that left before `first_use` hold a message only if its sender was partitioned together with n of them.
+        // One that has returned since may have lost its fragment.
+        let was_partitioned = |entry: &&RelayEntry| {
+            let mut absences = entry.activity_changes.get(1..).unwrap_or_default().chunks(2);
+            absences.any(|absence| is_joint(absence[0]) && absence.get(1).is_none_or(|&time| time >= first_use))
+                || list_unrepaired_departures(entry).any(is_joint)
+        };
+        let all_entries = placement.members.iter().filter_map(|&relay| directory.get_relay(relay));
+        absent_count >= coding.required_count.into()
+            && (end >= first_use || all_entries.filter(was_partitioned).count() >= coding.fragment_count.into())
     });
     let max_count = usize::from(coding.required_count) - 1;
     let mut departures =
@@ -50,4 +60,12 @@ pub(super) fn find_departures(
         }
     }
     departures
+}
+
+/// Returns the last departure of an inactive relay, and the earlier ones since which it was back too briefly for a repair.
+fn list_unrepaired_departures(entry: &RelayEntry) -> impl Iterator<Item = Timestamp> {
+    let changes = if entry.is_active() { &[] } else { &entry.activity_changes[..] };
+    let active_periods =
+        changes.rchunks_exact(2).take_while_inclusive(|period| period[1] < period[0] + REPAIR_DURATION);
+    active_periods.map(|period| period[1])
 }

@@ -198,18 +198,21 @@ impl Plan {
 
     /// Returns whether `relay` is asked only once the other responses show that the visit can become complete.
     pub(super) fn is_postponed(&self, relay: RelayIndex) -> bool {
-        !self.is_explicit && self.was_queried_within(relay, MIN_QUERY_INTERVAL)
+        let is_backing_off = self.departures.may_hide_messages && !self.progress.pending_retry.is_due(self.now);
+        !self.is_explicit
+            && self.was_queried_within(relay, if is_backing_off { Duration::MAX } else { MIN_QUERY_INTERVAL })
     }
 
     /// Returns whether every other address of a round has precedence at `relay`.
     pub(super) fn has_low_priority(&self, relay: RelayIndex) -> bool {
-        self.was_queried_within(relay, LOW_PRIORITY_DURATION)
+        self.is_postponed(relay) || self.was_queried_within(relay, LOW_PRIORITY_DURATION)
     }
 
     /// Ignores earlier queries if an envelope is pending or the epoch is about to expire.
     fn was_queried_within(&self, relay: RelayIndex, duration: Duration) -> bool {
         let is_recent = |query: &Query| {
-            (query.time..query.time + duration).contains(&self.now)
+            query.time <= self.now
+                && self.now.saturating_duration_since(query.time) < duration
                 && (query.result != QueryResult::Departed) == is_relay_active(&self.directory, relay)
         };
         self.progress.last_queries.get(&relay).is_some_and(is_recent)
@@ -340,7 +343,9 @@ impl Plan {
             let is_open = self.is_explicit
                 || self.needs_deferred_visit()
                 || !self.progress.is_exhausted(&self.placement, self.coding());
-            if is_open && !self.list_relays().is_empty() { Scope::All } else { Scope::Top(0) }
+            let is_due =
+                |relay| self.needs_deferred_visit() || !(self.departures.may_hide_messages && self.is_postponed(relay));
+            if is_open && self.list_relays().into_iter().any(is_due) { Scope::All } else { Scope::Top(0) }
         } else if self.is_explicit
             || self.is_exhaustive
             || self.is_full_poll_due(full_poll_interval)

@@ -496,3 +496,83 @@ async fn a_fast_clock_that_is_set_back_after_the_creation_of_a_mailbox_hides_no_
     let report = poll_mailbox_of_fast_clock(true).await;
     assert!(!report.is_complete, "a complete poll missed departures before the recorded creation");
 }
+
+#[tokio::test(start_paused = true)]
+async fn finds_fragments_that_were_repaired_after_a_poll_without_their_holders() {
+    for (mode, is_polling_meanwhile) in itertools::iproduct!([Routine, Full], [false, true]) {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        sleep(DAY).await;
+        network.set_silent_relays(&holders);
+        network.publish_directory(&holders);
+        assert!(bob.run_poll(Full).await.retry_deadline.is_some());
+        // Three holders return, unreachable for the recipient, and leave again after a repair.
+        for (step, &holder) in holders[..3].iter().cycle().take(6).enumerate() {
+            sleep(HOUR).await;
+            network.publish_directory(&[holder]);
+            if step == 3 {
+                move_fragments(&network, &holders, &get_placement(&network, &bob).preference_list[2..]);
+            }
+            if is_polling_meanwhile {
+                let report = bob.run_poll(mode).await;
+                assert!(report.retry_deadline.is_some() || !bob.list_received_texts().is_empty(), "step={step}");
+            }
+        }
+        bob.run_poll(mode).await;
+        assert_eq!(bob.list_received_texts(), ["hello"], "{mode:?}, is_polling_meanwhile={is_polling_meanwhile}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn finds_fragments_that_were_repaired_at_deferred_relays_with_a_final_response() {
+    for mailbox_index in 0..6 {
+        let (network, alice, bob) = create_conversation();
+        let genesis_directory = network.lock().nodes.directory.clone();
+        let directory = network.publish_changes(|relay, _| {
+            relay
+                .activity_changes
+                .retain(|_| genesis_directory.get_active_relays(relay.class)[..5].contains(&relay.index))
+        });
+        [&alice, &bob].iter().for_each(|user| user.import_directory(&directory.encode_file()).unwrap());
+        let links = Vec::from_iter((0..6).map(|index| bob.create_mailbox(&format!("mailbox-{index}")).unwrap()));
+        alice.add_contact("target", &links[mailbox_index]).unwrap();
+        let holders = alice.save_text("target", "hello").await;
+        sleep(DAY).await;
+        network.set_silent_relays(&holders);
+        let directory = network.publish_directory(&holders);
+        assert!(bob.run_poll(Immediate).await.retry_deadline.is_some());
+        let address = links[mailbox_index].keys.derive_address(&bob.network_id(), FIRST_EPOCH);
+        let group = compute_placement_group(FIRST_EPOCH, &address, network.genesis.parameters.group_count);
+        move_fragments(&network, &holders, &directory.get_placement(FIRST_EPOCH, group).preference_list);
+        bob.suspend();
+        for &holder in holders[..3].iter().cycle().take(6) {
+            sleep(HOUR).await;
+            network.publish_directory(&[holder]);
+        }
+        bob.run_poll(Full).await;
+        assert_eq!(bob.list_received_texts(), ["hello"], "mailbox_index={mailbox_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_return_briefly_or_without_their_disks_hide_no_joint_departure() {
+    for (is_before_opening, wiped_count, flapping_count) in [(true, 1, 0), (true, 2, 0), (true, 0, 1), (false, 0, 3)] {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        let opening = network.genesis.parameters.calendar.get_put_opening(FIRST_EPOCH);
+        let departure_time = if is_before_opening { opening - HOUR } else { network.get_time() };
+        sleep(4 * HOUR).await;
+        network.lock().nodes.fragments.retain(|relay, _| !holders[..wiped_count].contains(relay));
+        network.set_silent_relays(&holders[wiped_count..]);
+        let directory = network.publish_changes(|relay, time| {
+            relay.activity_changes = vec![opening - DAY];
+            let Some(index) = holders.iter().position(|&holder| holder == relay.index) else { return };
+            let return_time = time - HOUR * (index as u32 + 1);
+            relay.activity_changes.push(departure_time);
+            relay.activity_changes.extend((index < wiped_count + flapping_count).then_some(return_time));
+            relay.activity_changes.extend((index < flapping_count).then_some(return_time + Duration::from_mins(1)));
+        });
+        bob.import_directory(&directory.encode_file()).unwrap();
+        assert!(!bob.run_poll(Full).await.is_complete, "wiped_count={wiped_count}, flapping_count={flapping_count}");
+    }
+}

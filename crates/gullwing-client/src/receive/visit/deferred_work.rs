@@ -51,12 +51,10 @@ impl Visit<'_> {
         self.acknowledgements.extend(entries);
     }
 
-    /// Counts the deferred sources without a final response that satisfy `predicate`. A postponed one needs no deferred
-    /// visit: the poll is incomplete whatever it answers.
+    /// Counts the deferred sources that satisfy `predicate` and that this visit would otherwise ask. A postponed one
+    /// needs no deferred visit: the poll is incomplete whatever it answers.
     fn count_unread_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
-        let is_unread = |source: &Source| {
-            source.is_deferred() && !source.is_postponed && !self.plan.has_final_response(source.relay)
-        };
+        let is_unread = |source: &Source| source.is_deferred() && !source.is_postponed;
         self.count_sources(|source| is_unread(source) && predicate(source))
     }
 

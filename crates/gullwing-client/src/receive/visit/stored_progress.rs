@@ -98,7 +98,8 @@ impl Visit<'_> {
             progress.final_relays = relays;
             progress.final_relays.extend(plan.list_former_members());
         }
-        unlisted_count + self.find_departures().recent_count < plan.coding().required_count.into()
+        let departures = self.find_departures();
+        !departures.may_hide_messages && unlisted_count + departures.recent_count < plan.coding().required_count.into()
     }
 
     /// Updates the `last_queries` of `progress`.
