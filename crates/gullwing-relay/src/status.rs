@@ -52,7 +52,7 @@ impl RelayState {
 pub struct RelayStatus {
     /// The relay's identity.
     pub id: NodeId,
-    /// Its operator's account.
+    /// The account that the ledger pays, or that of `operator.key` before the registration.
     pub operator: AccountId,
     /// The version of the software.
     pub version: String,
@@ -131,9 +131,10 @@ impl Monitor for RelayMonitor {
     fn get_status_json(&self) -> String {
         let directory = Arc::clone(&self.directory.borrow());
         let entry = directory.find_relay(&self.id);
+        let membership = self.membership.borrow().clone();
         let status = RelayStatus {
             id: self.id,
-            operator: self.operator,
+            operator: membership.registered_operator.or(entry.map(|entry| entry.operator)).unwrap_or(self.operator),
             version: env!("CARGO_PKG_VERSION").into(),
             state: self.get_state(),
             faults: self.health.list_faults(),
@@ -142,7 +143,7 @@ impl Monitor for RelayMonitor {
             directory_version: directory.version(),
             ledger: self.get_ledger_health(),
             storage: self.store.get_statistics(),
-            membership: self.membership.borrow().clone(),
+            membership,
             claims: self.claims.borrow().clone(),
         };
         serde_json::to_string(&status).expect("a status has only string keys")

@@ -80,6 +80,9 @@ pub struct MembershipStatus {
     pub reachable_vote_count: u32,
     /// The number of validators that it reaches.
     pub connected_validator_count: usize,
+    /// The account that the ledger pays. The relay's status has it as `operator`.
+    #[serde(skip)]
+    pub registered_operator: Option<AccountId>,
     /// Its operator's spendable units.
     pub operator_balance: u64,
     /// The reason that the last check failed.
@@ -112,10 +115,15 @@ impl MembershipContext {
         status: &mut MembershipStatus,
     ) -> Result<bool, LedgerError> {
         let report = self.ledger.query_state(Query::Relays(KeyPrefix::from_key(self.node.id.0))).await?.relays.pop();
+        let former_operator =
+            std::mem::replace(&mut status.registered_operator, report.as_ref().map(|report| report.operator));
         if let Some(report) = &report {
             status.registration = report.state.into();
             status.reachable_vote_count = report.reachable_vote_count;
             status.operator_balance = report.operator_balance;
+            if former_operator.is_none() && report.operator.0 != self.operator_key.public_key() {
+                tracing::warn!(operator = %report.operator, "operator.key is not the key of the registered operator, which keeps the bond and the credit");
+            }
         } else if is_retiring {
             status.registration = Registration::Retired;
         }

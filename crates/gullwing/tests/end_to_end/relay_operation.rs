@@ -178,3 +178,19 @@ fn opens_files_while_more_clients_connect_than_its_descriptor_limit_allows() {
     });
     assert_no_exhaustion("stalled handshakes");
 }
+
+#[test]
+fn status_names_the_registered_operator_after_the_key_file_is_replaced() {
+    let mut network = TestNetwork::start(&[]);
+    let ids = network.list_ids(Role::Relay);
+    let [own_path, other_path] =
+        [0, 1].map(|index| network.get_node(ids[index]).node.data_directory.join("operator.key"));
+    network.kill_nodes(&ids[..1]);
+    std::fs::copy(other_path, own_path).unwrap();
+    network.restart_nodes(&ids[..1]);
+    let url = network.get_node(ids[0]).metrics_url.replace("/metrics", "/status");
+    let status: serde_json::Value =
+        serde_json::from_str(&gullwing::monitoring_client::fetch_text(&url).unwrap()).unwrap();
+    let entry = network.genesis.directory.relays.iter().find(|entry| entry.node.id == ids[0]).unwrap();
+    assert_eq!(status["operator"], entry.operator.to_string());
+}
