@@ -161,6 +161,11 @@ impl Ledger {
         self.state.rules
     }
 
+    /// Returns the time of the last restart from an older state, or zero.
+    pub fn get_restart_time(&self) -> Timestamp {
+        self.state.restarted_at
+    }
+
     /// Returns the current committee.
     pub fn membership(&self) -> &Membership {
         &self.state.membership

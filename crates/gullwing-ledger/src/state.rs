@@ -62,7 +62,7 @@ pub(crate) struct State {
     pub membership: Membership,
     proposals: ProposalLog,
     /// The time of the last restart from an older state, or zero.
-    restarted_at: Timestamp,
+    pub restarted_at: Timestamp,
     mirrors: Vec<Mirror>,
 }
 

@@ -14,6 +14,7 @@ use gullwing_ledger::Rules;
 use gullwing_ledger::membership::Membership;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::GroupSignature;
+use gullwing_protocol::time::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -47,6 +48,8 @@ pub(super) struct Term {
     pub(super) commitment: Option<RestartCommitment>,
     /// Set if this validator has a share of the term, and so runs its engine.
     pub(super) committee: OnceLock<Arc<dyn Committee>>,
+    /// The time of the last restart before the chain's start.
+    first_restart_time: Timestamp,
     service: Arc<Service>,
     watermark: Arc<Mutex<Watermark>>,
     /// The ledger's height minus the chain's.
@@ -75,6 +78,7 @@ impl Term {
             restart_directory: SetOnce::new(),
             commitment,
             committee: OnceLock::new(),
+            first_restart_time: ledger.get_restart_time(),
             service: Arc::clone(&service),
             watermark,
             height_offset: Mutex::new(ledger.height()),
@@ -147,10 +151,14 @@ impl Application for Term {
         }
         let ledger = self.service.ledger.read().await;
         *self.height_offset.lock() = ledger.height() - chain_height;
-        if ledger.membership().term > self.membership.term {
+        // A restart of release 0.2.0 continued the chain of the lost history, whose certificates are valid on it.
+        let shares_lost_chain = self.number.restart_number == 0 && ledger.get_restart_time() > self.first_restart_time;
+        let restart_number =
+            self.number.restart_number + u64::from(shares_lost_chain && ledger.get_rules() >= Rules::V3);
+        let next_number = ChainNumber { restart_number, term: ledger.membership().term };
+        if next_number > self.number {
             let state = Bytes::from(ledger.encode_snapshot());
-            let header =
-                HandoverHeader::new(ChainNumber { term: ledger.membership().term, ..self.number }, false, &state);
+            let header = HandoverHeader::new(next_number, false, &state);
             let _ = self.final_state.set(FinalState { height: ledger.height(), header, state });
         }
     }

@@ -358,3 +358,29 @@ async fn reports_lost_blocks_only_after_it_has_replayed_the_stored_ones() {
     assert!(committee.fetch_field(0, "height").await >= Some(backup_height));
     committee.stop_validators(ALL).await;
 }
+
+/// Release 0.2.0 restarted the ledger with a second history on the same chain, and a vote.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_with_the_lost_history_follows_a_restart_of_an_earlier_release() {
+    let mut committee = TestCommittee::new().await;
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
+    let quorum = &ALL[1..];
+    committee.erase_states(quorum);
+    quorum.iter().for_each(|&index| fs::remove_file(committee.get_path(index, "watermark")).unwrap());
+    committee.start_validators(quorum);
+    committee.wait_for_block(quorum).await;
+    let (proposal, restart_time) = (Proposal { nonce: 0, decision: Decision::Restart }, Host::default().clock.now());
+    for &index in quorum {
+        cast_vote(committee.validators[index].path(), Host::default(), proposal.clone()).await.unwrap();
+    }
+    committee.wait_for_field(quorum, "certified_height", restart_time.0).await;
+    committee.wait_for_block(quorum).await;
+    committee.grant_unit(quorum, 0).await;
+
+    committee.start_validators(&[0]);
+    committee.wait_for_block(&[1, 2, 3, 0]).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+    committee.stop_validators(ALL).await;
+}
