@@ -125,14 +125,28 @@ pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), Is
 }
 
 /// Opens the journal's directory. It is that of the vouchers, so that no quota outlives the record of its use. A
-/// journal in `state/`, where version 1 of the data directory has it, is moved there.
+/// journal in `state/`, where version 1 of the data directory has it, is moved there. A header of the current format
+/// replaces it, because release 0.1.0 would start with unspent quotas if the file were absent.
 pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>, FileError> {
     let directory = data_directory.join(VOUCHER_DIRECTORY_NAME);
     let (disk, path) = (SystemDisk::open(&directory)?, directory.join(journal::FILE_NAME));
-    let former_path = data_directory.join(files::STATE_DIRECTORY_NAME).join(journal::FILE_NAME);
-    if let Some(content) = ignore_error(std::fs::read(&former_path).with_path(&former_path), ErrorKind::NotFound)? {
-        ignore_error(files::create_file(&path, &content), ErrorKind::AlreadyExists)?;
-        files::remove_file(&former_path)?;
+    let former_directory = data_directory.join(files::STATE_DIRECTORY_NAME);
+    let former_path = former_directory.join(journal::FILE_NAME);
+    let header = journal::encode_header();
+    match ignore_error(std::fs::read(&former_path).with_path(&former_path), ErrorKind::NotFound)? {
+        Some(content) if content == header => {}
+        Some(content) => {
+            ignore_error(files::create_file(&path, &content), ErrorKind::AlreadyExists)?;
+            files::replace_file(&former_path, &header)?;
+        }
+        None => {
+            // A full disk must not prevent a restart.
+            if let Err(error) = files::create_private_directory(&former_directory)
+                .and_then(|()| files::create_file(&former_path, &header))
+            {
+                tracing::warn!(%error, "cannot write the header that prevents a start of release 0.1.0");
+            }
+        }
     }
     Ok(Arc::new(disk))
 }

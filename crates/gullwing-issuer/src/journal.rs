@@ -193,7 +193,7 @@ impl Journal {
     }
 
     async fn write_snapshot(&self, snapshot_frame: &[u8]) -> io::Result<OpenFile> {
-        let bytes = [&encode_value(&(MAGIC, FORMAT_VERSION)), snapshot_frame].concat();
+        let bytes = [&encode_header(), snapshot_frame].concat();
         let (file, length) = (replace_file(&*self.disk, FILE_NAME, &bytes).await?, bytes.len() as u64);
         Ok(OpenFile { file, length, compaction_length: 2 * length + COMPACTION_SLACK })
     }
@@ -204,6 +204,10 @@ async fn append_bytes(mut open_file: OpenFile, bytes: &[u8]) -> io::Result<OpenF
     open_file.file.sync_data().await?;
     open_file.length += bytes.len() as u64;
     Ok(open_file)
+}
+
+pub(crate) fn encode_header() -> Vec<u8> {
+    encode_value(&(MAGIC, FORMAT_VERSION))
 }
 
 fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {

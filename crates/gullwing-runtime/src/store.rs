@@ -32,6 +32,12 @@ pub enum StoreError {
         /// The version that this release reads and writes.
         supported_version: u32,
     },
+    /// The data needs a migration while another process has it open, and was not modified.
+    #[error(
+        "cannot migrate the local store while a process of an earlier release has it open: stop this identity's \
+         daemon, `receive --follow` or app, and try again"
+    )]
+    OpenInEarlierRelease,
     /// Stored data fails authentication or does not decode.
     #[error("the stored data is corrupt: {0}")]
     Corrupt(String),

@@ -123,3 +123,11 @@ async fn sends_a_datagram_only_without_a_proxy() {
         assert_eq!(error.map(|error| error.kind()), expected_error);
     }
 }
+
+/// A relay of 0.2.0 cannot replicate with this release, so it must fail the handshake.
+#[test]
+fn shares_no_protocol_name_with_an_earlier_release() {
+    for name in [LinkProtocol::Cells, LinkProtocol::Ledger].map(LinkProtocol::name) {
+        assert!(!name.ends_with("/1") && !name.ends_with("/2"), "{name}");
+    }
+}

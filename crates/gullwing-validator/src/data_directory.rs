@@ -19,7 +19,7 @@ const SNAPSHOT_FILE_NAME: &str = "snapshot";
 const TERM_PREFIX: &str = "term-";
 const RESTART_INFIX: &str = "-restart-";
 /// The version of everything in `state/`, and of the block payloads.
-const STATE_FORMAT_VERSION: u32 = 1;
+const STATE_FORMAT_VERSION: u32 = 2;
 
 /// Creates a validator's identity and configuration in `data_directory`. Never overwrites an identity.
 pub fn init_validator(data_directory: &Path, addresses: &ValidatorAddresses) -> Result<ValidatorEntry, ValidatorError> {
@@ -64,16 +64,19 @@ struct StateHeader {
 }
 
 fn check_state_header(path: &Path, network_id: NetworkId) -> Result<(), FileError> {
+    let current_header = StateHeader { format_version: STATE_FORMAT_VERSION, network_id: Some(network_id) };
     if !path.exists() {
-        files::write_toml(path, &StateHeader { format_version: STATE_FORMAT_VERSION, network_id: Some(network_id) })?;
+        files::write_toml(path, &current_header)?;
     }
     let reason = match files::read_toml(path)? {
-        StateHeader { format_version, .. } if format_version != STATE_FORMAT_VERSION => {
-            format!("format_version={format_version}, but this release reads only version {STATE_FORMAT_VERSION}")
+        StateHeader { format_version, .. } if !(1..=STATE_FORMAT_VERSION).contains(&format_version) => {
+            format!("format_version={format_version}, but this release reads versions 1 to {STATE_FORMAT_VERSION}")
         }
         header if header.network_id != Some(network_id) => {
             "the state belongs to another network than network.toml describes".to_owned()
         }
+        // An earlier release must not replay the blocks that this one stores.
+        header if header.format_version < STATE_FORMAT_VERSION => return files::write_toml(path, &current_header),
         _ => return Ok(()),
     };
     Err(FileError::invalid(path, reason))
@@ -89,7 +92,7 @@ pub(crate) struct TermDirectory {
 }
 
 impl StateDirectory {
-    /// Creates the directory, or checks its format version and network.
+    /// Creates the directory, or checks its network, and checks and raises its format version.
     pub(crate) fn open(data_directory: &Path, network_id: NetworkId) -> Result<Self, FileError> {
         let directory = data_directory.join(files::STATE_DIRECTORY_NAME);
         files::create_private_directory(&directory)?;

@@ -143,7 +143,9 @@ enum Command {
 
 /// Runs the command in the process's arguments.
 pub fn run_command_line() -> ExitCode {
-    let matches = Arguments::command().get_matches();
+    let matches = Arguments::command()
+        .try_get_matches()
+        .unwrap_or_else(|error| parse_with_pasted_text().unwrap_or_else(|| error.exit()));
     if let Some(message) = find_ignored_option(&matches) {
         Arguments::command().error(ErrorKind::ArgumentConflict, message).exit();
     }
@@ -157,6 +159,28 @@ pub fn run_command_line() -> ExitCode {
         }
         ExitCode::FAILURE
     })
+}
+
+/// Parses a `contact add` whose pasted text starts with a hyphen, by prefixing a space to each such argument that lacks
+/// the syntax of an option. With `allow_hyphen_values`, a `--mailbox` after the link would be ignored as pasted text.
+fn parse_with_pasted_text() -> Option<ArgMatches> {
+    const MAX_OPTION_LENGTH: usize = 64;
+    let is_pasted_text = |text: &str| {
+        let name = text.split_once('=').map_or(text, |(name, _)| name);
+        let is_option =
+            name.len() <= MAX_OPTION_LENGTH && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+        text.starts_with('-') && !is_option
+    };
+    let arguments = std::env::args_os().map(|argument| match argument.to_str() {
+        Some(text) if is_pasted_text(text) => format!(" {text}").into(),
+        _ => argument,
+    });
+    let matches = Arguments::command().try_get_matches_from(arguments).ok()?;
+    let command = matches.subcommand_matches("contact")?.subcommand_matches("add")?;
+    // Beside a separate link, such an argument may be a misquoted option, as in `"--mailbox work"`.
+    let is_unambiguous =
+        command.get_many::<String>("link")?.len() == 1 && !command.get_one::<String>("name")?.starts_with(" -");
+    is_unambiguous.then_some(matches)
 }
 
 /// Describes an option of the command line that the parser accepts and the command would act against. An environment

@@ -8,7 +8,7 @@ mod writer;
 use std::io;
 use std::ops::Deref;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
@@ -25,6 +25,8 @@ const FORMAT_VERSION: u32 = 3;
 
 /// How long a transaction waits for one in another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an upgrade of the format waits for all other connections to close.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// `secure_delete` zeroes the space that a row occupied. Older versions of its page last until
 /// [`Store::purge_deleted_records`] or the close of the last connection.
@@ -108,11 +110,10 @@ impl SqliteStore {
         let encoded: Vec<u8> = connection.query_row("SELECT content FROM key_header", [], |row| row.get(0))?;
         let key_record =
             KeyRecord::decode(&encoded).map_err(|error| StoreError::Corrupt(format!("key header: {error}")))?;
+        // An open connection to an earlier format would block the upgrade in another process.
+        let connection = (read_format_version(&connection)? == FORMAT_VERSION).then_some(connection);
         let cipher = build_cipher(key_record)?;
-        // The client converts the records next, after which an earlier release must not open the file.
-        if read_format_version(&connection)? < FORMAT_VERSION {
-            connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
-        }
+        let connection = connection.map_or_else(|| upgrade_format(&data_directory.join(FILE_NAME)), Ok)?;
         Self::new(connection, data_directory, cipher)
     }
 
@@ -171,6 +172,29 @@ fn open_connection(path: &Path) -> Result<Connection, StoreError> {
     }
     connection.execute_batch(CONNECTION_SETTINGS)?;
     Ok(connection)
+}
+
+/// Raises the file's version to [`FORMAT_VERSION`], which must precede the migration of its records, and returns a
+/// connection. An earlier release reads the version only when it connects, so no other connection may be open.
+fn upgrade_format(path: &Path) -> Result<Connection, StoreError> {
+    let deadline = Instant::now() + UPGRADE_TIMEOUT;
+    loop {
+        let connection = open_connection(path)?;
+        if read_format_version(&connection)? == FORMAT_VERSION {
+            return Ok(connection);
+        }
+        // In WAL mode even an idle connection holds a shared lock. Concurrent upgrades would deadlock if they waited
+        // with theirs, so each closes its connection and retries after a random delay.
+        connection.busy_timeout(Duration::ZERO)?;
+        connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+        let result = connection.pragma_update(None, "user_version", FORMAT_VERSION);
+        drop(connection);
+        match result.map_err(StoreError::from) {
+            Err(StoreError::Busy) if Instant::now() >= deadline => return Err(StoreError::OpenInEarlierRelease),
+            Err(StoreError::Busy) => std::thread::sleep(Duration::from_millis(rand::random_range(10..300))),
+            result => result?,
+        }
+    }
 }
 
 fn read_format_version(connection: &Connection) -> rusqlite::Result<u32> {

@@ -130,6 +130,37 @@ async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
 }
 
 #[tokio::test]
+async fn upgrades_the_format_only_after_an_earlier_release_has_closed_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    create_client(directory.path()).await.unwrap();
+    let key = Client::export_store_key(directory.path(), PASSPHRASE).await.unwrap();
+    let open_client = || Client::open_with_key(directory.path(), &key, ClientOptions::default());
+    let read_version = || open_database(directory.path()).pragma_query_value(None, "user_version", |row| row.get(0));
+
+    let idle_daemon = open_database(directory.path());
+    idle_daemon.pragma_update(None, "user_version", 2).unwrap();
+    let error = open_client().err().expect("the store opened beside an earlier release");
+    assert!(error.to_string().contains("earlier release"), "{error}");
+    assert_eq!(read_version(), Ok(2));
+    idle_daemon.execute_batch("BEGIN IMMEDIATE; COMMIT").unwrap();
+    drop(idle_daemon);
+
+    // Each client stays open until all have opened.
+    let barrier = std::sync::Barrier::new(16);
+    std::thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| {
+                barrier.wait();
+                let result = open_client();
+                barrier.wait();
+                result.unwrap();
+            });
+        }
+    });
+    assert_eq!(read_version(), Ok(3));
+}
+
+#[tokio::test]
 async fn rejects_a_damaged_backup_and_creates_nothing() {
     let [original, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let backup = create_client(original.path()).await.unwrap().create_backup(PASSPHRASE).await.unwrap();

@@ -132,3 +132,22 @@ proptest! {
         prop_assert!(decode_file(&bytes).ok().is_none_or(|accounts| accounts.get_spent_count(&VOUCHER_ID) < 3));
     }
 }
+
+#[test]
+fn leaves_a_header_that_the_first_release_refuses_at_its_journal_path() {
+    let directory = tempfile::tempdir().unwrap();
+    let [former_path, path] = ["state/accounts", "vouchers/accounts"].map(|name| directory.path().join(name));
+    let open_disk = || crate::data_directory::open_journal_disk(directory.path()).unwrap();
+    // The second start must not take the header for a journal.
+    for _ in 0..2 {
+        open_disk();
+        assert_eq!(std::fs::read(&former_path).unwrap(), b"GWISSUER\x02\0\0\0");
+        assert!(!path.exists());
+    }
+    for content in [SAMPLE_FILE, b"the journal of a later start of 0.1.0"] {
+        std::fs::write(&former_path, content).unwrap();
+        open_disk();
+        assert_eq!(std::fs::read(&former_path).unwrap(), b"GWISSUER\x02\0\0\0");
+        assert_eq!(std::fs::read(&path).unwrap(), SAMPLE_FILE);
+    }
+}

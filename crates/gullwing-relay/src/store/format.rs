@@ -10,7 +10,8 @@ use gullwing_runtime::disk::{Disk, File};
 use super::StoreError;
 
 const MAGIC: [u8; 8] = *b"gullwing";
-const FORMAT_VERSION: u32 = 1;
+/// Files of version 1 have the same layout. Version 2 makes releases 0.1.0 and 0.2.0 refuse the store.
+const FORMAT_VERSION: u32 = 2;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const HEADER_LENGTH: usize = 64;
 /// Linux sizes a page cache folio by the write that creates it, and each later write and writeback visits all blocks of
@@ -61,11 +62,13 @@ pub(crate) fn read_header(disk: &dyn Disk, name: &str) -> Result<Option<usize>, 
         return Ok(None);
     }
     match decode_record::<Header>(&record).filter(|header| header.magic == MAGIC) {
-        Some(Header { version, .. }) if version != FORMAT_VERSION => Err(StoreError::UnsupportedVersion {
-            file_name: name.to_owned(),
-            version,
-            supported_version: FORMAT_VERSION,
-        }),
+        Some(Header { version, .. }) if !(1..=FORMAT_VERSION).contains(&version) => {
+            Err(StoreError::UnsupportedVersion {
+                file_name: name.to_owned(),
+                version,
+                supported_version: FORMAT_VERSION,
+            })
+        }
         header => Ok(header.map(|header| header.record_length as usize).filter(|&length| length > 0)),
     }
 }
@@ -91,6 +94,16 @@ impl RecordFile {
         let header = Header { magic: MAGIC, version: FORMAT_VERSION, record_length: self.record_length as u32 };
         encode_record(&header, &mut record)?;
         Ok(self.file.write_all_at(&record, 0)?)
+    }
+
+    /// Rewrites an intact header of an earlier format version.
+    pub(super) fn upgrade_header(&self) -> Result<(), StoreError> {
+        let mut record = [0; HEADER_LENGTH];
+        read_with_retry(&*self.file, &mut record, 0)?;
+        match decode_record::<Header>(&record) {
+            Some(header) if header.version < FORMAT_VERSION => self.write_header(),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the number of complete records.

@@ -64,6 +64,11 @@ async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError
     let file = RecordFile::open(disk, SLOT_FILE_NAME, SLOT_LENGTH)?;
     let existing_count =
         u32::try_from(file.count_records()?).map_err(|_| io::Error::from(io::ErrorKind::FileTooLarge))?;
+    if existing_count > 0
+        && let Err(error) = file.upgrade_header()
+    {
+        tracing::warn!(%error, "cannot raise the format version of {SLOT_FILE_NAME}");
+    }
     let slot_count = existing_count.max(METADATA_SLOT_COUNT);
     if existing_count < slot_count {
         file.write_header()?;

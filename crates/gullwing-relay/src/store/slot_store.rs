@@ -58,7 +58,7 @@ pub struct SlotStore {
 
 impl SlotStore {
     /// Opens the store on `disk`, creating it if needed. Torn and damaged records are erased and counted. A file of
-    /// another format version is an error, and then nothing is changed.
+    /// a newer format version is an error, and then nothing is changed.
     pub async fn open(disk: Arc<dyn Disk>, parameters: &Parameters, limits: StoreLimits) -> Result<Self, StoreError> {
         let state = recover_state(disk.as_ref(), parameters, limits).await?;
         if state.damaged_record_count > 0 {

@@ -60,9 +60,20 @@ async fn refuses_a_newer_state_format_and_changes_nothing() {
     let (directory, _) = found_single_validator().await;
     let state_directory = directory.path().join("state");
     fs::create_dir(&state_directory).unwrap();
-    fs::write(state_directory.join("format.toml"), "format_version = 2").unwrap();
-    assert_start_fails(&directory, "format_version=2").await;
+    fs::write(state_directory.join("format.toml"), "format_version = 3").unwrap();
+    assert_start_fails(&directory, "format_version=3").await;
     assert_eq!(state_directory.read_dir().unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn raises_the_state_format_so_that_earlier_releases_refuse_it() {
+    let (directory, genesis) = found_single_validator().await;
+    let path = directory.path().join("state/format.toml");
+    let _occupant = std::net::TcpListener::bind(&genesis.validators[0].consensus_address).unwrap();
+    assert_start_fails(&directory, "cannot listen on consensus address").await;
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("format_version = 2", "format_version = 1")).unwrap();
+    assert_start_fails(&directory, "cannot listen on consensus address").await;
+    assert!(fs::read_to_string(&path).unwrap().contains("format_version = 2"));
 }
 
 #[tokio::test]

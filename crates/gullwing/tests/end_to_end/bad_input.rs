@@ -95,6 +95,20 @@ fn accepts_a_link_pasted_from_an_email() {
 }
 
 #[test]
+fn accepts_pasted_text_that_starts_with_a_hyphen_and_the_options_after_it() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = (network.create_client("alice"), network.create_client("bob"));
+    let link = bob.get_link();
+    alice.run_command(&["mailbox", "create", "work"]);
+    for prefix in ["- ", "-", "-here: ", "-----Original Message-----\n", "-- \nBob, "] {
+        alice.run_command(&["contact", "add", "bob", &format!("{prefix}{link}"), "--mailbox", "work"]);
+        let contact = &alice.run_command(&["contact", "list"])[0];
+        assert!(contact["link"] == link && contact["mailbox"] == "work", "{contact}");
+        alice.run_command(&["contact", "remove", "bob"]);
+    }
+}
+
+#[test]
 fn an_option_that_the_command_would_ignore_is_a_usage_error() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, expected_code) in [
