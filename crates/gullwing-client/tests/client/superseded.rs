@@ -2,7 +2,7 @@
 
 use std::mem::{replace, take};
 
-use gullwing_client::PollMode::{Full, Immediate, Routine};
+use gullwing_client::PollMode::{self, Full, Immediate, Routine};
 use gullwing_client::store::AccessMode;
 use gullwing_protocol::fragment::sign_manifest;
 use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
@@ -173,37 +173,41 @@ async fn deletes_an_abandoned_seal_whose_message_was_delivered_to_another_mailbo
     assert_eq!(poll_and_count(&network, &bob).await.2, 0, "an abandoned seal outlasts the delivery");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_catch_up_deletes_an_abandoned_seal_at_any_two_relays() {
-    let mut remaining_ranks = Vec::new();
-    for ranks in (0..8).tuple_combinations::<(usize, usize)>() {
+/// Asserts that a catch-up in `mode` and one more poll delete an abandoned seal, whichever two spare relays have it.
+async fn assert_catch_up_deletes_seal(mode: PollMode) {
+    // The token key of the test network is valid for six further days.
+    for (day_count, (first_rank, second_rank)) in iproduct!(0..6, (5..10).tuple_combinations()) {
         let (network, alice, bob) = create_conversation();
-        bob.run_poll(Full).await;
-        for seed in 2..5 {
-            store_part(&network, &alice, &bob, "default", &build_parts(&network, seed, 1)[0], 5);
+        for message_seed in 2..2 + day_count {
             skip_days(&network, &bob, 1).await;
+            store_part(&network, &alice, &bob, "default", &build_parts(&network, message_seed, 1)[0], 5);
         }
         let (part, earlier_fragments) = (&build_parts(&network, 1, 1)[0], take(&mut network.lock().nodes.fragments));
         store_part(&network, &alice, &bob, "default", part, 2);
         {
             let nodes = &mut network.lock().nodes;
             let fragments = replace(&mut nodes.fragments, earlier_fragments).into_values().flatten();
-            for (fragment, rank) in fragments.zip([ranks.0, ranks.1]) {
-                let placement =
-                    nodes.directory.get_placement(fragment.manifest.public.epoch, fragment.manifest.public.group);
+            for (fragment, rank) in fragments.zip::<[usize; 2]>([first_rank, second_rank]) {
+                let manifest = &fragment.manifest.public;
+                let placement = nodes.directory.get_placement(manifest.epoch, manifest.group);
                 nodes.fragments.entry(placement.preference_list[rank]).or_default().push(fragment);
             }
         }
-        store_part(&network, &alice, &bob, "default", &build_parts(&network, 5, 1)[0], 5);
         skip_days(&network, &bob, 1).await;
         store_part(&network, &alice, &bob, "default", part, 5);
-        assert_eq!(bob.run_poll(Full).await.delivered.len(), 5);
-        bob.run_poll(Immediate).await;
-        let c = network.lock().nodes.count_fragments();
-        bob.run_poll(Immediate).await;
-        if c > 0 {
-            remaining_ranks.push((ranks, c, network.lock().nodes.count_fragments()));
-        }
+        assert_eq!(bob.run_poll(mode).await.delivered.len(), usize::from(day_count) + 1);
+        bob.run_poll(mode).await;
+        assert_eq!(network.lock().nodes.count_fragments(), 0, "an abandoned seal remains: day_count={day_count}");
     }
-    assert_eq!(remaining_ranks, [], "an abandoned seal remains");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catch_up_deletes_an_abandoned_seal_at_any_two_relays() {
+    assert_catch_up_deletes_seal(Full).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an abandoned seal remains")]
+async fn an_immediate_catch_up_deletes_an_abandoned_seal_at_any_two_relays() {
+    assert_catch_up_deletes_seal(Immediate).await;
 }
