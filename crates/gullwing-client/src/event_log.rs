@@ -140,6 +140,25 @@ pub(crate) fn delete_contact_events(
     ENTRIES.delete_matching(transaction, concerns_contact).map(drop)
 }
 
+/// Gives the logged and retained events of the contact `source_id` to `target_id`.
+pub(crate) fn reassign_contact_events(
+    transaction: &mut dyn Transaction,
+    source_id: ContactId,
+    target_id: ContactId,
+) -> Result<(), StoreError> {
+    for table in [ENTRIES, retention::RETAINED_ENTRIES] {
+        for (cursor, mut entry) in table.list(transaction)? {
+            if let Entry::Missing(Some(id), ..) | Entry::ContactChanged(Some(id), _) = &mut entry
+                && *id == source_id
+            {
+                *id = target_id;
+                table.put(transaction, &cursor, &entry)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Deletes the save events of `ids`, and erases the relays from those of control messages, which name no contact.
 pub(crate) fn delete_save_events(
     transaction: &mut dyn Transaction,

@@ -115,8 +115,8 @@ struct SharedState {
     token_arrivals: Notify,
     reserved_ids: Mutex<BTreeSet<TokenId>>,
     reservation_ends: Condvar,
-    /// The message that has a [`reservation::StockLock`].
-    lock_owner: watch::Sender<Option<MessageId>>,
+    /// The message that has a [`reservation::StockLock`], and whether its tokens have begun to arrive.
+    lock_owner: watch::Sender<Option<(MessageId, bool)>>,
     last_refill: Mutex<Option<Refill>>,
     /// The sum of all [`Demand`]s.
     demanded_count: AtomicUsize,

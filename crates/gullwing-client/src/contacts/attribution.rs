@@ -17,6 +17,7 @@ use super::recent_messages::record_recent_message;
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, delete_contact, find_owner, list_contacts_at};
 use crate::conversation::{Conversation, ConversationId, find_received_message};
 use crate::event::Event;
+use crate::event_log::reassign_contact_events;
 use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder};
 use crate::incoming::is_message_delivered;
 use crate::mailboxes::MailboxId;
@@ -180,6 +181,7 @@ pub(super) fn attribute_outstanding_messages(
     }
     let Some(stranger) = stranger else { return Ok(()) };
     if !stranger.is_blocked && HISTORY.list_values(transaction)?.iter().all(|record| record.contact_id != stranger.id) {
+        reassign_contact_events(transaction, stranger.id, contact.id)?;
         delete_contact(transaction, &stranger)?;
     }
     contact.save(transaction)

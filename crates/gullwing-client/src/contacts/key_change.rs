@@ -12,6 +12,7 @@ use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, ENDPOINT_LOGS, Endpoint,
 use crate::conversation::{Conversation, ConversationId, reassign_conversation};
 use crate::delivery_reports::record_former_mailbox_saves;
 use crate::event::{ContactChange, ContactChangeReason, Event};
+use crate::event_log::reassign_contact_events;
 use crate::history::{StreamId, reassign_history};
 use crate::lists::replace_list_member;
 use crate::mailboxes::MailboxId;
@@ -190,6 +191,7 @@ impl ContactRecord {
             }
         }
         reassign_history(transaction, stranger.id, self.id, &stream_ids)?;
+        reassign_contact_events(transaction, stranger.id, self.id)?;
         replace_list_member(transaction, stranger.id, Some(self.id))?;
         BLOCKED_MAILBOXES.delete(transaction, &self.get_mailbox_id())?;
         delete_contact(transaction, &Self { is_blocked: false, ..stranger })

@@ -223,6 +223,9 @@ impl TokenWallet {
                 // Another process may have completed the batch, and spent its tokens.
                 if BATCHES.delete(transaction, batch_id)? {
                     put_tokens(transaction, tokens)?;
+                    if !tokens.is_empty() && !VOUCHERS.contains(transaction, &voucher)? {
+                        self.record_link_tokens();
+                    }
                 }
             }
             let Some(quota) = VOUCHERS.get(transaction, &voucher)? else { return Ok(()) };

@@ -15,7 +15,8 @@ pub(crate) struct Reservation<'a> {
     pub tokens: Vec<SpendableToken>,
 }
 
-/// Keeps the other messages of this client from being sealed, until the message `id` is sealed or this is dropped.
+/// Keeps the other messages of this client from being sealed, from the arrival of a link voucher's tokens until the
+/// message `id` is sealed or this is dropped.
 pub(crate) struct StockLock<'a> {
     wallet: &'a TokenWallet,
     id: MessageId,
@@ -30,19 +31,28 @@ impl Drop for StockLock<'_> {
 impl TokenWallet {
     /// Gives the message `id` the tokens that are redeemed next.
     pub(crate) async fn lock_stock(&self, id: MessageId) -> StockLock<'_> {
-        while !self.shared.lock_owner.send_if_modified(|owner| *owner.get_or_insert(id) == id) {
-            self.wait_for_stock(id).await;
+        while !self.shared.lock_owner.send_if_modified(|owner| owner.get_or_insert((id, false)).0 == id) {
+            self.shared.lock_owner.subscribe().wait_for(Option::is_none).await.ok();
         }
         StockLock { wallet: self, id }
     }
 
     pub(crate) fn unlock_stock(&self, id: MessageId) {
-        self.shared.lock_owner.send_if_modified(|owner| owner.take_if(|owner| *owner == id).is_some());
+        self.shared.lock_owner.send_if_modified(|owner| owner.take_if(|(owner_id, _)| *owner_id == id).is_some());
     }
 
-    /// Returns once no message other than `id` has a [`StockLock`].
+    pub(super) fn record_link_tokens(&self) {
+        self.shared.lock_owner.send_modify(|owner| *owner = owner.map(|(id, _)| (id, true)));
+    }
+
+    /// Returns once the stock has no tokens for the [`StockLock`] of a message other than `id`.
     pub(crate) async fn wait_for_stock(&self, id: MessageId) {
-        self.shared.lock_owner.subscribe().wait_for(|owner| owner.is_none_or(|owner| owner == id)).await.ok();
+        self.shared
+            .lock_owner
+            .subscribe()
+            .wait_for(|owner| owner.is_none_or(|(owner_id, has_tokens)| owner_id == id || !has_tokens))
+            .await
+            .ok();
     }
 
     /// Reserves the `token_count` oldest tokens that are valid for `epoch`, or none if fewer are available.

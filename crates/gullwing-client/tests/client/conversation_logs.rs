@@ -634,6 +634,21 @@ async fn a_contact_that_is_restored_to_before_two_moves_gets_another_notice() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_event_log_keeps_the_missing_messages_of_a_merged_stranger() {
+    let (network, _, bob) = create_mutual_contacts();
+    let alice = User::new(&network, 3);
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    bob.open_event_log().unwrap();
+    lose_text(&network, &alice, "lost").await;
+    alice.save_text("bob", "last").await;
+    assert_eq!(list_missing_ids(&bob).await.len(), 1);
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    let get_name = |(_, event)| if let Event::Missing(message) = event { message.contact } else { None };
+    let events = bob.read_event_log(Some(0), 100).unwrap().events;
+    assert_eq!(Vec::from_iter(events.into_iter().filter_map(get_name)), ["alice"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gap_below_two_branches_is_reported_once() {
     let (network, alice, bob) = create_mutual_contacts();
     for text in ["1", "2", "3"] {

@@ -228,6 +228,29 @@ async fn a_backdated_notice_does_not_replace_a_move_that_a_follower_has_conclude
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the follower kept the later move")]
+async fn a_follower_that_gets_no_push_of_the_earlier_move_follows_it() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let thief = bob.copy_identity(3);
+    alice.create_mailbox("tips").unwrap();
+    alice.move_contact("bob", "tips").unwrap();
+    flush_outbox(&alice).await;
+    thief.run_poll(Full).await;
+    // The scripted relays push nothing, so the published mailbox has the next round.
+    alice.publish_mailbox("tips", None).unwrap();
+    let save_notices = async {
+        sleep(Duration::from_secs(22)).await;
+        let link = retire_mailbox(&bob, "default", "new").await;
+        move_alice(&thief, "stolen").await;
+        link
+    };
+    let (_, link) = tokio::join!(timeout(2 * TIMEOUT, alice.follow()), save_notices);
+    let contact = get_contact(&alice, "bob");
+    assert!(contact.has_conflict);
+    assert!(contact.link == link, "the follower kept the later move");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_completes_a_retirement() {
     let (_network, alice, bob) = create_mutual_contacts();
     bob.add_contact("tip-line", &alice.create_mailbox("tips").unwrap()).unwrap();

@@ -133,6 +133,21 @@ async fn the_voucher_of_a_link_pays_for_no_concurrent_message_to_another_contact
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stalled_redemption_of_a_link_voucher_delays_no_message_that_has_tokens() {
+    let (network, alice, _bob) = create_conversation();
+    let link = User::new(&network, 3).get_link(None).unwrap();
+    alice.add_contact("tips", &ContactLink { voucher: Some(generate_voucher(&network)), ..link }).unwrap();
+    alice.mint_tokens(1);
+    network.lock().nodes.issuer_overload_end = network.get_time() + TIMEOUT;
+    let send_later = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        alice.send("bob", b"paid", Duration::from_secs(5)).await
+    };
+    let (_, result) = tokio::join!(alice.send("tips", &[0; 3000], TIMEOUT / 4), send_later);
+    assert_eq!(result.unwrap().status, SendStatus::Saved);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_is_sealed_again_after_the_suspension_of_its_issuer() {
     let (network, alice, _bob) = create_conversation();
     alice.save_text("bob", "first").await;
