@@ -11,6 +11,7 @@ mod record;
 
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
 
 pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
@@ -40,6 +41,9 @@ use crate::{Client, ClientError, ContactChangeReason};
 
 /// The mailboxes of contacts that were removed while they were blocked.
 const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::new("blocked_mailboxes");
+
+/// The epoch in which a contact's notice to a former local mailbox was last answered, by the target of its move.
+pub(crate) const ANSWERED_NOTICES: Table<(ContactId, MailboxId), Epoch> = Table::new("answered_notices");
 
 pub(crate) const BACKUP_TABLES: &[&str] = &[
     CONTACTS.name(),
@@ -81,6 +85,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     delete_conversations(transaction, contact)?;
     ENDPOINT_LOGS.delete(transaction, &contact.id)?;
     MOVE_ORIGINS.delete(transaction, &contact.id)?;
+    ANSWERED_NOTICES.delete_matching(transaction, |(id, _), _| *id == contact.id)?;
     SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;

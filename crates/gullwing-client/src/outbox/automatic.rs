@@ -7,7 +7,7 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::{OUTBOX, OutboxRecord, Payload, withdraw_message};
-use crate::contacts::{Arrival, CONTACTS, CONTACTS_BY_NAME, ContactRecord, Endpoint};
+use crate::contacts::{ANSWERED_NOTICES, Arrival, CONTACTS, CONTACTS_BY_NAME, ContactRecord, Endpoint};
 use crate::conversation::{Conversation, Position};
 use crate::history::OUTGOING_STATES;
 use crate::store::{StoreError, Transaction};
@@ -93,6 +93,15 @@ pub(crate) fn repeat_acknowledged_notice(
         || !(is_latest_message || arrival.envelope.previous_sender == Some(contact.link.keys))
     {
         return Ok(());
+    }
+    // The answer can itself arrive in a former mailbox of the contact, and be answered there.
+    if !is_latest_message {
+        let (key, epoch) = ((contact.id, (&arrival.envelope.sender).into()), client.router().get_current_epoch());
+        if ANSWERED_NOTICES.get(transaction, &key)? == Some(epoch) {
+            return Ok(());
+        }
+        ANSWERED_NOTICES.delete_matching(transaction, |_, other_epoch| *other_epoch != epoch)?;
+        ANSWERED_NOTICES.put(transaction, &key, &epoch)?;
     }
     // A contact that was not restored has had the acknowledged mailbox, so it sees no competing move.
     let (sender, _, move_count) = endpoint.get_senders(endpoint.acknowledged_index);

@@ -773,3 +773,25 @@ async fn a_notice_to_a_former_mailbox_is_answered_with_the_move_from_it() {
 async fn a_notice_reaches_a_contact_whose_mailbox_in_the_backup_has_stopped_receiving() {
     check_notice_to_former_mailbox(2 * DAY).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn notices_to_two_former_mailboxes_are_answered_once_each() {
+    let (network, alice_phone, bob_phone) = create_mutual_contacts();
+    let (alice, bob) = (alice_phone.copy_identity(3), bob_phone.copy_identity(4));
+    let mut notice = Vec::new();
+    for (user, phone, name) in [(&alice, &bob_phone, "alice"), (&bob, &alice_phone, "bob")] {
+        retire_mailbox(user, "default", "new").await;
+        notice = take_envelopes(&network);
+        deliver_envelopes(&network, phone, &notice).await;
+        phone.save_text(name, "acknowledges the move").await;
+        user.run_poll(Full).await;
+    }
+    let events = [alice.record_events(), bob.record_events()];
+    deliver_envelopes(&network, &alice, &notice).await;
+    for user in [&alice, &bob, &alice, &bob] {
+        network.publish_directory(&[]);
+        user.run_poll(Full).await;
+        send_delayed_messages(user).await;
+    }
+    assert_eq!(events.map(|events| events.try_iter().filter(|event| matches!(event, Event::Saved(_))).count()), [1, 1]);
+}
