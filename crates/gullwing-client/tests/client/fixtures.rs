@@ -13,7 +13,7 @@ use gullwing_protocol::message::{ConversationHeader, MessageKind, MessagePart, M
 use crate::contacts::list_changes;
 use crate::identity::{read_stored_keys, store_part_from};
 use crate::moves::get_contact;
-use crate::network::TestNetwork;
+use crate::network::{HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::store::{PASSPHRASE, create_client, restore_backup};
 use crate::user::User;
@@ -123,4 +123,25 @@ async fn follows_the_second_of_two_moves_that_a_version_1_contact_began() {
         }
         assert_eq!((list_changes(&events), get_contact(&bob, "alice").link), (vec![Moved; 2], link));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ignores_a_superseded_version_1_move_that_is_opened_last() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    fs::copy(get_fixture_path("client-v1.db"), directory.path().join("client.db")).unwrap();
+    let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+    let [_, link] = ["second", "third"].map(|name| alice.create_mailbox(name).unwrap());
+    let (secrets, events, start_time) = (read_stored_keys(&alice), bob.record_events(), network.get_time());
+    let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
+    network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
+    for (index, time) in [(2, start_time), (1, start_time - HOUR)] {
+        let (seed, coding) = (MessageSeed([index; 16]), network.genesis.parameters.coding);
+        let part = split_message(seed, MessageKind::Control, time, &[], coding).unwrap().remove(0);
+        store_part_from(&network, (&secrets[usize::from(index)].0, Some(&secrets[0].0)), &bob, "second", &part, 5);
+        bob.run_poll(Full).await;
+    }
+    network.set_storage_fault(&[], StorageFault::RefusesAcknowledgements);
+    network.publish_directory(&[]);
+    assert!(bob.run_poll(Full).await.is_complete);
+    assert_eq!((list_changes(&events), get_contact(&bob, "alice").link), (vec![Moved], link));
 }
