@@ -922,6 +922,28 @@ async fn a_lost_phone_takes_no_sequence_number_of_an_unfetched_message() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone was announced under the contact's name")]
+async fn a_lost_phone_that_uses_an_unfetched_number_is_announced_as_a_stranger() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (thief, events) = (bob.copy_identity(3), alice.record_events());
+    for text in ["owner 1", "owner 2"] {
+        bob.save_text("alice", text).await;
+    }
+    let messages = take_envelopes(&network);
+    retire_mailbox(&bob, "default", "new").await;
+    let notice = take_envelopes(&network);
+    thief.save_text("alice", "thief").await;
+    deliver_backlog(&network, &alice, &[notice, take_envelopes(&network), messages].concat()).await;
+    assert_ne!(find_sender(&alice, "thief").unwrap(), "bob");
+    let get_sender = |event| if let Event::Delivered(delivery) = event { Some(delivery.message.contact) } else { None };
+    assert_ne!(
+        events.try_iter().find_map(get_sender).unwrap(),
+        "bob",
+        "the lost phone was announced under the contact's name"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_earlier_of_two_waiting_moves_in_one_epoch_is_followed() {
     for thief_mailboxes in [&["thief"][..], &["other", "default", "thief"]] {
         let (network, alice, bob) = create_mutual_contacts();

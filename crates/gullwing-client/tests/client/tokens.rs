@@ -133,6 +133,30 @@ async fn the_voucher_of_a_link_pays_for_no_concurrent_message_to_another_contact
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the link's voucher paid for another message")]
+async fn the_voucher_of_a_link_pays_for_no_message_of_another_process() {
+    let (network, alice, _bob) = create_conversation();
+    let link = User::new(&network, 3).get_link(None).unwrap();
+    alice.add_contact("tips", &ContactLink { voucher: Some(generate_voucher(&network)), ..link }).unwrap();
+    network.lock().faults.byte_duration = Duration::from_secs(8) / 32_000;
+    let (other_process, body) = (User::open(&network, alice.store.clone(), 4), vec![0; 60_000]);
+    let wait_for_first_batch = async {
+        while other_process.count_tokens().unwrap() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = alice.send("tips", &body, TIMEOUT) => panic!("the send ended before its first batch was seen: {result:?}"),
+        () = wait_for_first_batch => {}
+    }
+    assert!(
+        other_process.send("bob", b"unpaid", TIMEOUT).await.is_err(),
+        "the link's voucher paid for another message"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_redemption_of_a_link_voucher_delays_no_message_that_has_tokens() {
     let (network, alice, _bob) = create_conversation();
     let link = User::new(&network, 3).get_link(None).unwrap();
