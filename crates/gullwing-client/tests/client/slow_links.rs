@@ -315,7 +315,31 @@ async fn each_saved_envelope_restarts_the_timeout_of_all_members_of_a_list() {
 
 #[tokio::test(start_paused = true)]
 async fn an_explicit_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout() {
-    for mode in [PollMode::Full, PollMode::Immediate] {
+    assert_polls_send_outbox(&[PollMode::Full, PollMode::Immediate]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the poll has not sent the outbox")]
+async fn a_routine_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout() {
+    assert_polls_send_outbox(&[PollMode::Routine]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no poll has outlasted its connection")]
+async fn polls_with_the_default_timeout_deliver_although_each_connection_takes_25_seconds() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(25))).collect();
+    for seed in 0..5 {
+        User::open(&network, bob.store.clone(), seed).poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
+    }
+    assert_eq!(bob.list_received_texts(), ["text"], "no poll has outlasted its connection");
+}
+
+/// Asserts that a poll of 20 s in each of `modes` saves a pending message, while each connection takes 12 s.
+async fn assert_polls_send_outbox(modes: &[PollMode]) {
+    for &mode in modes {
         let ((network, alice, bob), timeout) = (create_conversation(), Duration::from_secs(20));
         let relays = network.genesis.directory.relays.iter();
         network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(12))).collect();
@@ -325,6 +349,10 @@ async fn an_explicit_poll_sends_the_outbox_although_each_connection_takes_over_h
         assert_eq!(alice.send("bob", b"second", Duration::ZERO).await.unwrap().status, SendStatus::Pending);
         User::open(&network, alice.store.clone(), 3).poll(mode, timeout).await.unwrap();
         network.lock().faults.handshake_delays.clear();
-        assert_eq!(bob.receive_texts(PollMode::Full).await, ["first", "second"], "mode={mode:?}");
+        assert_eq!(
+            bob.receive_texts(PollMode::Full).await,
+            ["first", "second"],
+            "the poll has not sent the outbox: mode={mode:?}"
+        );
     }
 }
