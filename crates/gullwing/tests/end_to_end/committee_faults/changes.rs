@@ -129,7 +129,8 @@ impl TestCommittee {
 
 #[test]
 fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
-    let mut committee = TestCommittee::start("2");
+    // A mailbox starts at the genesis's epoch, and a poll around the expiry of an unread address is incomplete.
+    let mut committee = TestCommittee::start("30");
     let (alice, bob) = committee.network.create_contacts();
     let offline_ids = [Role::Relay, Role::Issuer].map(|role| committee.network.list_ids(role)[0]);
     committee.network.kill_nodes(&offline_ids);
@@ -157,7 +158,14 @@ fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     wait_until("the new committee reaches every relay", || {
         committee.read_ledger("relays").iter().all(|relay| relay["reachable_vote_count"] == 4)
     });
-    committee.assert_deliveries(&alice, &bob, "after the change");
+    alice.send_text("bob", "after the change");
+    assert_eq!(bob.receive_texts(), ["after the change"]);
+    // Carol has only the genesis, and Dave needs tokens from the issuer that was offline.
+    let (carol, dave) =
+        (committee.network.create_client_with_options("carol", &[]), committee.network.create_client("dave"));
+    dave.add_contact(&carol);
+    dave.send_text("carol", "after the change");
+    assert_eq!(carol.receive_texts(), ["after the change"]);
     committee.assert_no_equivocation(&[4, 5, 6, 7]);
     committee.assert_supply_is_conserved();
 
