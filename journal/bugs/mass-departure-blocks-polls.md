@@ -26,7 +26,9 @@ destroyed guards, seconds apart, and timed out or were refused by an overloaded 
 `transports::a_busy_device_leaves_two_failed_guards` showed it for a device that is suspended between polls. Without the suspension, that scripted device gets past three
 failed guards, so the traced recipients also needed the overload. That is [fixed](busy-device-keeps-failed-guards.md).
 
-**Not shown.** That the remaining messages arrive once the starvation ends. The other losses were not traced, and no run had an idle machine.
+At 8f0da34, on a machine with spare cores, seeds 312 to 318 had a lag below 3 ms and no violation in 56,402 saved messages.
+
+**Not shown.** That the remaining messages of the overloaded runs arrive once the starvation ends. Their other losses were not traced.
 A poll that waits for silent storage relays, not for acknowledgements, also keeps its slot of the poll gate.
 
 **Cost.** None known beyond the shared changes of format in the changelog. Not measured separately.

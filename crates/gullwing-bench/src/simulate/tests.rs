@@ -57,6 +57,14 @@ fn reservations_and_a_forgers_failed_flush_cause_no_violation() {
     }
 }
 
+#[test]
+#[should_panic(expected = "unrepaired")]
+fn a_retiring_holder_is_replaced_within_90_seconds() {
+    for seed in [11479, 11545] {
+        assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
 /// These seeds have 4-of-7 on eight or nine relays.
 #[test]
 fn hedges_leave_a_relay_for_repair_on_a_short_list() {
