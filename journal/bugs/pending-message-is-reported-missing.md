@@ -6,4 +6,4 @@
 - Fix: A header that shows a gap's only message as pending postpones the gap to its own expiry.
 - Cost: If that message is then saved and lost, and its sender writes nothing more, the report comes when that header expires.
 - Test: `conversation_logs::a_message_is_not_missing_while_its_sender_states_that_it_is_pending`, which failed without the fix.
-- Limit: a header identifies only the oldest pending message. Any other, and that of a silent sender, cannot be told from a lost one, which must be reported.
+- Open, with the expected-to-fail test `two_messages_that_stay_pending_beyond_the_retention_are_not_missing`: a header identifies only the oldest pending message. Any other, and that of a silent sender, cannot be told from a lost one, which must be reported.

@@ -72,6 +72,12 @@ impl Client {
         Ok(run_key_derivation(new_passphrase, move |passphrase| store.change_passphrase(passphrase)).await?)
     }
 
+    /// Fails unless `passphrase` is the current one of the identity in `data_directory`.
+    pub async fn verify_passphrase(data_directory: &Path, passphrase: &str) -> Result<(), ClientError> {
+        unlock_store(data_directory, passphrase).await?;
+        Ok(())
+    }
+
     /// Applies `change` to the stored options of the identity in `data_directory`, for clients opened afterwards.
     /// Nothing else removes a proxy.
     pub async fn change_options(

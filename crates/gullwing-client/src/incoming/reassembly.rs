@@ -8,7 +8,7 @@ use gullwing_protocol::message::{MessageId, MessagePart};
 use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
 
-use super::is_message_delivered;
+use super::{BLOCKED_IDS, is_message_delivered};
 use crate::contacts::{Arrival, ContactRecord, find_owner};
 use crate::event::PendingMessage;
 use crate::mailboxes::{MAILBOXES, MailboxId};
@@ -89,7 +89,9 @@ pub(crate) fn list_pending_messages(transaction: &mut dyn Transaction) -> Result
     let mut messages = Vec::new();
     for (key, partial) in PARTIAL_MESSAGES.list(transaction)?.into_iter().unique_by(|(key, _)| (key.mailbox_id, key.id))
     {
-        if !is_message_delivered(transaction, key.id)? {
+        if !is_message_delivered(transaction, key.id)?
+            && !BLOCKED_IDS.contains(transaction, &(key.mailbox_id, key.id))?
+        {
             messages.push(PendingMessage {
                 id: Some(key.id),
                 epoch: partial.newest_epoch,

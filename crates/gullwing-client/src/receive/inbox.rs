@@ -33,8 +33,13 @@ const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
 pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::new("manifests");
 const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
 
-/// The tables that a backup needs in order to pay for nothing twice.
-pub(crate) const BACKUP_TABLES: &[&str] = &[ENVELOPES.name(), ACKNOWLEDGEMENTS.name()];
+/// The tables that a backup needs in order to pay for nothing twice, and to erase no part of an incomplete message.
+pub(crate) const BACKUP_TABLES: &[&str] = &[
+    ENVELOPES.name(),
+    ACKNOWLEDGEMENTS.name(),
+    withheld_parts::LONG_MESSAGES.name(),
+    withheld_parts::WITHHELD_ENVELOPES.name(),
+];
 
 /// An opened envelope, remembered until it expires so that a late or stale fragment is only acknowledged.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -19,14 +19,14 @@ use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
 /// By mailbox, key and part count. A record outlives its last part, so that a repeated part is acknowledged at once.
-const LONG_MESSAGES: Table<(MailboxId, SealTagKey, u16), LongMessage> = Table::new("long_messages");
-const WITHHELD_ENVELOPES: Table<EnvelopeId, AddressId> = Table::new("withheld_envelopes");
+pub(super) const LONG_MESSAGES: Table<(MailboxId, SealTagKey, u16), LongMessage> = Table::new("long_messages");
+pub(super) const WITHHELD_ENVELOPES: Table<EnvelopeId, AddressId> = Table::new("withheld_envelopes");
 /// Where the next listing of an address resumes. The relays keep serving the withheld parts, so polls that are too short
 /// for a whole listing would otherwise never get past them.
 pub(super) const LISTING_CURSORS: Table<AddressId, TokenPrefix> = Table::new("listing_cursors");
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct LongMessage {
+pub(super) struct LongMessage {
     newest_epoch: Epoch,
     is_complete: bool,
     /// Each withheld envelope, with the index of its part.

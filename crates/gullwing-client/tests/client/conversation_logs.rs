@@ -677,6 +677,41 @@ async fn a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages() {
     assert_eq!(list_delivery_states(&restored), [Confirmed], "the reply did not confirm the message");
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reply did not confirm the message")]
+async fn a_reply_confirms_a_restored_sender_that_has_forgotten_50_messages_above_a_gap() {
+    let (network, alice, bob) = create_mutual_contacts();
+    for _ in 0..40 {
+        alice.save_text("bob", "below the gap").await;
+    }
+    bob.run_poll(Full).await;
+    lose_text(&network, &alice, "lost").await;
+    alice.save_text("bob", "in the backup").await;
+    let restored = alice.copy_identity(3);
+    for _ in 0..50 {
+        alice.save_text("bob", "forgotten").await;
+    }
+    bob.run_poll(Full).await;
+    bob.save_text("alice", "reply").await;
+    restored.run_poll(Full).await;
+    assert_eq!(list_delivery_states(&restored).last(), Some(&Confirmed), "the reply did not confirm the message");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a pending message was reported as missing")]
+async fn two_messages_that_stay_pending_beyond_the_retention_are_not_missing() {
+    let (network, alice, bob) = create_mutual_contacts();
+    for _ in 0..2 {
+        alice.enqueue_message("bob", b"pending").unwrap();
+    }
+    for _ in 0..2 {
+        alice.save_text("bob", "later").await;
+        sleep(5 * DAY).await;
+        network.publish_directory(&[]);
+        assert_eq!(list_missing_ids(&bob).await, [], "a pending message was reported as missing");
+    }
+}
+
 /// Bob has two messages of Alice's backup and `forgotten_count` later ones. After her restore he lacks `lost_count`
 /// messages, so no message that he has shows where the backup ends.
 async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize) {

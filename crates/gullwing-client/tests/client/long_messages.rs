@@ -1,17 +1,20 @@
 //! The parts of a long message stay at the relays until the device has all of them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::Event;
 use gullwing_client::PollMode::{Full, Immediate, Routine};
-use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use gullwing_client::store::SqliteStore;
+use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
 use itertools::Itertools as _;
 use tokio::time::{sleep, timeout};
 
 use crate::identity::store_part;
 use crate::network::{DAY, TestNetwork};
 use crate::receive::assert_acknowledged;
-use crate::user::{TIMEOUT, User, create_conversation};
+use crate::store::{PASSPHRASE, restore_backup};
+use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_copy_receives_a_message_that_the_lost_device_had_partly_fetched() {
@@ -102,4 +105,38 @@ async fn a_message_that_is_saved_after_the_erasure_of_its_first_part_arrives() {
         assert!(bob.receive_texts(Routine).await == [text], "removes_contact={removes_contact}");
         assert_acknowledged(&network, 2);
     }
+}
+
+/// Returns Alice, Bob and the second part of a message whose first part Bob has opened.
+async fn open_first_part() -> (TestNetwork, User, User, MessagePart) {
+    let (network, alice, bob) = create_mutual_contacts();
+    let coding = network.genesis.parameters.coding;
+    let body = vec![b'x'; 2 * coding.body_capacity()];
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    store_part(&network, &alice, &bob, "default", &parts[0], 5);
+    assert_eq!(bob.run_poll(Full).await.pending.len(), 1);
+    (network, alice, bob, parts[1].clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_backup_still_withholds_the_parts_of_an_incomplete_message() {
+    let ((network, alice, bob, last_part), directory) = (open_first_part().await, tempfile::tempdir().unwrap());
+    drop(restore_backup(directory.path(), &bob.create_backup(PASSPHRASE).await.unwrap()).await.unwrap());
+    let restored = User::open(&network, Arc::new(SqliteStore::open(directory.path(), PASSPHRASE).unwrap()), 3);
+    restored.run_poll(Full).await;
+    assert_eq!(network.lock().nodes.count_fragments(), 5, "the first part was erased");
+    restored.delete_conversation("alice").unwrap();
+    store_part(&network, &alice, &bob, "default", &last_part, 5);
+    assert_eq!(restored.receive_texts(Full).await.len(), 1);
+    assert_acknowledged(&network, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_of_which_a_block_has_discarded_a_part_is_not_pending() {
+    let (network, alice, bob, last_part) = open_first_part().await;
+    bob.block_contact("alice").unwrap();
+    store_part(&network, &alice, &bob, "default", &last_part, 5);
+    assert_eq!(bob.run_poll(Full).await.pending, []);
+    bob.unblock_contact("alice").unwrap();
+    assert_eq!(bob.run_poll(Full).await.pending, []);
 }

@@ -203,6 +203,7 @@ pub(super) async fn call_method(
             build_token_record(&client.get_status()?)
         }
         Call::Backup { passphrase } => {
+            Client::verify_passphrase(data_directory, &passphrase).await?;
             json!({"base64": BASE64_STANDARD.encode(client.create_backup(&passphrase).await?)})
         }
         Call::Unknown => return Err(RpcError::UnknownMethod(method)),

@@ -207,3 +207,12 @@ fn survives_its_descriptor_limit() {
     connections.drain(..149);
     assert_eq!(connections[0].call_method("history", json!({}))[0]["text"], "hello");
 }
+
+#[test]
+fn refuses_a_backup_under_another_passphrase() {
+    let network = TestNetwork::start(&[]);
+    let client = network.create_client("alice");
+    let (_daemon, mut connection) = start_daemon(&client);
+    assert_eq!(connection.get_response("backup", json!({"passphrase": "mistyped"}))["error"]["code"], -32007);
+    assert!(connection.call_method("backup", json!({"passphrase": PASSPHRASE}))["base64"].is_string());
+}
