@@ -356,3 +356,31 @@ async fn assert_polls_send_outbox(modes: &[PollMode]) {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the interrupted polls do not add up")]
+async fn polls_that_each_get_25_pages_add_up_to_four_long_messages() {
+    let (network, alice, bob) = create_conversation();
+    for _ in 0..4 {
+        alice.save_text("bob", &"x".repeat(60_000)).await;
+    }
+    for seed in 0..12 {
+        network.lock().faults.shedding_guards.clear();
+        network.lock().nodes.storage.fetch_count = 0;
+        let start_refusals = async {
+            while network.lock().nodes.storage.fetch_count < 25 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let relays = network.genesis.directory.relays.iter();
+            network.lock().faults.shedding_guards = relays.map(|relay| relay.index).collect();
+            std::future::pending().await
+        };
+        let user = User::open(&network, bob.store.clone(), seed);
+        tokio::select! {
+            biased;
+            () = start_refusals => {}
+            result = user.poll(PollMode::Full, Duration::from_secs(20)) => drop(result.unwrap()),
+        }
+    }
+    assert_eq!(bob.list_received_texts().len(), 4, "the interrupted polls do not add up");
+}
