@@ -21,4 +21,17 @@
   A notice of a move that has fewer than k active holders, and whose holders are all late, is opened after newer envelopes, and reverts their effects.
   The client's record of an address has one more field. Queries and bytes stay above those of 0.2.0, which did not ask inactive members.
 - Failed attempt: Postponing only the relays with a final response, with the shorter wait, left 33 of 2,062 messages late. The lower priority left 16. Both ran on a busy machine.
-- Tests: The module `open_epochs`. Its first three tests fail without the fix, and the other two bound its cost.
+- Tests: The module `open_epochs`. Its first three tests fail without the fix, and the next two bound its cost.
+
+| With `--settle`, three alternating runs, alone on 32 cores | 5404910 | 171b488 |
+| --- | --- | --- |
+| `lost` | 0, 0, 0 | 4, 0, 1 |
+| `late_deletion` | 0, 0, 5 | 72, 0, 37 |
+| Pending | 92, 144, 277 | 125, 221, 118 |
+| Poll to delivered, p50, ms | 658, 644, 644 | 979, 951, 982 |
+| Relay CPU, s | 986, 909, 945 | 1,073, 1,002, 1,024 |
+| kB per device | 340, 343, 343 | 416, 407, 415 |
+
+- Still open: Two of three runs fail, against one of 5404910. Their late messages are not traced one by one. A new message still waits for k silent members of an older epoch
+  while they are listed as active, and `silent_members_of_an_old_epoch_do_not_delay_a_new_message` is expected to fail. Without that wait, a lost phone's message would overtake a notice at
+  slow relays. By reading, withheld deletions also wait for both rounds of a poll before their deferred visit. Starting that visit beside the round was not tried.

@@ -22,3 +22,4 @@ twice per epoch.
 
 **Still open.** There is no report if each remaining holder restarts at the deciding departure or has used its two reports, and a later
 change replaces the time. `possible_holders::a_poll_is_incomplete_after_staggered_departures_without_repair` has no report, and is expected to fail.
+Not tried: a limit and a directory field of their own for reports, which would remove the last two causes.

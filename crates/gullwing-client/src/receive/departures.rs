@@ -19,10 +19,12 @@ pub(super) struct Departures {
 }
 
 /// Examines the members of `placement` that are not `is_listed`, for an address that nobody used before `first_use`.
-pub(super) fn find_departures(
-    directory: &DirectoryView,
+/// An active member that `is_silent` just after its return may have left again.
+pub(super) fn find_departures<'a>(
+    directory: &'a DirectoryView,
     placement: &Placement,
     is_listed: impl Fn(RelayIndex) -> bool,
+    is_silent: impl Fn(RelayIndex) -> bool,
     first_use: Timestamp,
 ) -> Departures {
     let members = placement.members.iter().filter(|&&relay| !is_listed(relay));
@@ -31,15 +33,25 @@ pub(super) fn find_departures(
     let count_until =
         |end: Timestamp| times.iter().filter(|&&time| (time..time + REPAIR_DURATION).contains(&end)).count();
     let coding = directory.parameters().coding;
-    let may_hide_messages = entries.clone().flat_map(list_unrepaired_departures).any(|end| {
+    let list_departures = |entry: &'a RelayEntry| {
+        let changes = &entry.activity_changes[..];
+        list_unrepaired_departures(match changes {
+            _ if !entry.is_active() => changes,
+            [earlier_changes @ .., _] if is_silent(entry.index) && has_just_returned(directory, entry) => {
+                earlier_changes
+            }
+            _ => &[],
+        })
+    };
+    let may_hide_messages = entries.clone().flat_map(list_departures).any(|end| {
         let is_joint = |time: Timestamp| (time..time + REPAIR_DURATION).contains(&end);
-        let absent_count = entries.clone().filter(|entry| list_unrepaired_departures(entry).any(is_joint)).count();
+        let absent_count = entries.clone().filter(|entry| list_departures(entry).any(is_joint)).count();
         // Relays that left before `first_use` hold a message only if its sender was partitioned together with n of them.
         // One that has returned since may have lost its fragment.
-        let was_partitioned = |entry: &&RelayEntry| {
+        let was_partitioned = |entry: &&'a RelayEntry| {
             let mut absences = entry.activity_changes.get(1..).unwrap_or_default().chunks(2);
             absences.any(|absence| is_joint(absence[0]) && absence.get(1).is_none_or(|&time| time >= first_use))
-                || list_unrepaired_departures(entry).any(is_joint)
+                || list_departures(entry).any(is_joint)
         };
         let all_entries = placement.members.iter().filter_map(|&relay| directory.get_relay(relay));
         absent_count >= coding.required_count.into()
@@ -62,9 +74,15 @@ pub(super) fn find_departures(
     departures
 }
 
-/// Returns the last departure of an inactive relay, and the earlier ones since which it was back too briefly for a repair.
-fn list_unrepaired_departures(entry: &RelayEntry) -> impl Iterator<Item = Timestamp> {
-    let changes = if entry.is_active() { &[] } else { &entry.activity_changes[..] };
+/// Returns whether the relay of `entry` is active again, for too short a time for a repair.
+pub(super) fn has_just_returned(directory: &DirectoryView, entry: &RelayEntry) -> bool {
+    entry.is_active()
+        && matches!(entry.activity_changes[..], [_, .., time] if directory.timestamp() < time + REPAIR_DURATION)
+}
+
+/// Returns the departure with which `changes` end, and the earlier ones after which the relay was back too briefly for
+/// a repair.
+fn list_unrepaired_departures(changes: &[Timestamp]) -> impl Iterator<Item = Timestamp> {
     let active_periods =
         changes.rchunks_exact(2).take_while_inclusive(|period| period[1] < period[0] + REPAIR_DURATION);
     active_periods.map(|period| period[1])

@@ -238,14 +238,18 @@ impl Plan {
     }
 
     /// Examines the inactive members that have no final response, and are not `is_listed`.
-    pub(super) fn find_departures(&self, is_listed: impl Fn(RelayIndex) -> bool) -> Departures {
+    pub(super) fn find_departures(
+        &self,
+        is_listed: impl Fn(RelayIndex) -> bool,
+        is_silent: impl Fn(RelayIndex) -> bool,
+    ) -> Departures {
         if self.progress.is_closed {
             return Departures::default();
         }
         let is_listed = |relay| self.has_final_response(relay) || is_listed(relay);
         // The creation time of the mailbox is from an uncorrected clock, and so excludes no departure.
         let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
-        find_departures(&self.directory, &self.placement, is_listed, put_opening)
+        find_departures(&self.directory, &self.placement, is_listed, is_silent, put_opening)
     }
 
     /// Returns whether there is nothing to send.
@@ -331,7 +335,7 @@ impl Plan {
         if plan.list_former_members().any(|relay| !plan.progress.final_relays.contains(&relay)) {
             plan.progress.clear_final_responses(plan.get_put_cutoff());
         }
-        plan.departures = plan.find_departures(|_| false);
+        plan.departures = plan.find_departures(|_| false, |_| false);
         Ok(Some(plan))
     }
 

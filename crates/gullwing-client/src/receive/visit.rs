@@ -31,7 +31,7 @@ use self::paging::{PAGING_WINDOW, Pager};
 use self::source::{Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
-use super::departures::Departures;
+use super::departures::{Departures, has_just_returned};
 use super::epoch_order::EpochOrder;
 use super::plan::{Plan, Scope};
 use super::poll_gate::MAX_SERIAL_WAIT;
@@ -470,10 +470,18 @@ impl<'a> Visit<'a> {
 
     fn find_departures_except(&self, predicate: impl Fn(&Source) -> bool) -> Departures {
         let sources = self.sources.iter().filter(|source| !source.is_candidate && predicate(source));
-        match sources.clone().next() {
-            Some(_) => self.plan.find_departures(|relay| sources.clone().any(|source| source.relay == relay)),
-            None => self.plan.departures,
+        let directory = &self.plan.directory;
+        let silent_sources = self.sources.iter().filter(|source| {
+            !(source.state == SourceState::Unqueried || source.is_deferred() || source.is_finished())
+                && directory.get_relay(source.relay).is_some_and(|entry| has_just_returned(directory, entry))
+        });
+        if sources.clone().chain(silent_sources.clone()).next().is_none() {
+            return self.plan.departures;
         }
+        self.plan.find_departures(
+            |relay| sources.clone().any(|source| source.relay == relay),
+            |relay| silent_sources.clone().any(|source| source.relay == relay),
+        )
     }
 
     /// Returns whether inactive members may hide a message, whatever the deferred ones answer.

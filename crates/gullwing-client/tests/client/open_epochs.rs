@@ -110,3 +110,15 @@ async fn no_rapid_sequence_of_polls_outages_and_repairs_hides_a_message() {
         assert_eq!(bob.list_received_texts(), ["hello"], "seed={seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "silent members of an old epoch delayed a new message")]
+async fn silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
+    let (network, alice, bob) = create_conversation();
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    alice.save_text("bob", "hello").await;
+    network.set_silent_relays(&get_placement(&network, &bob).preference_list[..3]);
+    timeout(Duration::from_secs(3), bob.run_poll(Full)).await.ok();
+    assert_eq!(bob.list_received_texts(), ["hello"], "silent members of an old epoch delayed a new message");
+}

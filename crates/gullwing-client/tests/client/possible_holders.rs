@@ -540,6 +540,7 @@ async fn finds_fragments_that_were_repaired_at_deferred_relays_with_a_final_resp
         sleep(DAY).await;
         network.set_silent_relays(&holders);
         let directory = network.publish_directory(&holders);
+        bob.import_directory(&directory.encode_file()).unwrap();
         assert!(bob.run_poll(Immediate).await.retry_deadline.is_some());
         let address = links[mailbox_index].keys.derive_address(&bob.network_id(), FIRST_EPOCH);
         let group = compute_placement_group(FIRST_EPOCH, &address, network.genesis.parameters.group_count);
@@ -547,7 +548,7 @@ async fn finds_fragments_that_were_repaired_at_deferred_relays_with_a_final_resp
         bob.suspend();
         for &holder in holders[..3].iter().cycle().take(6) {
             sleep(HOUR).await;
-            network.publish_directory(&[holder]);
+            bob.import_directory(&network.publish_directory(&[holder]).encode_file()).unwrap();
         }
         bob.run_poll(Full).await;
         assert_eq!(bob.list_received_texts(), ["hello"], "mailbox_index={mailbox_index}");
@@ -574,5 +575,20 @@ async fn holders_that_return_briefly_or_without_their_disks_hide_no_joint_depart
         });
         bob.import_directory(&directory.encode_file()).unwrap();
         assert!(!bob.run_poll(Full).await.is_complete, "wiped_count={wiped_count}, flapping_count={flapping_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_has_just_returned_ends_a_joint_departure_only_if_it_answers() {
+    for is_silent in [true, false] {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        network.publish_directory(&holders);
+        sleep(HOUR).await;
+        network.lock().nodes.fragments.retain(|relay, _| !holders[..2].contains(relay));
+        network.publish_directory(&holders[..3]);
+        network.set_silent_relays(&holders[if is_silent { 2 } else { 3 }..]);
+        let report = bob.run_poll(Full).await;
+        assert_eq!((report.is_complete, report.pending.is_empty()), (!is_silent, is_silent));
     }
 }
