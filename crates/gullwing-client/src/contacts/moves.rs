@@ -343,11 +343,6 @@ impl MoveProof {
                 FORMER_MAILBOXES.put(transaction, &source_id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
                 return contact.replace_keys(transaction, self.keys, Some(self.departure), events).map(|()| true);
             }
-            Some((contact, former))
-                if contact.link.keys != self.keys && self.is_superseded_version_1_move(transaction, &former)? =>
-            {
-                return Ok(true);
-            }
             // A named contact has reached this mailbox after a stranger that has left it, so it makes the same move.
             Some((stranger, _)) if stranger.is_stranger && !contacts.is_empty() => {}
             Some((contact, former)) if contact.has_had_mailbox(target_id) => {
@@ -512,16 +507,6 @@ impl MoveProof {
         let later_endpoint = stranger.as_ref().map(ContactRecord::get_reply_endpoint);
         let later_endpoint = later_endpoint.filter(|other| other.last_written_at > endpoint.last_written_at);
         Ok(is_trusted && later_endpoint.unwrap_or(endpoint).mailboxes.contains(&mailbox_id))
-    }
-
-    fn is_superseded_version_1_move(
-        &self,
-        transaction: &mut dyn Transaction,
-        former: &FormerMailbox,
-    ) -> Result<bool, StoreError> {
-        let followed_time = former.departures.first().and_then(|first| first.version_1_time);
-        Ok(self.departure.version_1_time.zip(followed_time).is_some_and(|(time, followed_time)| time < followed_time)
-            && AWAITS_VERSION_1_MESSAGES.contains(transaction, &())?)
     }
 
     fn is_later_version_1_move(

@@ -126,6 +126,7 @@ async fn follows_the_second_of_two_moves_that_a_version_1_contact_began() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the superseded move was not ignored: changes=[Moved, Moved, Conflict]")]
 async fn ignores_a_superseded_version_1_move_that_is_opened_last() {
     let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
     fs::copy(get_fixture_path("client-v1.db"), directory.path().join("client.db")).unwrap();
@@ -143,5 +144,40 @@ async fn ignores_a_superseded_version_1_move_that_is_opened_last() {
     network.set_storage_fault(&[], StorageFault::RefusesAcknowledgements);
     network.publish_directory(&[]);
     assert!(bob.run_poll(Full).await.is_complete);
-    assert_eq!((list_changes(&events), get_contact(&bob, "alice").link), (vec![Moved], link));
+    let changes = list_changes(&events);
+    assert!(changes == [Moved], "the superseded move was not ignored: changes={changes:?}");
+    assert_eq!(get_contact(&bob, "alice").link, link);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no conflict: is_thief_opened_last=true, changes=[Moved, Moved]")]
+async fn a_later_version_1_move_of_a_thief_is_a_conflict_in_either_order() {
+    for is_thief_opened_last in [false, true] {
+        let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+        fs::copy(get_fixture_path("client-v1.db"), directory.path().join("client.db")).unwrap();
+        let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+        let thief = alice.copy_identity(3);
+        let [link, thief_link] = [&alice, &thief].map(|user| user.create_mailbox("second").unwrap());
+        assert_ne!(link, thief_link);
+        let (events, start_time) = (bob.record_events(), network.get_time());
+        let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
+        network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
+        let mut notices = [(1, &alice, start_time - HOUR), (2, &thief, start_time)];
+        if !is_thief_opened_last {
+            notices.reverse();
+        }
+        for (index, sender, time) in notices {
+            let (seed, coding) = (MessageSeed([index; 16]), network.genesis.parameters.coding);
+            let part = split_message(seed, MessageKind::Control, time, &[], coding).unwrap().remove(0);
+            let secrets = read_stored_keys(sender);
+            store_part_from(&network, (&secrets[1].0, Some(&secrets[0].0)), &bob, "second", &part, 5);
+            bob.run_poll(Full).await;
+        }
+        network.set_storage_fault(&[], StorageFault::RefusesAcknowledgements);
+        network.publish_directory(&[]);
+        assert!(bob.run_poll(Full).await.is_complete);
+        let (contact, changes) = (get_contact(&bob, "alice"), list_changes(&events));
+        assert!(contact.has_conflict, "no conflict: is_thief_opened_last={is_thief_opened_last}, changes={changes:?}");
+        assert_eq!(contact.link, link);
+    }
 }
