@@ -1308,6 +1308,32 @@ async fn a_lost_phone_that_returns_with_other_move_counts_is_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "no conflict: thief_mailbox=travel")]
+async fn a_lost_phone_that_moves_to_a_former_mailbox_is_a_conflict() {
+    for thief_mailbox in ["thief", "travel"] {
+        let (network, alice, phone) = create_mutual_contacts();
+        for mailbox in ["travel", "work"] {
+            move_to_mailbox(&phone, mailbox).await;
+            alice.run_poll(Full).await;
+            alice.save_text("bob", "acknowledges the move").await;
+            phone.run_poll(Full).await;
+        }
+        let bob = phone.copy_identity(3);
+        let link = retire_mailbox(&bob, "work", "new").await;
+        network.publish_directory(&[]);
+        assert!(alice.run_poll(Full).await.is_complete);
+        move_to_mailbox(&phone, thief_mailbox).await;
+        phone.save_text("alice", "thief").await;
+        network.publish_directory(&[]);
+        assert!(alice.run_poll(Full).await.is_complete);
+        let contact = get_contact(&alice, "bob");
+        assert_eq!(contact.link, link);
+        assert_ne!(find_sender(&alice, "thief").unwrap(), "bob");
+        assert!(contact.has_conflict, "no conflict: thief_mailbox={thief_mailbox}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_return_before_the_move_of_a_restored_backup_is_no_conflict() {
     let (network, alice, bob) = create_mutual_contacts();
     let (restored, mut envelopes) = (bob.copy_identity(3), Vec::new());
