@@ -130,7 +130,25 @@ impl TestCommittee {
 #[test]
 fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     // A mailbox starts at the genesis's epoch, and a poll around the expiry of an unread address is incomplete.
-    let mut committee = TestCommittee::start("30");
+    replace_every_founder("30", |committee, alice, bob| {
+        alice.send_text("bob", "after the change");
+        assert_eq!(bob.receive_texts(), ["after the change"]);
+        // Carol has only the genesis, and Dave needs tokens from the issuer that was offline.
+        let (carol, dave) =
+            (committee.network.create_client_with_options("carol", &[]), committee.network.create_client("dave"));
+        dave.add_contact(&carol);
+        dave.send_text("carol", "after the change");
+        assert_eq!(carol.receive_texts(), ["after the change"]);
+    });
+}
+
+#[test]
+fn every_founder_is_replaced_across_settlements_and_the_expiry_of_tokens() {
+    replace_every_founder("2", |committee, alice, bob| committee.assert_deliveries(alice, bob, "after the change"));
+}
+
+fn replace_every_founder(epoch_seconds: &str, assert_deliveries: fn(&mut TestCommittee, &TestClient, &TestClient)) {
+    let mut committee = TestCommittee::start(epoch_seconds);
     let (alice, bob) = committee.network.create_contacts();
     let offline_ids = [Role::Relay, Role::Issuer].map(|role| committee.network.list_ids(role)[0]);
     committee.network.kill_nodes(&offline_ids);
@@ -158,14 +176,7 @@ fn every_founder_is_replaced_and_nodes_that_were_offline_follow() {
     wait_until("the new committee reaches every relay", || {
         committee.read_ledger("relays").iter().all(|relay| relay["reachable_vote_count"] == 4)
     });
-    alice.send_text("bob", "after the change");
-    assert_eq!(bob.receive_texts(), ["after the change"]);
-    // Carol has only the genesis, and Dave needs tokens from the issuer that was offline.
-    let (carol, dave) =
-        (committee.network.create_client_with_options("carol", &[]), committee.network.create_client("dave"));
-    dave.add_contact(&carol);
-    dave.send_text("carol", "after the change");
-    assert_eq!(carol.receive_texts(), ["after the change"]);
+    assert_deliveries(&mut committee, &alice, &bob);
     committee.assert_no_equivocation(&[4, 5, 6, 7]);
     committee.assert_supply_is_conserved();
 
