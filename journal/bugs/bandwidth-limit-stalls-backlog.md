@@ -1,7 +1,9 @@
-# A low bandwidth limit stalls a backlog of long messages (open)
+# A low bandwidth limit stalled a backlog of long messages
 
 - Found by: a model tester.
-- Symptom: with relays limited to 256 KiB/s and four waiting messages of 60 kB, up to 12 `receive` commands in a row exited with 3 and delivered nothing. With the default limit again, all arrived.
-- Probable cause, not traced: the parts of an unfinished message stay at the relays, and a poll resumes only from the first of the ranges that it lists at once. Each poll then fetches mostly the same parts before refusals end it.
-- No fix was tried. One that remains is to store the progress of every range.
-- Test: `polls_that_each_get_25_pages_add_up_to_four_long_messages` is expected to fail. With 45 pages per poll, three polls sufficed.
+- Symptom: With relays limited to 256 KiB/s and four waiting messages of 60 kB, up to 12 `receive` commands in a row exited with 3 and delivered nothing.
+- Cause: The parts of an unfinished message stay at the relays, and a cursor lets the next poll skip them. It follows the k-th most advanced relay. In a full poll, the relays without fragments finish at once, so it stayed at the start.
+- Failed attempt: Listing a resumed mailbox as one range changed nothing, because no listing was resumed.
+- Fix: While k relays are unfinished, those that finished without a backlog do not count.
+- Cost: A resumed poll lists the rest of the mailbox before it lists the whole.
+- Test: `polls_that_each_get_25_pages_add_up_to_four_long_messages` failed without the fix.

@@ -358,7 +358,6 @@ async fn assert_polls_send_outbox(modes: &[PollMode]) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the interrupted polls do not add up")]
 async fn polls_that_each_get_25_pages_add_up_to_four_long_messages() {
     let (network, alice, bob) = create_conversation();
     for _ in 0..4 {

@@ -8,7 +8,7 @@ use itertools::Itertools as _;
 
 use super::Visit;
 use super::paging::Pager;
-use super::source::SourceState;
+use super::source::{Source, SourceState};
 use crate::receive::withheld_parts::LISTING_CURSORS;
 use crate::store::{StoreError, Transaction};
 
@@ -36,7 +36,13 @@ impl Visit<'_> {
 
     /// Returns where the k-th most advanced source should resume, which is the start once it has reached the end.
     pub(super) fn compute_cursor(&self) -> TokenPrefix {
-        let asked_sources = self.sources.iter().filter(|source| source.state == SourceState::Asked);
+        // A relay that has no backlog reaches the end at once, which says nothing about the holders of one.
+        let is_unfinished = |source: &Source| !source.is_finished() && (source.has_backlog || source.is_responsive());
+        let has_unfinished_holders = self.count_sources(is_unfinished) >= self.plan.coding().required_count.into();
+        let asked_sources = self.sources.iter().filter(|source| {
+            source.state == SourceState::Asked
+                && !(has_unfinished_holders && source.is_finished() && !source.has_backlog)
+        });
         let mut sources = asked_sources.sorted_by_key(|source| {
             std::cmp::Reverse(source.ranges.first().map_or(TokenPrefix([u8::MAX; _]), |range| range.start))
         });
