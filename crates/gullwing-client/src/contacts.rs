@@ -42,8 +42,9 @@ use crate::{Client, ClientError, ContactChangeReason};
 /// The mailboxes of contacts that were removed while they were blocked.
 const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::new("blocked_mailboxes");
 
-/// The epoch in which a contact's notice to a former local mailbox was last answered, by the target of its move.
-pub(crate) const ANSWERED_NOTICES: Table<(ContactId, MailboxId), Epoch> = Table::new("answered_notices");
+/// The epoch in which a contact's notice to a former local mailbox was last answered, by that mailbox and the target of
+/// its move.
+pub(crate) const ANSWERED_NOTICES: Table<(ContactId, [MailboxId; 2]), Epoch> = Table::new("answered_notices");
 
 pub(crate) const BACKUP_TABLES: &[&str] = &[
     CONTACTS.name(),

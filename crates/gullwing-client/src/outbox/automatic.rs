@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gullwing_protocol::message::MessageKind;
 use gullwing_protocol::message::{MessageId, MessageSeed};
 use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
@@ -94,9 +95,10 @@ pub(crate) fn repeat_acknowledged_notice(
     {
         return Ok(());
     }
-    // The answer can itself arrive in a former mailbox of the contact, and be answered there.
-    if !is_latest_message {
-        let (key, epoch) = ((contact.id, (&arrival.envelope.sender).into()), client.router().get_current_epoch());
+    // The answer can itself arrive in a former mailbox of the contact, and be answered there. It is never content.
+    if !is_latest_message && arrival.envelope.part.kind != MessageKind::Content {
+        let key = (contact.id, [arrival.mailbox_id, (&arrival.envelope.sender).into()]);
+        let epoch = client.router().get_current_epoch();
         if ANSWERED_NOTICES.get(transaction, &key)? == Some(epoch) {
             return Ok(());
         }

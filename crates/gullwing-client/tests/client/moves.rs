@@ -795,3 +795,69 @@ async fn notices_to_two_former_mailboxes_are_answered_once_each() {
     }
     assert_eq!(events.map(|events| events.try_iter().filter(|event| matches!(event, Event::Saved(_))).count()), [1, 1]);
 }
+
+/// Alice moves after Bob's backup. He retires his lost phone's mailbox, and that phone fetches her answer.
+async fn check_answer_that_lost_phone_fetches(sends_messages: bool) {
+    let (network, alice, phone) = create_mutual_contacts();
+    let bob = phone.copy_identity(3);
+    retire_mailbox(&alice, "default", "second").await;
+    phone.run_poll(Full).await;
+    phone.save_text("alice", "acknowledges the move").await;
+    alice.run_poll(Full).await;
+    sleep(HOUR).await;
+    network.publish_directory(&[]);
+    let link = retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    send_delayed_messages(&alice).await;
+    phone.run_poll(Full).await;
+    // The first message gets a second answer, and the second carries the proof to Alice's current mailbox.
+    for _ in 0..2 {
+        if sends_messages {
+            bob.save_text("alice", "from the new phone").await;
+        }
+        for user in [&alice, &bob] {
+            user.run_poll(Full).await;
+            send_delayed_messages(user).await;
+        }
+    }
+    alice.run_poll(Full).await;
+    assert!(get_contact(&alice, "bob").link == link, "the contact kept the lost phone's link");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_to_a_former_mailbox_is_answered_after_the_lost_phone_has_fetched_the_first_answer() {
+    check_answer_that_lost_phone_fetches(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the contact kept the lost phone's link")]
+async fn a_notice_reaches_a_contact_whose_answer_the_lost_phone_has_fetched() {
+    check_answer_that_lost_phone_fetches(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_notices_of_one_move_are_answered_at_each_former_mailbox() {
+    let (network, alice, phone) = create_mutual_contacts();
+    phone.add_contact("tips", &alice.create_mailbox("tips").unwrap()).unwrap();
+    let moves = [("alice", "default", "second"), ("tips", "tips", "third")];
+    for (name, ..) in moves {
+        phone.save_text(name, "before the backup").await;
+    }
+    alice.run_poll(Full).await;
+    let bob = phone.copy_identity(3);
+    for (name, mailbox, successor) in moves {
+        retire_mailbox(&alice, mailbox, successor).await;
+        phone.run_poll(Full).await;
+        phone.save_text(name, "acknowledges the move").await;
+        alice.run_poll(Full).await;
+    }
+    sleep(HOUR).await;
+    network.publish_directory(&[]);
+    retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    send_delayed_messages(&alice).await;
+    bob.run_poll(Full).await;
+    for (name, _, successor) in moves {
+        assert!(get_contact(&bob, name).link == alice.get_link(Some(successor)).unwrap(), "{name} has an old link");
+    }
+}
