@@ -18,3 +18,5 @@ members, so letting the four repair would stop the five, and with them some repa
 
 **Tests.** `two_colluding_operators_cannot_block_a_repair` and
 `repairs_without_validators_after_half_of_the_members_leave_together`, both expected to fail.
+
+Cost: None: the bug is open.

@@ -6,3 +6,4 @@
 - Rejected: waiting for the next round. In that time a thief's backdated notice would replace the owner's move, even if no push is lost. That was the failed attempt of [follower-never-concludes-moves](follower-never-concludes-moves.md).
 - Untried: waiting for the next round, and dating a pushed notice by its arrival.
 - Test: `epoch_order::a_follower_that_gets_no_push_of_the_earlier_move_follows_it`, expected to fail.
+- Cost: None: the bug is open.

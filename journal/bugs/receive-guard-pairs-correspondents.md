@@ -18,3 +18,5 @@ cover then caused 18 fetches and a message 16, because a message's fragments are
 A fetch fixes its cover when it is sealed, and a relay adds the messages that it has when the fetch arrives. A guard can withhold a fetch, forward the client's retry, which asks for the
 same cover, and release the first later. If the later page is longer, a real message has arrived. The client takes no part in that, so no rule of the client prevents it. The relays would have
 to schedule, store and delete cover like messages, which is storage without a token.
+
+Cost: None: the bug is open.

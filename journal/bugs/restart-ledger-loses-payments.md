@@ -8,3 +8,5 @@
 A restart can go back to the start of the term, so receipts would have to stay until the next resharing. That was assessed on paper only. It keeps manifests for up
 to 26 epochs instead of 19, and a retired relay would have to run `relay claim` again. The audit also needs the placement history of that epoch, which the imported
 directory has pruned, so the restart block would have to merge two directories. The validators can `grant` the amount from the treasury, which received it.
+
+Cost: None: the bug is open.

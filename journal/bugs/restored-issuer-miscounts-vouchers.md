@@ -37,3 +37,5 @@ Expected-to-fail test: `keeps_a_voucher_spent_after_a_restore_that_precedes_the_
 
 Withholding the lost debits from every voucher is what L13 promises. Sparing the others needs a count per voucher on the ledger. Its length would
 show how many vouchers are in use, unless it is padded to all of them: 48 MB every 30 s at four million.
+
+Cost: The fixed part makes a shutdown take up to 30 s longer.

@@ -6,3 +6,4 @@
 - Failed attempt: ignoring the earlier notice until the first complete poll after the upgrade removed the false `conflict`. It was undone, because a thief's later notice was then followed without a `conflict` in both orders instead of [one](upgrade-follows-later-move-of-thief.md).
 - Open: the notices of one device's two moves look like those of an owner and its thief, so no rule on the notices alone fixes both bugs.
 - Test: `fixtures::ignores_a_superseded_version_1_move_that_is_opened_last` is expected to fail.
+- Cost: None: the bug is open.
