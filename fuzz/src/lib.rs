@@ -3,6 +3,9 @@
 //! The source files of private decoders are compiled as modules of this crate, so the shipped code needs no entry point
 //! for fuzzing. The imports below resolve the `crate::` paths in those files.
 
+// `cargo test --lib` overrides `test = false`, and the unit tests of those files compile only in their own crates.
+#![cfg(not(test))]
+
 mod client;
 mod environment;
 mod samples;
