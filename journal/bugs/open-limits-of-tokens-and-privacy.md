@@ -13,7 +13,6 @@ Model reviews found these. Each test is expected to fail. A row or entry that na
 | A small issuer's key links addresses | A relay needs the key to verify the token and to be paid. Hiding it needs a proof of one among all issuers' keys, which is another token scheme | `the_issuer_key_of_a_single_sender_does_not_link_two_addresses` |
 | An active guard recognizes cover | See [its entry](receive-guard-pairs-correspondents.md) | `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message` |
 | Three false delays throttle a guard | A relay can also really delay its status, so nothing disproves a report. An attempt with a median of seven passed the test, but only moves the bound to four liars, and failed two tests because it reacts later to overload | `three_false_reports_do_not_raise_the_delay` |
-| Probes on many connections exceed the bandwidth limit | See [its entry](refusals-exceed-bandwidth-limit.md) | `a_flood_of_probes_on_many_connections_gets_no_more_than_the_bandwidth_limit` |
 | Repeated floods unlist a relay for days | To a validator it looks like a relay that forwards only while it is unlisted, which the growing exclusion exists to stop | `lists_a_relay_again_soon_after_a_second_flood` |
 | A guard recognizes probes | It sees every connection's address. Only a proxy that clients use too hides a validator's | `unlists_a_guard_that_serves_only_the_address_of_the_probes` |
 

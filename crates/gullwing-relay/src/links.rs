@@ -58,6 +58,8 @@ const CLIENT_BURST_CELL_COUNT: u64 = 8_000;
 const CLIENT_BANDWIDTH_DIVISOR: u64 = 4;
 /// The responses to all clients that have exceeded a limit may use the bandwidth limit divided by this.
 const REFUSAL_BANDWIDTH_DIVISOR: u64 = 16;
+/// A client's probes beyond this rate and burst yield to those of other clients.
+const CLIENT_PROBES_PER_SECOND: u64 = 4;
 
 /// Names one link for the life of the process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,6 +88,7 @@ struct LinkEntry {
     client_budget: TokenBucket,
     /// The bytes of a client's requests and of their responses.
     client_bandwidth: TokenBucket,
+    probe_budget: TokenBucket,
 }
 
 /// The table of links. Dropping it closes them.
@@ -125,6 +128,8 @@ pub(crate) struct Links {
     shared_cell_count: usize,
     bandwidth: TokenBucket,
     refusal_bandwidth: TokenBucket,
+    /// For the statuses of all clients. With `refusal_bandwidth`, it adds up to the bandwidth limit.
+    status_bandwidth: TokenBucket,
     client_bytes_per_second: u64,
     metrics: Arc<Metrics>,
     listener: AbortOnDropHandle<()>,
@@ -149,6 +154,7 @@ impl Links {
         let (link_sender, accepted_links) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let bytes_per_second = config.bandwidth_limit_per_second.as_u64();
         let refusal_bytes_per_second = bytes_per_second / REFUSAL_BANDWIDTH_DIVISOR;
+        let status_bytes_per_second = bytes_per_second - refusal_bytes_per_second;
         let ready_links = Arc::<ReadyQueue>::default();
         let listener_waker = ready_links.create_waker(LinkId::LISTENER);
         listener_waker.wake_by_ref();
@@ -182,6 +188,7 @@ impl Links {
             shared_cell_count: 0,
             bandwidth: TokenBucket::new(bytes_per_second, bytes_per_second),
             refusal_bandwidth: TokenBucket::new(refusal_bytes_per_second, refusal_bytes_per_second),
+            status_bandwidth: TokenBucket::new(status_bytes_per_second, status_bytes_per_second),
             client_bytes_per_second: bytes_per_second / CLIENT_BANDWIDTH_DIVISOR,
             metrics,
         }
@@ -211,9 +218,12 @@ impl Links {
             self.evict_link();
         }
         let client_budget = TokenBucket::new(CLIENT_CELLS_PER_SECOND, CLIENT_BURST_CELL_COUNT);
+        let probe_budget = TokenBucket::new(CLIENT_PROBES_PER_SECOND, CLIENT_PROBES_PER_SECOND);
         let client_bandwidth = TokenBucket::new(self.client_bytes_per_second, self.client_bytes_per_second);
-        self.entries
-            .insert(id, LinkEntry { peer, connection, received_at: Instant::now(), client_budget, client_bandwidth });
+        self.entries.insert(
+            id,
+            LinkEntry { peer, connection, received_at: Instant::now(), client_budget, client_bandwidth, probe_budget },
+        );
     }
 
     /// Closes the link that has been idle for longest, sparing nodes while there is a client.

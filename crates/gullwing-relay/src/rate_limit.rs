@@ -43,6 +43,11 @@ impl TokenBucket {
         self.balance = self.balance.max(-self.capacity);
     }
 
+    /// Returns whether at least half of the capacity was left after the last refill and spending.
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.balance >= self.capacity / 2.0
+    }
+
     /// Returns the tokens that were left after the last refill and spending.
     pub(crate) fn count_tokens(&self) -> usize {
         self.balance as usize

@@ -56,7 +56,7 @@ impl EventLoop {
             (Ok(Cell::StatusRequest), _) => {
                 // A relay that probes on a link has missed a response, so the datagrams to it may be lost.
                 peer.inspect(|peer| links.suspend_sessions(peer));
-                self.send_status(link);
+                self.send_status(link, peer.is_some());
             }
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
@@ -97,10 +97,10 @@ impl EventLoop {
         }
     }
 
-    fn send_status(&mut self, link: LinkId) {
+    fn send_status(&mut self, link: LinkId, is_node: bool) {
         let RelayContext { status_source, links, now, .. } = &mut self.context;
         if links.admit_client_cells(link, 1, *now) {
-            links.send_status(link, status_source.build_status(), *now);
+            links.send_status(link, status_source.build_status(), is_node, *now);
         }
     }
 

@@ -102,14 +102,18 @@ impl Links {
         }
     }
 
-    /// Sends `status` on link `id`. Other clients cannot make it drop one that the link's own share covers, because
-    /// the relay would then appear to be down.
-    pub(crate) fn send_status(&mut self, id: LinkId, status: Cell, now: Instant) {
-        if self.entries.get_mut(&id).is_some_and(|entry| entry.client_bandwidth.try_spend_tokens(0, now)) {
-            self.send_on_link(id, status);
-        } else {
-            self.send_refusal(id, status, now);
-        }
+    /// Sends `status` on link `id`. Without it the relay appears to be down, so a client that probes at the usual rate
+    /// loses one only if such statuses alone fill the bandwidth limit, and a node only beyond its own share.
+    pub(crate) fn send_status(&mut self, id: LinkId, status: Cell, is_node: bool, now: Instant) {
+        let bandwidth = &mut self.status_bandwidth;
+        let is_admitted = self.entries.get_mut(&id).is_some_and(|entry| {
+            entry.client_bandwidth.try_spend_tokens(0, now)
+                && (is_node
+                    || (bandwidth.try_spend_tokens(0, now)
+                        && (entry.probe_budget.try_spend_tokens(1, now) || bandwidth.is_half_full())
+                        && bandwidth.try_spend_tokens(status.encode().len(), now)))
+        });
+        if is_admitted { self.send_on_link(id, status) } else { self.send_refusal(id, status, now) }
     }
 
     /// Returns the number of further cells that the send queue for `node` and the bandwidth limit can take.

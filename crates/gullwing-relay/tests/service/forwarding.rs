@@ -213,9 +213,27 @@ async fn a_flood_of_probes_on_one_connection_gets_no_more_than_the_bandwidth_lim
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the responses exceed the bandwidth limit")]
 async fn a_flood_of_probes_on_many_connections_gets_no_more_than_the_bandwidth_limit() {
-    assert_flood_is_limited(20, |_| Cell::StatusRequest).await;
+    for connection_count in [20, 1000] {
+        assert_flood_is_limited(connection_count, |_| Cell::StatusRequest).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_probes_at_the_usual_rate_gets_every_status_during_a_flood() {
+    let mut network = TestNetwork::start().await;
+    let guard = network.target.get_forwarders(Direction::Send)[0].clone();
+    network.restart_relay(&guard, |inputs| inputs.config.bandwidth_limit_per_second = ByteSize::kib(8)).await;
+    let mut links = join_all((0..21).map(|_| connect_relay(&network.target.network, &guard))).await;
+    for _ in 0..10 {
+        for link in &mut links[1..] {
+            for _ in 0..50 {
+                link.sink.send(Cell::StatusRequest.encode()).await.unwrap();
+            }
+        }
+        assert!(matches!(exchange_cell(&mut links[0], Cell::StatusRequest).await, Some(Cell::Status { .. })));
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
 }
 
 /// Sends a guard 4,000 cells at once, divided among `connection_count` connections. `build_cell` gets its index.
