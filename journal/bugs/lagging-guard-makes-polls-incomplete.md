@@ -7,4 +7,10 @@
 - Rejected: an earlier comparison at the send guards, which would show both of them the time of each poll. A guard can already cause a connection to its spare, by being late.
 - Cost: one more connection per such poll, also throughout an outage of the validators, and up to a quarter of the timeout if no spare responds. Routine polls and followers still compare only after 60 intervals. An overdue directory gives them no `retry_deadline`.
 - Tests: `a_poll_is_complete_although_the_directory_of_its_guard_lags_by_three_minutes`, `a_device_that_was_only_offline_asks_no_other_guard_for_the_directory`.
-- Open: the spare can lag too. `a_poll_is_complete_although_its_guard_and_the_spare_lag` is expected to fail.
+
+## The spare lags too
+
+- Fix: the poll asks a second spare, and the next poll with the same version asks the sample's other two guards.
+- Cost: during an outage of the validators, each such poll makes two further connections instead of one, and one write. Each of the four spares sees the time of every second poll.
+- Tests: `a_poll_is_complete_although_its_guard_and_the_spare_lag`, `two_polls_find_the_current_directory_at_any_guard_of_the_sample`.
+- Open: with three lagging guards one poll is incomplete, and with five all are (`the_first_poll_is_complete_although_three_guards_lag`). Whatever number of guards a poll asks, their lag looks like a partition, in which it must be incomplete.

@@ -5,6 +5,18 @@
 - Cause: a poll retries the outbox after its fetch or half its timeout, and allowed it only the rest. That was too short for the connection to a send guard.
 - Fix: a `Full` or `Immediate` poll allows its sends the whole timeout, confirmations included.
 - Cost: with a message that cannot be saved, such a poll takes up to half a timeout longer.
-- Open: a routine poll must return within its timeout, which may not cover two connections (`a_routine_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout`). Starting the send earlier would let it overtake a move's notice. Opening only its connection during the fetch was not tried.
-- Open: a timeout includes the connection, so at 25 s per connection the default `receive` fails (`polls_with_the_default_timeout_deliver_although_each_connection_takes_25_seconds`). Excluding it was not tried.
 - Test: `an_explicit_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout`.
+
+## Routine polls
+
+- Cause: a routine poll must return within its timeout, which did not cover two connections in sequence.
+- Fix: if no link is open after a sixteenth of the timeout, it dials the guards of its pending messages. Their puts still wait for the fetch, which may bring a move's notice: from the first link on, for half the timeout or three quarters of its rest.
+- Cost: if a connection takes over a third of the timeout, the fetch has less than half the timeout to bring a notice. A message that a notice redirects can need the other half's guards, and then waits for the next poll. The first half has seen a connection.
+- Tests: `a_routine_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout`, `a_routine_poll_with_slow_connections_opens_a_notice_before_it_sends_the_outbox`.
+
+## Connections that outlast the timeout
+
+- Cause: at 25 s per connection, the default `receive` ended before any connection, so no process ever stored that duration.
+- Fix: an explicit poll [extends its timeout](../../docs/routing.md#choosing-guards-and-middles) by the measured slowness, and waits for the first measurement. A sweep of all durations then showed that timeouts from before the measurement still counted: they moved a send to the other half, and paced its dials. The measurement now clears them.
+- Cost: behind a proxy that hangs, with `--tcp-only` on a silent network, or if all relays accept dials and stay silent, the default `receive` fails after about 65 s instead of 20 s.
+- Tests: `polls_with_the_default_timeout_deliver_although_each_connection_takes_25_seconds`, `the_first_explicit_poll_receives_and_sends_with_any_connection_time_below_a_minute`. `a_poll_without_any_connection_waits_for_a_bounded_time` bounds the cost.

@@ -112,6 +112,12 @@ impl DeviceNetwork {
         Duration::from_secs(self.connection_timeout_s)
     }
 
+    /// Returns whether no connection was completed since `start_time`, although the network may only be slow: a host
+    /// has accepted a dial, or a proxy can delay that.
+    pub fn may_be_slow(&self, start_time: Instant) -> bool {
+        self.connected_at < Some(start_time) && (self.has_proxy || self.measured_at >= Some(start_time))
+    }
+
     /// Returns the time after which a dial or a handshake is late.
     pub fn get_step_timeout(&self) -> Duration {
         let estimate = self.round_trip.smoothed();

@@ -110,6 +110,17 @@ impl LinkTable {
         self.network.get_connection_timeout() + extension.unwrap_or_default() * SAMPLE_LENGTH as u32
     }
 
+    /// Records a connection from `started_at` to `now`. If it shows that the connection timeout was too short, earlier
+    /// timeouts are cleared: they would otherwise move a send to the opposite half, or delay its dials.
+    pub fn record_connection(&mut self, started_at: Instant, now: Instant) {
+        let old_timeout = self.network.get_connection_timeout();
+        self.network.record_connection(started_at, now);
+        if (now - started_at).min(self.network.get_connection_timeout()) > old_timeout {
+            self.histories.values_mut().for_each(|history| history.failed_at = None);
+            self.dial_pacer.clear_timeout();
+        }
+    }
+
     pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
         self.histories.get(&guard)?.failed_at
     }

@@ -1,6 +1,7 @@
 //! One client's access to the network.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
@@ -23,7 +24,7 @@ use crate::directory::{DirectoryCache, load_directory};
 use crate::driver::{Shared, SharedOwner, spawn_task};
 use crate::error::RoutingError;
 use crate::exchange::Exchange;
-use crate::guard_link::Transport;
+use crate::guard_link::{GuardLink, Transport};
 use crate::guard_set::GuardSet;
 use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
@@ -267,6 +268,26 @@ impl Router {
         }
     }
 
+    /// Waits until a link to a guard for one of `directions` is open.
+    pub async fn wait_for_open_link(&self, directions: &[Direction]) {
+        let is_selected = |link: &GuardLink| link.opened_at.is_some() && directions.contains(&link.set.class.direction);
+        self.0.wait_until(|context| context.links.iter().any(is_selected)).await;
+    }
+
+    /// Returns by how much slow connections have raised the connection timeout above its minimum.
+    pub fn get_connection_allowance(&self) -> Duration {
+        let timeout = self.0.read_context(|context| context.links.network.get_connection_timeout());
+        timeout.saturating_sub(Timers::LINK_TIMEOUT)
+    }
+
+    /// If no connection was completed since `start_time`, waits for the dials with which a running recovery
+    /// distinguishes a slow network from a failed one.
+    pub async fn wait_for_connection_measurement(&self, start_time: Instant) {
+        self.0
+            .wait_until(|context| context.recovery_task.is_none() || !context.links.network.may_be_slow(start_time))
+            .await;
+    }
+
     /// Closes the open links to the classes that satisfy `is_selected`, unless an exchange, a probe or a directory
     /// download is using them.
     pub fn close_idle_links(&self, is_selected: impl Fn(OperatorClass) -> bool) {
@@ -309,9 +330,14 @@ impl Router {
         self.0.synchronize_in_class(self.select_class_outside_storage(other_epoch)).await
     }
 
-    /// Asks the spare of the guard of [`Self::synchronize_outside_storage`] for a newer directory.
-    pub async fn update_from_spare_guard(&self, other_epoch: Option<Epoch>) -> Result<(), RoutingError> {
-        self.0.update_from_spare_guard(self.select_class_outside_storage(other_epoch)).await
+    /// Asks up to two spares of the guard of [`Self::synchronize_outside_storage`] for a newer directory, while the
+    /// current one `is_overdue`.
+    pub async fn update_from_spare_guard(
+        &self,
+        other_epoch: Option<Epoch>,
+        is_overdue: impl Fn() -> bool,
+    ) -> Result<(), RoutingError> {
+        self.0.update_from_spare_guard(self.select_class_outside_storage(other_epoch), is_overdue).await
     }
 
     fn select_class_outside_storage(&self, other_epoch: Option<Epoch>) -> OperatorClass {

@@ -57,6 +57,11 @@ impl DialPacer {
     pub fn record_timeout(&mut self) {
         self.has_timeout = true;
     }
+
+    /// Ends the pacing until the next attempt times out.
+    pub fn clear_timeout(&mut self) {
+        self.has_timeout = false;
+    }
 }
 
 #[cfg(test)]

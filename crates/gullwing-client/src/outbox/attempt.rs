@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::Coding;
@@ -12,6 +13,7 @@ use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, Mes
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
+use itertools::Itertools as _;
 
 use super::submission::find_sent_message;
 use super::{
@@ -152,6 +154,20 @@ impl Client {
             body.map_or(0, |body| body.len()).div_ceil(self.parameters().coding.body_capacity()).max(1);
         let has_tokens = self.wallet().get_token_count()? >= envelope_count + notice_ids.len();
         Ok(if has_tokens { notice_ids } else { Vec::new() })
+    }
+
+    /// Connects to the guards that [`Client::retry_outbox`] would use now. Seals and sends nothing.
+    pub(crate) async fn connect_outbox_guards(&self) -> Result<(), StoreError> {
+        let halves = self.store().read(|transaction| {
+            let records = OUTBOX.list(transaction)?.into_iter().filter(|(_, record)| record.due_at.is_none());
+            // The attempt reports why a message cannot be prepared.
+            let messages = records.filter_map(|(id, _)| self.prepare_message(transaction, id).ok()?);
+            Ok::<_, StoreError>(Vec::from_iter(
+                messages.map(|message| message.sender.guard_half).unique_by(|half| half.0),
+            ))
+        })?;
+        join_all(halves.into_iter().map(|half| self.router().connect_for_send(half, false))).await;
+        Ok(())
     }
 
     /// Makes one attempt, and removes the message from the outbox if it is saved.

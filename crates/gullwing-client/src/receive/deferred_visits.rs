@@ -74,9 +74,15 @@ impl Client {
         matches!(result, Ok(Ok(())))
     }
 
-    /// Asks the spare of the guard of [`Self::synchronize_router`] for a newer directory, for at most `max_duration`.
-    pub(super) async fn update_from_spare_guard(&self, max_duration: Duration) -> Result<(), StoreError> {
-        let update = Box::pin(self.router().update_from_spare_guard(self.find_due_epoch()?));
+    /// Asks spares of the guard of [`Self::synchronize_router`] for a directory that was current at `started_at`, for
+    /// at most `max_duration`.
+    pub(super) async fn update_from_spare_guard(
+        &self,
+        started_at: Instant,
+        max_duration: Duration,
+    ) -> Result<(), StoreError> {
+        let is_overdue = || self.was_directory_overdue(started_at);
+        let update = Box::pin(self.router().update_from_spare_guard(self.find_due_epoch()?, is_overdue));
         if let Ok(Err(error)) = timeout(max_duration, update).await {
             tracing::debug!(%error, "polling with an overdue directory");
         }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::maybe_done;
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::time::{Epoch, Timestamp};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::cover::draw_exponential_delay;
 use super::deferral::redraw_due_times;
@@ -24,6 +25,9 @@ use crate::{Client, ClientError, incoming};
 /// The time from when a directory version is due until guards have it. It covers a block's delay, a view change and the
 /// clock tolerance.
 const PUBLICATION_MARGIN: Duration = Duration::from_secs(45);
+
+/// The most that slow connections add to the timeout of an explicit poll, as a multiple of that timeout.
+const MAX_CONNECTION_ALLOWANCE_FACTOR: u32 = 3;
 
 /// The rounds of a poll that share their deferred visits.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,15 +54,75 @@ impl Client {
     /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
     /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
     /// that [`PollMode::Full`] does not count that delay, and that only [`PollMode::Routine`] ends a visit before
-    /// `timeout` has passed without progress. The other modes also allow their sends the whole `timeout`.
+    /// `timeout` has passed without progress. The other modes also allow their sends the whole `timeout`, and extend it
+    /// by up to three times its length on a network whose connections are slow.
     ///
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
+        let max_allowance = if mode == PollMode::Routine {
+            Duration::ZERO
+        } else {
+            timeout.saturating_mul(MAX_CONNECTION_ALLOWANCE_FACTOR)
+        };
+        let get_timeout = || timeout.saturating_add(self.router().get_connection_allowance().min(max_allowance));
+        let (start_time, first_timeout) = (Instant::now(), get_timeout());
+        let mut report = self.receive_and_send(mode, first_timeout).await?;
+        if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
+            let measurement = self.router().wait_for_connection_measurement(start_time);
+            timeout_at(compute_deadline(max_allowance), measurement).await.ok();
+            if get_timeout() > first_timeout {
+                let missing = report.missing;
+                report = Box::pin(self.receive_and_send(mode, get_timeout())).await?;
+                report.missing.splice(..0, missing);
+            }
+        }
+        Ok(report)
+    }
+
+    /// Waits for `reception`, because a waiting notice of a move must redirect the pending messages before they go to
+    /// the former mailbox. Returns earlier if the outbox could otherwise not be sent within `timeout`.
+    async fn wait_for_notices(&self, reception: impl Future, mode: PollMode, timeout: Duration) {
+        let (deadline, send_time) = (compute_deadline(timeout), compute_deadline(timeout / 2));
+        let wait_for_send_time = async {
+            if mode != PollMode::Routine && !self.router().get_connection_allowance().is_zero() {
+                self.router().wait_for_open_link(&[Direction::Receive]).await;
+                return sleep_until(compute_deadline(timeout / 2)).await;
+            }
+            let wait_for_link = || self.router().wait_for_open_link(&[Direction::Receive, Direction::Send]);
+            if mode != PollMode::Routine || timeout_at(compute_deadline(timeout / 16), wait_for_link()).await.is_ok() {
+                return sleep_until(send_time).await;
+            }
+            // `timeout` may not cover two connections in sequence, so those of the sends are opened during the fetch.
+            let connect_guards = async {
+                if let Err(error) = Box::pin(self.connect_outbox_guards()).await {
+                    tracing::debug!(%error, "no send guard was dialed in advance");
+                }
+                std::future::pending().await
+            };
+            let wait_for_fetch = async {
+                timeout_at(deadline, wait_for_link()).await.ok();
+                let remaining_time = deadline.saturating_duration_since(Instant::now());
+                sleep_until(compute_deadline((remaining_time / 4 * 3).min(timeout / 2))).await;
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_fetch => {}
+                () = connect_guards => {}
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = reception => {}
+            () = wait_for_send_time => {}
+        }
+    }
+
+    /// Runs one attempt of [`Client::poll`].
+    async fn receive_and_send(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
         let deadline = compute_deadline(timeout);
         let mut reception = std::pin::pin!(maybe_done(self.receive_and_search_gaps(mode, timeout)));
-        // A waiting notice of a move must redirect the pending messages before they go to the former mailbox.
-        timeout_at(compute_deadline(timeout / 2), &mut reception).await.ok();
+        self.wait_for_notices(&mut reception, mode, timeout).await;
         // Each send needs a connection of its own, which can take as long as that of the fetch.
         let get_send_deadline = || if mode == PollMode::Routine { deadline } else { compute_deadline(timeout) };
         let outbox_timeout = get_send_deadline().saturating_duration_since(Instant::now());
@@ -189,7 +253,7 @@ impl Client {
             let is_synchronized =
                 !needs_synchronization || self.synchronize_router(limit.get_remaining_time() / 2).await;
             if is_synchronized && !is_routine && self.may_have_unknown_holders(started_at)? {
-                self.update_from_spare_guard(limit.get_remaining_time() / 4).await?;
+                self.update_from_spare_guard(started_at, limit.get_remaining_time() / 4).await?;
             }
             limit.record_download_progress(self.router());
             report.is_complete = is_synchronized || is_routine;
@@ -242,9 +306,13 @@ impl Client {
     /// Returns whether the directory was overdue at `started_at`, and a current one could list holders that no poll
     /// asks. The client cannot distinguish a partition from an outage of the validators.
     fn may_have_unknown_holders(&self, started_at: Instant) -> Result<bool, StoreError> {
-        let due_time = self.router().get_directory().timestamp() + self.parameters().directory_interval();
-        Ok(self.router().now() - started_at.elapsed() > due_time + PUBLICATION_MARGIN
+        Ok(self.was_directory_overdue(started_at)
             && load_plans(self, Purpose::Poll(PollMode::Full), |_| true)?.iter().any(Plan::may_have_unknown_holders))
+    }
+
+    pub(super) fn was_directory_overdue(&self, started_at: Instant) -> bool {
+        let due_time = self.router().get_directory().timestamp() + self.parameters().directory_interval();
+        self.router().now() - started_at.elapsed() > due_time + PUBLICATION_MARGIN
     }
 
     fn compute_retry_deadline(&self) -> Result<Timestamp, StoreError> {

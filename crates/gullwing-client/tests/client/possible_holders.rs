@@ -278,7 +278,6 @@ async fn a_poll_is_complete_although_the_directory_of_its_guard_lags_by_three_mi
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two lagging guards made the poll incomplete")]
 async fn a_poll_is_complete_although_its_guard_and_the_spare_lag() {
     let (network, _alice, bob) = create_conversation();
     let old_directory = network.lock().nodes.directory.clone();
@@ -293,6 +292,45 @@ async fn a_poll_is_complete_although_its_guard_and_the_spare_lag() {
     network.lock().faults.stale_directories = guards.map(|guard| (guard, old_directory.clone())).collect();
     network.publish_directory(&[]);
     assert!(bob.run_poll(Full).await.is_complete, "two lagging guards made the poll incomplete");
+}
+
+/// Makes the first `lagging_count` guards of a sample lag. Returns which of four polls, each by a new process, are
+/// complete.
+async fn poll_with_lagging_guards(lagging_count: usize) -> Vec<bool> {
+    let (network, _alice, bob) = create_conversation();
+    let old_directory = network.publish_directory(&[]);
+    bob.import_directory(&old_directory.encode_file()).unwrap();
+    sleep(Duration::from_mins(3)).await;
+    let run_polls = async || {
+        let mut results = Vec::new();
+        for seed in 0..4 {
+            let connection_count = network.lock().connections.len();
+            results.push(User::open(&network, bob.store.clone(), seed).run_poll(Full).await.is_complete);
+            assert!(network.lock().connections.len() <= connection_count + 3, "a poll dialed over three guards");
+        }
+        results
+    };
+    run_polls().await;
+    let guards = Vec::from_iter(itertools::Itertools::unique(network.lock().connections.iter().copied()));
+    assert_eq!(guards.len(), 5, "an outage of the validators must not enlarge the sample");
+    let lagging_guards = guards[..lagging_count].iter();
+    network.lock().faults.stale_directories = lagging_guards.map(|&guard| (guard, old_directory.clone())).collect();
+    network.publish_directory(&[]);
+    run_polls().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_polls_find_the_current_directory_at_any_guard_of_the_sample() {
+    for lagging_count in 0..5 {
+        let expected = [lagging_count < 3, true, true, true];
+        assert_eq!(poll_with_lagging_guards(lagging_count).await, expected, "lagging_count={lagging_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "three lagging guards made the poll incomplete")]
+async fn the_first_poll_is_complete_although_three_guards_lag() {
+    assert!(poll_with_lagging_guards(3).await[0], "three lagging guards made the poll incomplete");
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,10 +9,11 @@ use itertools::Itertools as _;
 use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
+use crate::moves::retire_mailbox;
 use crate::network::{DatagramDelivery, TestNetwork};
 use crate::receive::assert_acknowledged;
 use crate::storage::StorageFault;
-use crate::user::{User, create_conversation};
+use crate::user::{User, create_conversation, create_mutual_contacts};
 
 fn limit_link(network: &TestNetwork, bit_rate: u32, delay_ms: u64) {
     let faults = &mut network.lock().faults;
@@ -319,13 +320,11 @@ async fn an_explicit_poll_sends_the_outbox_although_each_connection_takes_over_h
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the poll has not sent the outbox")]
 async fn a_routine_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout() {
     assert_polls_send_outbox(&[PollMode::Routine]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no poll has outlasted its connection")]
 async fn polls_with_the_default_timeout_deliver_although_each_connection_takes_25_seconds() {
     let (network, alice, bob) = create_conversation();
     alice.save_text("bob", "text").await;
@@ -335,6 +334,71 @@ async fn polls_with_the_default_timeout_deliver_although_each_connection_takes_2
         User::open(&network, bob.store.clone(), seed).poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
     }
     assert_eq!(bob.list_received_texts(), ["text"], "no poll has outlasted its connection");
+}
+
+fn delay_handshakes(network: &TestNetwork, delay_s: u64) {
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, Duration::from_secs(delay_s))).collect();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_explicit_poll_receives_and_sends_with_any_connection_time_below_a_minute() {
+    let transports = [DatagramDelivery::Unsupported, DatagramDelivery::Complete];
+    for (datagrams, delay_s) in itertools::iproduct!(transports, (1..60).step_by(3)) {
+        let (network, alice, bob) = create_mutual_contacts();
+        alice.save_text("bob", "question").await;
+        bob.suspend();
+        bob.mint_tokens(1);
+        delay_handshakes(&network, delay_s);
+        network.lock().faults.datagrams = datagrams;
+        bob.send("alice", b"pending", Duration::ZERO).await.unwrap();
+        bob.suspend();
+        let bob = User::open(&network, bob.store.clone(), 3);
+        let report = bob.poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
+        let result = (report.delivered.len(), report.is_complete, bob.list_outbox().unwrap().len());
+        assert_eq!(result, (1, true, 0), "delay_s={delay_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_without_any_connection_waits_for_a_bounded_time() {
+    for (mode, timeout_s, max_duration_s) in
+        [(PollMode::Routine, 20, 20), (PollMode::Full, 8, 32), (PollMode::Full, 20, 66)]
+    {
+        let ((network, _alice, bob), started_at) = (create_conversation(), Instant::now());
+        delay_handshakes(&network, 1_000);
+        assert_eq!(bob.poll(mode, Duration::from_secs(timeout_s)).await.unwrap().answer_count, 0);
+        assert!(started_at.elapsed().as_secs() <= max_duration_s, "{mode:?}: duration={:?}", started_at.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_poll_with_slow_connections_opens_a_notice_before_it_sends_the_outbox() {
+    for delay_s in [2, 6, 9, 12, 15] {
+        let ((network, alice, thief), timeout) = (create_mutual_contacts(), Duration::from_secs(20));
+        let bob = thief.copy_identity(3);
+        alice.suspend();
+        delay_handshakes(&network, delay_s);
+        alice.run_poll(PollMode::Full).await;
+        alice.suspend();
+        alice.mint_tokens(2);
+        alice.send("bob", b"secret", Duration::ZERO).await.unwrap();
+        alice.suspend();
+        delay_handshakes(&network, 0);
+        retire_mailbox(&bob, "default", "new").await;
+        delay_handshakes(&network, delay_s);
+        limit_link(&network, 1_000_000, 200);
+        // The new mailbox can need the guards of the other half, which only the second poll dials in advance.
+        for _ in 0..2 {
+            let started_at = Instant::now();
+            alice.poll(PollMode::Routine, timeout).await.unwrap();
+            assert!(started_at.elapsed() <= timeout, "delay_s={delay_s}");
+            alice.suspend();
+        }
+        delay_handshakes(&network, 0);
+        assert_eq!(thief.receive_texts(PollMode::Full).await, [""; 0], "delay_s={delay_s}");
+        assert_eq!(bob.receive_texts(PollMode::Full).await, ["secret"], "delay_s={delay_s}");
+    }
 }
 
 /// Asserts that a poll of 20 s in each of `modes` saves a pending message, while each connection takes 12 s.

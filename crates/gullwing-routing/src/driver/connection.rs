@@ -43,7 +43,7 @@ impl Dialer<'_> {
         }
         let greeting = read_cell(&mut link.stream).await?;
         let received_at = self.shared.update_context(|context| {
-            context.links.network.record_connection(lookup_started_at, context.now);
+            context.links.record_connection(lookup_started_at, context.now);
             context.get_clock_reading()
         });
         if self.keeps_other_dials() {

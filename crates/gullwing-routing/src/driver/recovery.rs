@@ -109,7 +109,10 @@ impl Shared {
             self.network.dial_isolated(source.id, &source.address, protocol, self.derive_isolation_key(None)).await?;
         self.record_source_contact(source);
         let link = handshake.await?;
-        self.update_context(|context| context.links.network.record_connection(started_at, context.now));
+        self.update_context(|context| {
+            context.links.record_connection(started_at, context.now);
+            context.has_changed = true;
+        });
         save_changes(self);
         Ok((source, link))
     }

@@ -1,13 +1,19 @@
 //! Directory updates and clock correction through guards. No request waits for either.
 
 use futures::future::join_all;
-use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass};
+use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass, RelayIndex};
+use gullwing_runtime::store::Table;
 
 use super::shared::Shared;
 use crate::context::{Task, UpdateSources};
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
 use crate::guard_set::GuardSet;
+
+/// The directory version with which the first spares were asked, unless the remaining ones were asked since.
+const OVERDUE_VERSION: Table<(), Option<u64>> = Table::new("overdue_directory_version");
+/// The most spares that one poll asks for the directory. Each of them learns the time of that poll.
+const SPARE_QUERY_COUNT: usize = 2;
 
 impl Shared {
     /// Asks a guard of `class` for its status, and several if that leaves the clock or the directory in doubt.
@@ -64,13 +70,47 @@ impl Shared {
         self.update_from_guards(&statuses).await
     }
 
-    /// Takes the directory of the spare of the first working guard of `class`, if it is newer.
-    pub async fn update_from_spare_guard(&self, class: OperatorClass) -> Result<(), RoutingError> {
+    /// Asks up to [`SPARE_QUERY_COUNT`] spares of the first working guard of `class` in turn, while the directory
+    /// `is_overdue`. Calls with the same version alternate between the first spares and the remaining ones.
+    pub async fn update_from_spare_guard(
+        &self,
+        class: OperatorClass,
+        is_overdue: impl Fn() -> bool,
+    ) -> Result<(), RoutingError> {
         let set = GuardSet::new(class, self.read_context(|context| context.guard_half));
-        let link_id = self.wait_for_status(set, 1, |_, _| false).await?.link_id;
-        let guard = self.read_context(|context| context.links.get_link(link_id).map(|link| link.guard));
-        let guard = guard.ok_or(RoutingError::Timeout)?;
-        self.update_directory(self.wait_for_other_status(set, 1, &[guard], |_, _| true).await?).await
+        let get_guard = |status: GuardStatus| {
+            let guard = self.read_context(|context| context.links.get_link(status.link_id).map(|link| link.guard));
+            guard.ok_or(RoutingError::Timeout)
+        };
+        let list_spares = |excluded_guards: &[RelayIndex]| {
+            self.update_context(|context| {
+                let mut guards = context.samples.get_guards(&context.directory, set);
+                guards.retain(|&guard| {
+                    !excluded_guards.contains(&guard) && !context.links.has_recent_failure(guard, context.now)
+                });
+                guards
+            })
+        };
+        let mut excluded_guards = vec![get_guard(self.wait_for_status(set, 1, |_, _| false).await?)?];
+        let (spares, version) = (list_spares(&excluded_guards), self.get_directory().version());
+        let is_repetition = self.store.write(|transaction| {
+            let is_repetition = OVERDUE_VERSION.get(transaction, &())?.flatten() == Some(version);
+            OVERDUE_VERSION.put(transaction, &(), &(!is_repetition).then_some(version)).map(|()| is_repetition)
+        })?;
+        if is_repetition && spares.len() > SPARE_QUERY_COUNT {
+            excluded_guards.extend(&spares[..SPARE_QUERY_COUNT]);
+        }
+        let mut result = Ok(());
+        for _ in 0..SPARE_QUERY_COUNT {
+            let status = self.wait_for_other_status(set, 1, &excluded_guards, |_, _| true).await?;
+            excluded_guards.push(get_guard(status)?);
+            result = self.update_directory(status).await;
+            // A query without a spare would enlarge the sample.
+            if !is_overdue() || list_spares(&excluded_guards).is_empty() {
+                break;
+            }
+        }
+        result
     }
 
     /// Takes the time and the directory from several guards.

@@ -37,7 +37,7 @@ pub(super) struct ReceiveArguments {
     /// Ask every relay at once, even one that can then link your addresses to each other or to this device
     #[arg(long, conflicts_with = "follow")]
     no_wait: bool,
-    /// The time without a new message after which an incomplete poll ends
+    /// The time without a new message after which an incomplete poll ends. Slow connections extend it
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     #[arg(conflicts_with = "follow")]
     timeout: Duration,
