@@ -189,13 +189,17 @@ impl Client {
 
     /// Returns the contacts in the order in which they were added.
     pub fn list_contacts(&self) -> Result<Vec<Contact>, GullwingError> {
-        let convert_contact = |gullwing_client::Contact { name, link, mailbox, is_blocked, has_conflict }| Contact {
-            name,
-            link: link.encode(&self.inner.network_id()),
-            mailbox,
-            is_blocked,
-            has_conflict,
-        };
+        let convert_contact =
+            |gullwing_client::Contact { name, link, mailbox, is_blocked, has_conflict, has_unacknowledged_move }| {
+                Contact {
+                    name,
+                    link: link.encode(&self.inner.network_id()),
+                    mailbox,
+                    is_blocked,
+                    has_conflict,
+                    has_unacknowledged_move,
+                }
+            };
         Ok(self.inner.list_contacts()?.into_iter().map(convert_contact).collect())
     }
 

@@ -254,6 +254,8 @@ pub struct Contact {
     pub is_blocked: bool,
     /// Whether a second party has claimed to be this contact. `add_contact` resolves the conflict.
     pub has_conflict: bool,
+    /// Whether it was moved to another local mailbox and has not written there yet. Its notice may never have reached it.
+    pub has_unacknowledged_move: bool,
 }
 
 /// One of the identity's unrelated mailboxes.

@@ -74,6 +74,8 @@ pub struct Contact {
     pub is_blocked: bool,
     /// Whether a second party has claimed to be this contact. [`Client::add_contact`] resolves the conflict.
     pub has_conflict: bool,
+    /// Whether it was moved to another local mailbox and has not written there yet. Its notice may never have reached it.
+    pub has_unacknowledged_move: bool,
 }
 
 /// Erases `contact` with its indexes and conversation state.
@@ -237,9 +239,18 @@ pub(crate) fn build_contacts(
 ) -> Result<Vec<Contact>, StoreError> {
     let build_contact = |record: ContactRecord| {
         let mailbox = MAILBOXES.get(transaction, &record.get_reply_mailbox())?.map(|mailbox| mailbox.name);
+        let has_unacknowledged_move =
+            record.endpoints.iter().any(|endpoint| endpoint.acknowledged_index < endpoint.count_moves());
         let ContactRecord { name, link, is_blocked, claimant_ids, .. } = record;
         let has_conflict = !claimant_ids.is_empty();
-        Ok(Contact { name, link, mailbox: mailbox.unwrap_or_default(), is_blocked, has_conflict })
+        Ok(Contact {
+            name,
+            link,
+            mailbox: mailbox.unwrap_or_default(),
+            is_blocked,
+            has_conflict,
+            has_unacknowledged_move,
+        })
     };
     records.into_iter().map(build_contact).collect()
 }

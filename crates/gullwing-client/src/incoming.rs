@@ -55,6 +55,14 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     PARTIAL_MESSAGES.name(),
 ];
 
+/// How an envelope was obtained.
+#[derive(Clone, Copy)]
+pub(crate) struct EnvelopeOrigin {
+    pub envelope_id: EnvelopeId,
+    /// The local mailbox whose key decrypted it. Only an answer to a notice is saved at another's address.
+    pub key_mailbox_id: MailboxId,
+}
+
 /// Applies `envelope`, which arrived in `mailbox` for `epoch`. Returns the events to emit after the commit.
 pub(crate) fn accept_envelope(
     client: &Client,
@@ -62,7 +70,7 @@ pub(crate) fn accept_envelope(
     mailbox: &MailboxRecord,
     epoch: Epoch,
     envelope: &OpenedEnvelope,
-    envelope_id: EnvelopeId,
+    origin: EnvelopeOrigin,
 ) -> Result<Vec<Event>, StoreError> {
     let (part, mut events) = (&envelope.part, Vec::new());
     let (expiry, received_at) = (client.parameters().calendar.get_expiry(epoch), client.router().now());
@@ -71,10 +79,12 @@ pub(crate) fn accept_envelope(
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
     let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
     arrival.apply_moves(transaction, &mut events)?;
-    if let Some(keys) = &envelope.previous_sender
-        && let Some(contact) = find_owner(transaction, keys.into())?.filter(|contact| !contact.is_blocked)
-    {
-        repeat_acknowledged_notice(client, transaction, &contact, arrival)?;
+    // The sender knows this identity by the mailbox to which it has encrypted, so an answer acknowledges no move.
+    let arrival = Arrival { mailbox_id: origin.key_mailbox_id, ..arrival };
+    for keys in arrival.list_former_senders() {
+        if let Some(contact) = find_owner(transaction, keys.into())?.filter(|contact| !contact.is_blocked) {
+            repeat_acknowledged_notice(client, transaction, &contact, arrival)?;
+        }
     }
     let (contact, is_blocked) = match arrival.identify_sender(transaction)? {
         Sender::Contact(contact) if contact.is_blocked => (Some(*contact), true),
@@ -99,7 +109,7 @@ pub(crate) fn accept_envelope(
             &header.previous,
         )?;
     }
-    let parts = if is_content && !is_blocked { add_part(transaction, arrival, envelope_id)? } else { None };
+    let parts = if is_content && !is_blocked { add_part(transaction, arrival, origin.envelope_id)? } else { None };
     let message = parts.map(PartialMessage::join_parts);
     let delivered_id = message.as_ref().map_or(Ok(None), |(_, body)| record_delivery(transaction, part.seed, body))?;
     let contact = match contact {

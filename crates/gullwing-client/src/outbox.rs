@@ -12,6 +12,7 @@ mod submission;
 mod withdrawal;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{MessageId, MessageSeed};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
@@ -58,6 +59,10 @@ pub(crate) enum Payload {
     Control { sender: MailboxId, previous_sender: Option<MailboxId>, move_count: u8 },
     /// The notice that the message `id`, which had this record's position, will not be sent.
     Withdrawal { id: MessageId },
+    /// The notice of a move, for a `claimant` to the contact's name whose own notice arrived where it could be forged.
+    /// It is saved at the claimant's address, where the contact's lost phone cannot fetch it, and encrypted to the
+    /// contact's link, so that a forger cannot read it.
+    Answer { sender: MailboxId, previous_sender: MailboxId, move_count: u8, claimant: MailboxKeys },
 }
 
 impl Endpoint {

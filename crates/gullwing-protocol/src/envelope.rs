@@ -23,6 +23,7 @@ use crate::key_chain::{AdvertisedKey, KeyChain};
 use crate::mailbox::{EpochKey, MailboxAddress, MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
 use crate::receipt::{ReceiptSigner, derive_receipt_hashes};
+use crate::secret::Secret;
 use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::token::{SpendableToken, Token};
@@ -154,9 +155,36 @@ pub fn open_envelope(
     recipient: &MailboxSecret,
     key_chain: &KeyChain,
 ) -> Result<OpenedEnvelope, OpenError> {
+    open_with_keys(fragments, coding, recipient, |epoch| list_decryption_keys(recipient, key_chain, epoch))
+}
+
+/// Like [`open_envelope`], for an envelope whose `recipient_key` was [`AdvertisedKey::from_link`] of `former_mailbox`.
+/// Any reaction to it shows its sender that both mailboxes have one owner.
+pub fn open_with_former_mailbox(
+    fragments: &[VerifiedFragment],
+    coding: Coding,
+    recipient: &MailboxSecret,
+    former_mailbox: &MailboxSecret,
+) -> Result<OpenedEnvelope, OpenError> {
+    open_with_keys(fragments, coding, recipient, |_| vec![former_mailbox.derive_decryption_key()])
+}
+
+/// Returns the private keys of `recipient` for an envelope of `epoch`, the most likely first.
+fn list_decryption_keys(recipient: &MailboxSecret, key_chain: &KeyChain, epoch: Epoch) -> Vec<Secret> {
+    let mut keys = key_chain.derive_candidate_keys(epoch);
+    keys.insert(keys.len().min(1), recipient.derive_decryption_key());
+    keys
+}
+
+fn open_with_keys(
+    fragments: &[VerifiedFragment],
+    coding: Coding,
+    recipient: &MailboxSecret,
+    list_keys: impl Fn(Epoch) -> Vec<Secret>,
+) -> Result<OpenedEnvelope, OpenError> {
     let (Manifest { public, private }, envelope) = rebuild_envelope(fragments, coding)?;
-    let opened =
-        decrypt_envelope(&envelope, &public.token, (public.epoch, private.address), coding, recipient, key_chain)?;
+    let keys = list_keys(public.epoch);
+    let opened = decrypt_envelope(&envelope, &public.token, (public.epoch, private.address), coding, recipient, &keys)?;
     check_condition(opened.receipt_signer.compute_hashes(coding) == public.receipt_hashes, OpenError::ReceiptHashes)?;
     Ok(opened)
 }
@@ -208,7 +236,8 @@ pub fn open_compact_fragments(
     // holders have the manifest that is computed here.
     ed25519_dalek::VerifyingKey::from_bytes(&token.one_time_key).ok().filter(|key| !key.is_weak())?;
     let (epoch, address) = (key.epoch(), key.address());
-    let content = decrypt_envelope(&envelope, &token, (epoch, address), coding, recipient, key_chain).ok()?;
+    let keys = list_decryption_keys(recipient, key_chain, epoch);
+    let content = decrypt_envelope(&envelope, &token, (epoch, address), coding, recipient, &keys).ok()?;
 
     let fragment_hashes = envelope_shards.into_iter().map(compute_fragment_hash).collect();
     let seal_tag = content.part.seed.derive_tag_key().compute_tag(&token.compute_id());
@@ -224,13 +253,11 @@ fn decrypt_envelope(
     (epoch, address): (Epoch, MailboxAddress),
     coding: Coding,
     recipient: &MailboxSecret,
-    key_chain: &KeyChain,
+    keys: &[Secret],
 ) -> Result<OpenedEnvelope, OpenError> {
     let info = compute_info(token, epoch, &address);
-    let mut keys = key_chain.derive_candidate_keys(epoch);
-    keys.insert(keys.len().min(1), recipient.derive_decryption_key());
     let (plaintext, envelope_secret) =
-        recipient.cache.try_keys(&keys, |key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
+        recipient.cache.try_keys(keys, |key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
     let (Content { sender, previous_sender, advertised_key, part }, earlier_senders) =
         decode_plaintext(&plaintext, &info, coding, recipient)?;
     let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, token.compute_id());

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::encryption::EncryptionKey;
+use crate::mailbox::MailboxKeys;
 use crate::secret::Secret;
 use crate::time::Epoch;
 
@@ -23,6 +24,11 @@ pub struct AdvertisedKey {
 }
 
 impl AdvertisedKey {
+    /// Returns the permanent key of the mailbox with `keys`, as the `recipient_key` of an envelope of `epoch`.
+    pub fn from_link(keys: &MailboxKeys, epoch: Epoch) -> Self {
+        Self { last_epoch: epoch, key: *keys.encryption_key() }
+    }
+
     /// Returns whether its owner tries this key on envelopes of `epoch`.
     pub fn is_valid_in(&self, epoch: Epoch) -> bool {
         (epoch..=get_newest_key_epoch(epoch)).contains(&self.last_epoch)

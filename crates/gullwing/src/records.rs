@@ -89,6 +89,7 @@ pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) ->
         "mailbox": contact.mailbox,
         "is_blocked": contact.is_blocked,
         "has_conflict": contact.has_conflict,
+        "has_unacknowledged_move": contact.has_unacknowledged_move,
     })
 }
 

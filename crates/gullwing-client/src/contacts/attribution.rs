@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
+use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageReference};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
@@ -187,7 +188,12 @@ pub(super) fn attribute_outstanding_messages(
     contact.save(transaction)
 }
 
-impl Arrival<'_> {
+impl<'a> Arrival<'a> {
+    /// Returns the mailboxes that the sender proves to have left, the latest first.
+    pub(crate) fn list_former_senders(self) -> impl Iterator<Item = &'a MailboxKeys> {
+        self.envelope.previous_sender.iter().chain(&self.envelope.earlier_senders)
+    }
+
     fn get_sender_id(self) -> MailboxId {
         (&self.envelope.sender).into()
     }

@@ -506,6 +506,7 @@ impl MoveProof {
         let stranger = find_move_target(transaction, (&self.keys).into())?.filter(|owner| owner.is_stranger);
         let later_endpoint = stranger.as_ref().map(ContactRecord::get_reply_endpoint);
         let later_endpoint = later_endpoint.filter(|other| other.last_written_at > endpoint.last_written_at);
+        let later_endpoint = later_endpoint.map(|other| contact.find_endpoint(other.get_mailbox()).unwrap_or(other));
         Ok(is_trusted && later_endpoint.unwrap_or(endpoint).mailboxes.contains(&mailbox_id))
     }
 

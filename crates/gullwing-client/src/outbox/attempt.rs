@@ -7,7 +7,7 @@ use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, seal_envelope
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::key_chain::KeyChain;
+use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
 use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
 use gullwing_protocol::placement::compute_placement_group;
@@ -41,6 +41,8 @@ struct PreparedMessage {
     position: Position,
     written_at: Option<ClockReadings>,
     contact: ContactRecord,
+    /// The contact's mailbox, or the claimant of a [`Payload::Answer`].
+    recipient: MailboxKeys,
     endpoint: Endpoint,
     sender: SenderKey,
     previous_sender: Option<SenderKey>,
@@ -61,7 +63,7 @@ impl PreparedMessage {
     /// Covers `epoch`, because a control message of an earlier epoch can expire before this message does.
     fn compute_acknowledgement_hash(&self, epoch: Epoch) -> [u8; 32] {
         let ranges = self.parts[0].header.as_ref().map(|header| &header.acknowledged_ranges);
-        compute_hash("gullwing/v3/saved-acknowledgements", &(epoch, self.sender.sender, self.contact.link.keys, ranges))
+        compute_hash("gullwing/v3/saved-acknowledgements", &(epoch, self.sender.sender, self.recipient, ranges))
     }
 
     fn is_queued(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
@@ -131,6 +133,9 @@ impl OutboxRecord {
     fn select_senders(&self, endpoint: &Endpoint) -> (MailboxId, Option<MailboxId>, u8) {
         if let Payload::Control { sender, previous_sender, move_count } = self.payload {
             return (sender, previous_sender, move_count);
+        }
+        if let Payload::Answer { sender, previous_sender, move_count, .. } = self.payload {
+            return (sender, Some(previous_sender), move_count);
         }
         // The recipient takes the predecessor of a message with a move count for the last one before that move.
         let (sender, previous_sender, move_count) = endpoint.get_senders(endpoint.count_moves());
@@ -223,12 +228,14 @@ impl Client {
         let Some((record, contact)) = find_queued_message(transaction, id)? else { return Ok(None) };
         let endpoint = contact.get_conversation_endpoint(record.position.conversation_id);
         let senders @ (sender, previous_sender, move_count) = record.select_senders(&endpoint);
+        let recipient =
+            if let Payload::Answer { claimant, .. } = record.payload { claimant } else { contact.link.keys };
         let key_chain = MAILBOX_SECRETS.get(transaction, &sender)?.map(|secrets| secrets.key_chain);
-        let Some(sender) = endpoint.find_sender_key(transaction, sender, &contact.link.keys)? else {
+        let Some(sender) = endpoint.find_sender_key(transaction, sender, &recipient)? else {
             return Err(ClientError::ContactWithoutMailbox(contact.name));
         };
         let previous_sender =
-            previous_sender.map_or(Ok(None), |id| endpoint.find_sender_key(transaction, id, &contact.link.keys))?;
+            previous_sender.map_or(Ok(None), |id| endpoint.find_sender_key(transaction, id, &recipient))?;
         let mut earlier_senders = Vec::new();
         // The recipient numbers the earlier moves from `move_count`, which saturates.
         let move_index = usize::from(move_count);
@@ -238,7 +245,7 @@ impl Client {
             && endpoint.get_senders(move_index) == senders
         {
             for index in (endpoint.acknowledged_index..move_index - 1).rev() {
-                match endpoint.find_sender_key(transaction, endpoint.mailboxes[index], &contact.link.keys)? {
+                match endpoint.find_sender_key(transaction, endpoint.mailboxes[index], &recipient)? {
                     Some(key) => earlier_senders.push(key),
                     None => break,
                 }
@@ -288,6 +295,7 @@ impl Client {
             position: record.position,
             written_at,
             contact,
+            recipient,
             endpoint,
             sender,
             previous_sender,
@@ -306,7 +314,7 @@ impl Client {
         let outgoing = OutgoingMessage {
             id: message.id,
             envelope_count: message.parts.len(),
-            recipient: &message.contact.link.keys,
+            recipient: &message.recipient,
             is_queued: &|transaction| message.is_queued(transaction),
             guard_half: message.sender.guard_half,
             seal: &seal,
@@ -346,10 +354,14 @@ impl Client {
         tokens: &[SpendableToken],
     ) -> Result<Vec<Vec<Fragment>>, SealError> {
         let (network_id, parameters, mut rng) = (&self.network_id(), self.parameters(), self.router().fork_rng());
-        let recipient = &message.contact.link.keys;
+        let recipient = &message.recipient;
         let group =
             compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
         let advertised_key = message.key_chain.as_ref().and_then(|key_chain| key_chain.advertise_key(epoch));
+        let recipient_key = match *recipient == message.contact.link.keys {
+            true => message.endpoint.advertised_key,
+            false => Some(AdvertisedKey::from_link(&message.contact.link.keys, epoch)),
+        };
         let sent_at = self.correct_timestamp(message.parts[0].sent_at, message.written_at);
         let seal_part = |(part, token): (&MessagePart, _)| {
             // An acknowledged proof is repeated, for a contact that restores a backup, where it displaces nothing.
@@ -365,7 +377,7 @@ impl Client {
                 earlier_senders: &message.earlier_senders,
                 advertised_key,
                 recipient,
-                recipient_key: message.endpoint.advertised_key,
+                recipient_key,
                 part: &MessagePart { sent_at, ..part.clone() },
             };
             seal_envelope(&input, token, &mut rng)

@@ -17,6 +17,9 @@ use crate::{Client, ContactChangeReason, Event, receive};
 /// Bounds the tokens that a contact can make a sender spend by reporting one message as missing.
 pub(crate) const MAX_AUTOMATIC_RESEND_COUNT: u8 = 3;
 
+/// Bounds the tokens that a forger of notices in a former mailbox can make its owner spend per contact and delay.
+const MAX_QUEUED_ANSWER_COUNT: usize = 8;
+
 /// Returns a random delay, below `limit`, for a reaction to a delivery. Without one their timing would relate the two.
 pub(super) fn draw_reaction_delay(client: &Client, limit: Duration) -> Duration {
     receive::get_max_delay(client).min(limit).mul_f64(client.router().fork_rng().random_range(0.1..1.0))
@@ -79,8 +82,8 @@ pub(crate) fn repeat_notices_after_moves(
 }
 
 /// Queues a notice if `contact` has written its latest message to a mailbox whose move it had acknowledged. It was
-/// restored to before that move, and its messages would be lost once that mailbox is retired. The same holds for the
-/// notice of its own move, which is not followed there. It repeats that notice when it gets this one.
+/// restored to before that move, and its messages would be lost once that mailbox is retired. The proof of its own move
+/// is not followed there, and gets a [`Payload::Answer`]. It repeats its notice when it gets that.
 pub(crate) fn repeat_acknowledged_notice(
     client: &Client,
     transaction: &mut dyn Transaction,
@@ -88,30 +91,47 @@ pub(crate) fn repeat_acknowledged_notice(
     arrival: Arrival<'_>,
 ) -> Result<(), StoreError> {
     let Some(endpoint) = contact.find_endpoint(arrival.mailbox_id) else { return Ok(()) };
-    let is_latest_message =
-        arrival.envelope.sender == contact.link.keys && arrival.written_at >= endpoint.last_written_at;
-    if endpoint.expects_envelopes_at(arrival.mailbox_id)
-        || !(is_latest_message || arrival.envelope.previous_sender == Some(contact.link.keys))
-    {
+    let claimant = Some(arrival.envelope.sender).filter(|keys| *keys != contact.link.keys);
+    let needs_notice = match claimant {
+        Some(_) => arrival.list_former_senders().any(|keys| *keys == contact.link.keys),
+        None => arrival.written_at >= endpoint.last_written_at,
+    };
+    if endpoint.expects_envelopes_at(arrival.mailbox_id) || !needs_notice {
         return Ok(());
     }
-    // The answer can itself arrive in a former mailbox of the contact, and be answered there. It is never content.
-    if !is_latest_message && arrival.envelope.part.kind != MessageKind::Content {
-        let key = (contact.id, [arrival.mailbox_id, (&arrival.envelope.sender).into()]);
-        let epoch = client.router().get_current_epoch();
-        if ANSWERED_NOTICES.get(transaction, &key)? == Some(epoch) {
+    if let Some(claimant) = &claimant {
+        let is_answer = |record: &&OutboxRecord| {
+            record.position.conversation_id == endpoint.conversation_id
+                && matches!(record.payload, Payload::Answer { .. })
+        };
+        if OUTBOX.list_values(transaction)?.iter().filter(is_answer).count() >= MAX_QUEUED_ANSWER_COUNT {
             return Ok(());
         }
-        ANSWERED_NOTICES.delete_matching(transaction, |_, other_epoch| *other_epoch != epoch)?;
-        ANSWERED_NOTICES.put(transaction, &key, &epoch)?;
+        // An answer is never content, so this limit ends any exchange of answers.
+        if arrival.envelope.part.kind != MessageKind::Content {
+            let (key, epoch) =
+                ((contact.id, [arrival.mailbox_id, claimant.into()]), client.router().get_current_epoch());
+            if ANSWERED_NOTICES.get(transaction, &key)? == Some(epoch) {
+                return Ok(());
+            }
+            ANSWERED_NOTICES.delete_matching(transaction, |_, other_epoch| *other_epoch != epoch)?;
+            ANSWERED_NOTICES.put(transaction, &key, &epoch)?;
+        }
     }
-    // A contact that was not restored has had the acknowledged mailbox, so it sees no competing move.
-    let (sender, _, move_count) = endpoint.get_senders(endpoint.acknowledged_index);
-    let payload = Payload::Control { sender, previous_sender: Some(arrival.mailbox_id), move_count };
     let conversation = Conversation::load(transaction, endpoint.conversation_id)?;
-    let (record, due_at) = (build_control_record(client, endpoint, 0, &conversation), Some(draw_due_time(client)));
-    insert_notice(transaction, OutboxRecord { payload, due_at, ..record })?;
-    queue_notices(client, transaction, endpoint, endpoint.acknowledged_index + 1..=endpoint.count_moves(), due_at)
+    let (mut previous_sender, due_at) = (arrival.mailbox_id, Some(draw_due_time(client)));
+    // A contact that was not restored has had the acknowledged mailbox, so it sees no competing move.
+    for index in endpoint.acknowledged_index..=endpoint.count_moves() {
+        let (sender, _, move_count) = endpoint.get_senders(index);
+        let payload = match claimant {
+            Some(claimant) => Payload::Answer { sender, previous_sender, move_count, claimant },
+            None => Payload::Control { sender, previous_sender: Some(previous_sender), move_count },
+        };
+        let record = build_control_record(client, endpoint, index, &conversation);
+        insert_notice(transaction, OutboxRecord { payload, due_at, ..record })?;
+        previous_sender = sender;
+    }
+    Ok(())
 }
 
 /// Queues the notices of the moves of `endpoint` to its mailboxes with `indexes`, unless they are queued.

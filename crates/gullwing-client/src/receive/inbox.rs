@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::envelope::{OpenedEnvelope, open_envelope};
+use gullwing_protocol::envelope::{OpenError, OpenedEnvelope, open_envelope, open_with_former_mailbox};
 use gullwing_protocol::fragment::{EnvelopeId, Manifest};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::message::MessageKind;
@@ -24,8 +24,8 @@ use super::{cover, withheld_parts};
 use crate::Client;
 use crate::contacts::find_owner;
 use crate::event::{Event, PendingMessage};
-use crate::incoming::{accept_envelope, is_message_delivered};
-use crate::mailboxes::MAILBOX_SECRETS;
+use crate::incoming::{EnvelopeOrigin, accept_envelope, is_message_delivered};
+use crate::mailboxes::{MAILBOX_SECRETS, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
 
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
@@ -125,10 +125,14 @@ fn open_assembly(
         Some(content) => Ok(*content),
         None => open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain),
     };
+    let content = match content {
+        Err(error @ OpenError::Undecryptable) => open_answer(transaction, plan, assembly)?.ok_or(error),
+        content => content.map(|envelope| (envelope, plan.mailbox.id)),
+    };
     let (events, receipt_signer) = match content {
-        Ok(envelope) => {
-            let events =
-                accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, assembly.id)?;
+        Ok((envelope, key_mailbox_id)) => {
+            let origin = EnvelopeOrigin { envelope_id: assembly.id, key_mailbox_id };
+            let events = accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, origin)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope)?;
             let has_delivered = events.iter().any(|event| matches!(event, Event::Delivered(_)));
             for (id, address) in
@@ -149,6 +153,31 @@ fn open_assembly(
         }
     };
     Ok((EnvelopeRecord::new(plan.address, receipt_signer), events))
+}
+
+/// Opens a contact's answer to the notice of a move to the mailbox of `plan`. Also returns the former mailbox to which
+/// it is encrypted. Any other sender's envelope stays undecryptable, or it could test whether the two have one owner.
+fn open_answer(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    assembly: &Assembly,
+) -> Result<Option<(OpenedEnvelope, MailboxId)>, StoreError> {
+    for (id, former) in MAILBOX_SECRETS.list(transaction)?.into_iter().filter(|(id, _)| *id != plan.mailbox.id) {
+        let Ok(envelope) =
+            open_with_former_mailbox(&assembly.fragments, plan.coding(), &plan.secrets.secret, &former.secret)
+        else {
+            continue;
+        };
+        let mut knows_move = false;
+        for keys in envelope.previous_sender.iter().chain(&envelope.earlier_senders) {
+            let endpoints = find_owner(transaction, keys.into())?.into_iter().flat_map(|contact| contact.endpoints);
+            knows_move |= endpoints
+                .into_iter()
+                .any(|endpoint| endpoint.mailboxes.contains(&id) && endpoint.mailboxes.contains(&plan.mailbox.id));
+        }
+        return Ok((knows_move && envelope.part.kind == MessageKind::Control).then_some((envelope, id)));
+    }
+    Ok(None)
 }
 
 /// Discards the incomplete seals of the message that `part`, of the envelope `opened_id`, completes.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use gullwing_client::ContactChangeReason::{Conflict, Moved};
 use gullwing_client::DeliveryState::{Confirmed, FormerMailbox, Unconfirmed};
 use gullwing_client::PollMode::Full;
+use gullwing_client::store::Transaction;
 use gullwing_client::{Contact, ContactLink, Event, Retirement};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
@@ -760,6 +761,9 @@ async fn check_notice_to_former_mailbox(delay: std::time::Duration) {
     }
     alice.run_poll(Full).await;
     let contact = get_contact(&alice, "bob");
+    alice.save_text("bob", "reply").await;
+    bob.run_poll(Full).await;
+    assert_eq!(get_contact(&bob, "alice").has_unacknowledged_move, contact.link != link);
     assert!(contact.link == link && !contact.has_conflict, "the contact kept the lost phone's link");
 }
 
@@ -796,8 +800,8 @@ async fn notices_to_two_former_mailboxes_are_answered_once_each() {
     assert_eq!(events.map(|events| events.try_iter().filter(|event| matches!(event, Event::Saved(_))).count()), [1, 1]);
 }
 
-/// Alice moves after Bob's backup. He retires his lost phone's mailbox, and that phone fetches her answer.
-async fn check_answer_that_lost_phone_fetches(sends_messages: bool) {
+/// Alice moves after Bob's backup. He retires his lost phone's mailbox, and that phone fetches all that it can.
+async fn check_answer_that_lost_phone_fetches(message_count: usize) {
     let (network, alice, phone) = create_mutual_contacts();
     let bob = phone.copy_identity(3);
     retire_mailbox(&alice, "default", "second").await;
@@ -810,9 +814,8 @@ async fn check_answer_that_lost_phone_fetches(sends_messages: bool) {
     alice.run_poll(Full).await;
     send_delayed_messages(&alice).await;
     phone.run_poll(Full).await;
-    // The first message gets a second answer, and the second carries the proof to Alice's current mailbox.
-    for _ in 0..2 {
-        if sends_messages {
+    for index in 0..2 {
+        if index < message_count {
             bob.save_text("alice", "from the new phone").await;
         }
         for user in [&alice, &bob] {
@@ -826,13 +829,14 @@ async fn check_answer_that_lost_phone_fetches(sends_messages: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_message_to_a_former_mailbox_is_answered_after_the_lost_phone_has_fetched_the_first_answer() {
-    check_answer_that_lost_phone_fetches(true).await;
+    for message_count in [1, 2] {
+        check_answer_that_lost_phone_fetches(message_count).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the contact kept the lost phone's link")]
 async fn a_notice_reaches_a_contact_whose_answer_the_lost_phone_has_fetched() {
-    check_answer_that_lost_phone_fetches(false).await;
+    check_answer_that_lost_phone_fetches(0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -859,5 +863,93 @@ async fn the_notices_of_one_move_are_answered_at_each_former_mailbox() {
     bob.run_poll(Full).await;
     for (name, _, successor) in moves {
         assert!(get_contact(&bob, name).link == alice.get_link(Some(successor)).unwrap(), "{name} has an old link");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_backup_and_a_moved_contact_exchange_links_while_the_lost_phone_polls() {
+    for (acknowledged_count, has_further_move, bob_move_count, has_text) in
+        iproduct!(1..3, [false, true], 1..3, [false, true])
+    {
+        let case = (acknowledged_count, has_further_move, bob_move_count, has_text);
+        let (network, alice, phone) = create_mutual_contacts();
+        let (bob, mailboxes) = (phone.copy_identity(3), ["default", "second", "third", "fourth"]);
+        for index in 0..acknowledged_count + usize::from(has_further_move) {
+            retire_mailbox(&alice, mailboxes[index], mailboxes[index + 1]).await;
+            phone.run_poll(Full).await;
+            if index < acknowledged_count {
+                phone.save_text("alice", "acknowledges the move").await;
+                alice.run_poll(Full).await;
+            }
+        }
+        for index in 0..bob_move_count {
+            retire_mailbox(&bob, mailboxes[index], mailboxes[index + 1]).await;
+        }
+        if has_text {
+            bob.save_text("alice", "from the new phone").await;
+        }
+        for user in [&alice, &bob, &alice, &bob] {
+            network.publish_directory(&[]);
+            phone.run_poll(Full).await;
+            user.run_poll(Full).await;
+            send_delayed_messages(user).await;
+        }
+        for (user, name, other) in [(&alice, "bob", &bob), (&bob, "alice", &alice)] {
+            let contact = get_contact(user, name);
+            assert!(contact.link == other.get_link(None).unwrap() && !contact.has_conflict, "{case:?}: {contact:?}");
+            assert!(user.list_outbox().unwrap().is_empty(), "{case:?}");
+        }
+    }
+}
+
+/// The holder of Alice's former mailbox can forge a notice from Bob. Such a claimant lacks the secret of Bob's link. A
+/// copy of Bob that has removed Alice has both secrets, and must not show that to a sender that it has not moved.
+#[tokio::test(start_paused = true)]
+async fn an_answer_opens_only_with_the_contacts_secret_and_only_from_a_moved_contact() {
+    let (network, alice, phone) = create_mutual_contacts();
+    let bob = phone.copy_identity(3);
+    retire_mailbox(&alice, "default", "second").await;
+    phone.run_poll(Full).await;
+    phone.save_text("alice", "acknowledges the move").await;
+    alice.run_poll(Full).await;
+    sleep(HOUR).await;
+    network.publish_directory(&[]);
+    retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    send_delayed_messages(&alice).await;
+    let (answer, forger, unrelated_owner) = (take_envelopes(&network), bob.copy_identity(4), bob.copy_identity(5));
+    let erase_first_mailbox = |transaction: &mut dyn Transaction| {
+        ["mailboxes", "mailbox_secrets"].into_iter().try_for_each(|table| {
+            let (key, _) = transaction.list_records(table, 1)?.remove(0);
+            transaction.delete_record(table, &key).map(drop)
+        })
+    };
+    forger.store.write(erase_first_mailbox).unwrap();
+    unrelated_owner.remove_contact("alice").unwrap();
+    for (user, discarded_count) in [(&forger, 1), (&unrelated_owner, 1), (&bob, 0)] {
+        deliver_envelopes(&network, user, &answer).await;
+        assert_eq!(user.count_discarded_envelopes().unwrap(), discarded_count);
+    }
+}
+
+/// Follows "A lost or seized phone" in `docs/safety.md`, with and without the repetition of a later block.
+#[tokio::test(start_paused = true)]
+async fn the_lost_phone_procedure_withholds_the_link_from_a_contact_that_is_blocked_again() {
+    for repeats_block in [true, false] {
+        let (network, abuser, phone) = create_mutual_contacts();
+        let (bob, old_link) = (phone.copy_identity(3), phone.get_link(None).unwrap());
+        phone.block_contact("alice").unwrap();
+        assert!(!get_contact(&bob, "alice").is_blocked);
+        if repeats_block {
+            bob.block_contact("alice").unwrap();
+        }
+        let link = retire_mailbox(&bob, "default", "new").await;
+        request_confirmation(&abuser, "bob").await;
+        retire_mailbox(&abuser, "default", "other").await;
+        network.publish_directory(&[]);
+        bob.run_poll(Full).await;
+        send_delayed_messages(&bob).await;
+        abuser.run_poll(Full).await;
+        assert_eq!(get_contact(&abuser, "bob").link, if repeats_block { old_link } else { link });
     }
 }

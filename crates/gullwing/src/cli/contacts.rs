@@ -94,7 +94,8 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
             for contact in client.list_contacts()? {
                 let blocked = if contact.is_blocked { ", blocked" } else { "" };
                 let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
-                let text = format!("{} (mailbox {}{blocked}{conflict})", contact.name, contact.mailbox);
+                let link_state = if contact.has_unacknowledged_move { ", may still have your old link" } else { "" };
+                let text = format!("{} (mailbox {}{blocked}{conflict}{link_state})", contact.name, contact.mailbox);
                 context.output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
             }
         }

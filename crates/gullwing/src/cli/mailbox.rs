@@ -100,6 +100,9 @@ async fn send_notices(output: Output, client: &Client) -> anyhow::Result<ExitCod
     let reports = client.retry_outbox(NOTICE_TIMEOUT).await?;
     drop(progress);
     reports.iter().try_for_each(|report| output.print_record(&build_send_record(report), describe_report(report)))?;
+    if !reports.is_empty() {
+        eprintln!("A saved notice may not arrive. `gullwing contact list` shows who may still have your old link.");
+    }
     let is_pending = reports.iter().any(|report| report.status == SendStatus::Pending);
     Ok(if is_pending { PENDING_EXIT_CODE.into() } else { ExitCode::SUCCESS })
 }
