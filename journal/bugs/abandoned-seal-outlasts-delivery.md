@@ -11,5 +11,7 @@ The cost is one more key per message and former mailbox. `deletes_an_abandoned_s
 depends on a delivery in another mailbox, at any delay, it shows that both have one owner, which
 `deletions_in_one_mailbox_do_not_show_a_delivery_in_another` forbids. If it does not, the recipient also deletes seals of undelivered
 messages, which a returning holder or a retry would have completed.
+Nor can the sender remove it: only a mailbox's owner may delete, and completing the seal would deliver the message to the replaced link.
+The cost is at most k − 1 fragments, which cannot be decoded, until their expiry.
 
 **Test.** `deletes_an_abandoned_seal_whose_message_was_delivered_to_another_mailbox`, expected to fail.

@@ -1,9 +1,9 @@
-# Open: follower-concludes-later-move
+# follower-concludes-later-move
 
 - Found by: a model, by reading the code. It was reproduced on the scripted network only.
-- Symptom: A follower gets no push of the owner's notice, and gets the thief's later one before its next round. It keeps the thief's link, and reports the owner as the `conflict`.
-- Cause: A follower ends a backlog within 5 s while the last round of each mailbox is current, which lasts up to 105 s.
-- Rejected: waiting for the next round. In that time a thief's backdated notice would replace the owner's move, even if no push is lost. That was the failed attempt of [follower-never-concludes-moves](follower-never-concludes-moves.md).
-- Untried: waiting for the next round, and dating a pushed notice by its arrival.
-- Test: `epoch_order::a_follower_that_gets_no_push_of_the_earlier_move_follows_it`, expected to fail.
-- Cost: None: the bug is open.
+- Symptom: A follower got no push of the owner's notice, and got the thief's later one before its next round. It kept the thief's link, and reported the owner as the `conflict`.
+- Cause: A follower made a move final within 5 s, although its last rounds could be 105 s old.
+- Fix: A move is final once a round of each mailbox has started after its announcement, or after 3 minutes. A pushed proof never replaces it after the first 5 s, because it was saved only then. Events keep their timing.
+- Cost: For up to 3 minutes instead of 5 s, a thief's backdated notice replaces the owner's move if a round finds it without a push, as in a published mailbox. The follower cannot tell it from a missed push, and reports a `conflict`. One more store read per envelope.
+- Failed attempt: Waiting for the next round without the rule for pushes, in [follower-never-concludes-moves](follower-never-concludes-moves.md).
+- Test: in `epoch_order`, `a_follower_that_gets_no_push_of_the_earlier_move_follows_it` and `a_move_becomes_final_although_the_follower_stops_before_its_next_round`; in the simulator, `a_pushed_proof_with_an_earlier_timestamp_replaces_no_move_before_the_next_round`.

@@ -26,5 +26,7 @@ can now also precede the owner's unfetched messages to another mailbox.
 **Open.** Until the notice is fetched, the message has the contact's name and its confirmations count. The client's inputs are the same as without a move. It would have to
 withhold every contact's message, or its name, while any older address is deferred or silent, although `receive` promises to print what it has before its wait.
 Repeating the notice in each epoch does not help either: the owner need not be online in that epoch before the thief.
+No protocol can do better: the lost phone has all of its owner's state, so its envelope can be the very one that the owner would have sent, and any other channel for the notice
+can be silent too. A client that passes the test therefore gives a genuine message a stranger's name in every incomplete poll. The cost of leaving it open is a wrong name until the notice arrives.
 
 **Tests.** The module `epoch_order`. `a_lost_phone_is_announced_as_a_stranger_before_the_notice_is_fetched` is expected to fail.

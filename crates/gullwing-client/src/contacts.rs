@@ -3,9 +3,11 @@
 mod attribution;
 mod backlog;
 mod endpoint;
+mod finality;
 mod key_change;
 mod move_order;
 mod moves;
+mod predecessors;
 mod recent_messages;
 mod record;
 
@@ -17,12 +19,14 @@ use itertools::Itertools as _;
 pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
 pub(crate) use self::backlog::ENDPOINT_LOGS;
 pub(crate) use self::endpoint::Endpoint;
+pub(crate) use self::finality::{REPLACEABLE_MOVES, finalize_moves};
 pub(crate) use self::move_order::MOVE_ORIGINS;
 pub(crate) use self::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,
     report_unfollowed_moves, store_proof,
 };
 use self::moves::{PENDING_PROOFS, PROOF_SOURCES, apply_proofs, apply_related_proofs};
+use self::predecessors::LISTED_PREDECESSORS;
 pub(crate) use self::recent_messages::RECENT_MESSAGES;
 pub(crate) use self::record::{
     CONTACTS, CONTACTS_BY_NAME, ContactId, ContactRecord, deserialize_stored_link, find_contact, find_owner,
@@ -53,6 +57,7 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     FORMER_MAILBOXES.name(),
     PENDING_PROOFS.name(),
     PROOF_SOURCES.name(),
+    LISTED_PREDECESSORS.name(),
     UNREVIEWED_MAILBOXES.name(),
     BLOCKED_MAILBOXES.name(),
     SUSPENDED_NOTICES.name(),
@@ -88,6 +93,8 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     delete_conversations(transaction, contact)?;
     ENDPOINT_LOGS.delete(transaction, &contact.id)?;
     MOVE_ORIGINS.delete(transaction, &contact.id)?;
+    REPLACEABLE_MOVES.delete(transaction, &contact.id)?;
+    LISTED_PREDECESSORS.delete_matching(transaction, |id, _| id.contact_id == contact.id)?;
     ANSWERED_NOTICES.delete_matching(transaction, |(id, _), _| *id == contact.id)?;
     SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,8 @@ use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::contacts::{
-    CONTACTS, ContactId, ENDPOINT_LOGS, MOVE_ORIGINS, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, report_unfollowed_moves,
+    CONTACTS, ContactId, ENDPOINT_LOGS, MOVE_ORIGINS, RECENT_DEPARTURES, REPLACEABLE_MOVES, UNREVIEWED_MAILBOXES,
+    finalize_moves, report_unfollowed_moves,
 };
 use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES, LostMessage, record_revocations};
 use crate::event_log::append_events;
@@ -265,6 +267,7 @@ fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, Sto
         UNREVIEWED_MAILBOXES.name(),
         RECENT_DEPARTURES.name(),
         MOVE_ORIGINS.name(),
+        REPLACEABLE_MOVES.name(),
         ENDPOINT_LOGS.name(),
         RECOVERED_IDS.name(),
         UNREPORTED_SAVES.name(),
@@ -277,11 +280,17 @@ fn count_waiting_records(transaction: &mut dyn Transaction) -> Result<usize, Sto
 }
 
 impl Client {
-    /// Processes the records that wait for the end of a backlog, which makes its moves final. Returns their events.
-    fn process_waiting_records(&self, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+    /// Processes the records that wait for the end of a backlog, and returns their events. Its moves become final,
+    /// except those of `unlisted_period`.
+    fn process_waiting_records(
+        &self,
+        transaction: &mut dyn Transaction,
+        unlisted_period: Option<Range<Timestamp>>,
+    ) -> Result<Vec<Event>, StoreError> {
         // A notice can also leave the outbox because the user removed it or its contact.
         complete_retirements(transaction, &self.parameters().calendar, self.router().now())?;
         let (oldest_epoch, mut events) = (self.get_oldest_retained_epoch(), report_unfollowed_moves(transaction)?);
+        finalize_moves(transaction, unlisted_period)?;
         complete_move_events(self, transaction, &mut events)?;
         for id in UNREPORTED_SAVES.delete_matching(transaction, |_, _| true)? {
             let message = find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?;
@@ -297,11 +306,11 @@ impl Client {
         Ok(events)
     }
 
-    /// Records that a follower has opened the backlog of every mailbox.
-    pub(crate) fn conclude_backlog(&self) -> Result<(), StoreError> {
+    /// Records that a follower has opened the backlog of every mailbox, in rounds from `start_time` on.
+    pub(crate) fn conclude_backlog(&self, start_time: Timestamp) -> Result<(), StoreError> {
         if self.store().read(count_waiting_records)? > 0 {
             self.emit_events(self.store().write(|transaction| {
-                let events = self.process_waiting_records(transaction)?;
+                let events = self.process_waiting_records(transaction, Some(start_time..self.router().now()))?;
                 append_events(self, transaction, events)
             })?);
         }
@@ -325,7 +334,7 @@ impl Client {
             let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
-            events.extend(self.process_waiting_records(transaction)?);
+            events.extend(self.process_waiting_records(transaction, None)?);
             for event in &events {
                 if let Event::Delivered(delivery) = event {
                     report.delivered.push(delivery.clone());

@@ -61,6 +61,8 @@ pub(crate) struct EnvelopeOrigin {
     pub envelope_id: EnvelopeId,
     /// The local mailbox whose key decrypted it. Only an answer to a notice is saved at another's address.
     pub key_mailbox_id: MailboxId,
+    /// Whether a subscription got it after its listing.
+    pub is_pushed: bool,
 }
 
 /// Applies `envelope`, which arrived in `mailbox` for `epoch`. Returns the events to emit after the commit.
@@ -78,6 +80,7 @@ pub(crate) fn accept_envelope(
     let arrival = Arrival { envelope, mailbox_id: mailbox.id, epoch, expiry, written_at, received_at };
     let (id, is_content) = (part.seed.derive_id(), part.kind == MessageKind::Content);
     let is_new_content = is_content && !DELIVERED_IDS.contains(transaction, &id)?;
+    arrival.finalize_competing_moves(transaction, origin.is_pushed)?;
     arrival.apply_moves(transaction, &mut events)?;
     // The sender knows this identity by the mailbox to which it has encrypted, so an answer acknowledges no move.
     let arrival = Arrival { mailbox_id: origin.key_mailbox_id, ..arrival };

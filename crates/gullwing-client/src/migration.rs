@@ -180,6 +180,7 @@ fn migrate_contacts(transaction: &mut dyn Transaction) -> Result<(), StoreError>
                 epoch: Epoch(0),
                 announced_at: Timestamp(u64::MAX),
                 version_1_time: (contact.moved_from == Some(mailbox_id)).then_some(contact.moved_at),
+                target_id: None,
                 precedes_added_link: false,
             };
             FORMER_MAILBOXES.put(transaction, &mailbox_id, &FormerMailbox::new(contact_id, Some(departure)))?;

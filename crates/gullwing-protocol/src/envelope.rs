@@ -9,6 +9,7 @@ use borsh::BorshDeserialize as _;
 use rand::CryptoRng;
 
 pub use self::authenticator::{Authenticator, SenderKey};
+pub use self::plaintext::get_predecessor_capacity;
 use self::plaintext::{Content, MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
 use crate::coding::{CodingError, complete_shards, validate_coding};
 use crate::compact::CompactFragment;

@@ -25,6 +25,24 @@ define_bytes_type!(
     redacted MessageSeed, 16
 );
 
+/// The first bytes of a [`MessageId`].
+pub type IdPrefix = [u8; 4];
+
+/// Starts the body of a control message that lists its predecessors. It makes the length differ from that of an id.
+const PREDECESSOR_LIST_TAG: u8 = 1;
+
+impl MessageId {
+    /// Returns the part of this id that a list of predecessors has.
+    pub fn get_prefix(&self) -> IdPrefix {
+        *self.0.first_chunk().expect("an id is longer than its prefix")
+    }
+}
+
+/// Returns the body of a notice whose `previous` message, and those with the next lower numbers, have `prefixes`.
+pub fn encode_predecessors(prefixes: &[IdPrefix]) -> Vec<u8> {
+    if prefixes.is_empty() { Vec::new() } else { [&[PREDECESSOR_LIST_TAG], prefixes.as_flattened()].concat() }
+}
+
 impl MessageSeed {
     /// Returns the message's id.
     pub fn derive_id(&self) -> MessageId {
@@ -69,6 +87,13 @@ impl MessagePart {
     /// Returns the id of the message that this control message withdraws. The header has that message's position.
     pub fn get_withdrawn_id(&self) -> Option<MessageId> {
         self.body.as_slice().try_into().ok().filter(|_| self.kind == MessageKind::Control).map(MessageId)
+    }
+
+    /// Returns the argument of [`encode_predecessors`], if this is a control message with such a body.
+    pub fn decode_predecessors(&self) -> Option<&[IdPrefix]> {
+        let bytes = self.body.strip_prefix(&[PREDECESSOR_LIST_TAG]).filter(|_| self.kind == MessageKind::Control)?;
+        let (prefixes, remainder) = bytes.as_chunks();
+        remainder.is_empty().then_some(prefixes)
     }
 
     /// Returns whether this can be a part of a message of at most [`MAX_MESSAGE_LENGTH`] bytes.

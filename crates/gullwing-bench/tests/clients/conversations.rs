@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_bench::simulate::world::Backup;
 use gullwing_client::{DeliveryState, Event, SendOptions};
+use gullwing_testnet::network::Machine;
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{TIMEOUT, run_all_seeds};
@@ -62,5 +63,36 @@ fn a_follower_concludes_a_move_before_its_next_round() {
         tokio::join!(timeout(Duration::from_secs(35), fixture.alice.follow()), announce_move).0.unwrap_err();
         let get_state = |event| if let Event::DeliveryChanged(message) = event { message.delivery } else { None };
         assert_eq!(events.try_iter().find_map(get_state), Some(DeliveryState::FormerMailbox));
+    });
+}
+
+#[test]
+fn a_pushed_proof_with_an_earlier_timestamp_replaces_no_move_before_the_next_round() {
+    run_all_seeds(async |mut fixture| {
+        let (machine, mut rng) = (Machine::Client(1), fixture.world.fork_rng());
+        let owner_backup = fixture.world.take_backup(machine, &mut rng);
+        fixture.bob.create_mailbox("stolen").unwrap();
+        fixture.bob.move_contact("alice", "stolen").unwrap();
+        fixture.bob.enqueue_message("alice", b"has the earliest timestamp").unwrap();
+        let thief_backup = fixture.world.take_backup(machine, &mut rng);
+        let mut restore_client = |backup| {
+            fixture.world.crash_machine(machine);
+            fixture.world.restore_backup(machine, backup);
+            fixture.world.start_machine(machine);
+            fixture.world.get_client(1).unwrap()
+        };
+        let announce_moves = async {
+            sleep(Duration::from_secs(10)).await;
+            let owner = restore_client(owner_backup);
+            let link = owner.create_mailbox("new").unwrap();
+            owner.move_contact("alice", "new").unwrap();
+            owner.retry_outbox(TIMEOUT).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+            restore_client(thief_backup).retry_outbox(TIMEOUT).await.unwrap();
+            link
+        };
+        let (_, link) = tokio::join!(timeout(Duration::from_secs(150), fixture.alice.follow()), announce_moves);
+        let contact = fixture.alice.list_contacts().unwrap().remove(0);
+        assert!(contact.link == link && contact.has_conflict, "{contact:?}");
     });
 }

@@ -128,6 +128,7 @@ impl UnattributedMessage {
             && (named_ids.contains(&self.id)
                 || (named_ids.is_empty() && !conversation.may_be_untracked(transaction, sequence)?));
         let reference = MessageReference { sequence, id: self.id };
+        let fills_gap = fills_gap && !departure.excludes_message(transaction, conversation.id, reference)?;
         Ok((fills_gap || departure.vouches_for(transaction, &conversation, reference)?).then_some(true))
     }
 
@@ -227,12 +228,14 @@ impl<'a> Arrival<'a> {
                 last_id: header.and_then(|header| header.previous).map(|previous| previous.id),
                 epoch: self.epoch,
                 announced_at: self.written_at,
-                version_1_time: header.is_none().then_some(self.envelope.part.sent_at),
+                version_1_time: None,
+                target_id: Some(self.get_sender_id()),
                 precedes_added_link: false,
             };
             self.apply_earlier_moves(transaction, departure, events)?;
             store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure })?;
             apply_proofs(transaction, previous_id, events)?;
+            self.record_predecessors(transaction)?;
         }
         apply_proofs(transaction, self.get_sender_id(), events)
     }
@@ -260,7 +263,11 @@ impl<'a> Arrival<'a> {
         let owner_index = senders.iter().rposition(|(keys, _)| *keys == senders[index].0).unwrap_or(index);
         for index in (1..owner_index).rev().filter(|index| senders[*index].0 != senders[index + 1].0) {
             let ((&keys, move_count), source_id) = (senders[index], senders[index + 1].0.into());
-            store_proof(transaction, source_id, MoveProof { keys, departure: Departure { move_count, ..latest } })?;
+            store_proof(
+                transaction,
+                source_id,
+                MoveProof { keys, departure: Departure { move_count, target_id: Some((&keys).into()), ..latest } },
+            )?;
             apply_proofs(transaction, source_id, events)?;
         }
         Ok(())

@@ -9,7 +9,7 @@ use itertools::Itertools as _;
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
 use super::move_order::{MOVE_ORIGINS, order_moves};
 use super::recent_messages::reattribute_later_messages;
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, ENDPOINT_LOGS, find_owner, list_contacts_at};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, find_owner, list_contacts_at};
 use crate::event::{ContactChange, ContactChangeReason, Event};
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
@@ -24,7 +24,7 @@ pub(crate) const UNREVIEWED_MAILBOXES: Table<MailboxId, ()> = Table::new("unrevi
 /// The mailboxes that contacts have left since the last complete poll. An earlier move from one may still be waiting.
 pub(crate) const RECENT_DEPARTURES: Table<MailboxId, ()> = Table::new("recent_departures");
 /// The proofs that have been applied in the current backlog, by the mailbox that they leave.
-const RECENT_PROOFS: Table<MailboxId, Vec<MoveProof>> = Table::new("recent_proofs");
+pub(super) const RECENT_PROOFS: Table<MailboxId, Vec<MoveProof>> = Table::new("recent_proofs");
 /// The mailboxes that contacts have left. Their secrets may be stolen, so they authorize no further move.
 pub(crate) const FORMER_MAILBOXES: Table<MailboxId, FormerMailbox> = Table::new("former_mailboxes_v3");
 
@@ -52,8 +52,10 @@ pub(crate) struct Departure {
     pub epoch: Epoch,
     /// When the earliest proof was written. The maximum if a released version stored the move.
     pub announced_at: Timestamp,
-    /// The time of a version 1 notice. That version proves consecutive moves from one mailbox, and the latest counts.
+    /// The time of the move, if version 1 followed it and left the mailbox authorized to make a later one.
     pub version_1_time: Option<Timestamp>,
+    /// The mailbox to which it led, unless a released version stored the move.
+    pub target_id: Option<MailboxId>,
     /// Whether the user has vouched only for a later mailbox, so that this one never writes under the chosen name.
     pub precedes_added_link: bool,
 }
@@ -68,7 +70,7 @@ impl Departure {
             }
             self.announced_at = self.announced_at.min(other.announced_at);
             self.epoch = self.epoch.min(other.epoch);
-            self.version_1_time = self.version_1_time.max(other.version_1_time);
+            self.version_1_time = self.version_1_time.map(|time| time.max(other.announced_at));
         }
         is_same_move
     }
@@ -238,6 +240,11 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
             {
                 proof.replace_later_move(transaction, source_id, contact, &mut events)?;
                 apply_proofs(transaction, (&proof.keys).into(), &mut events)?;
+            } else if let Some((contact, _)) = find_former_owner(transaction, source_id)?
+                && proof.is_competing_return(transaction, source_id, &contact)?
+            {
+                let owner = find_owner(transaction, (&proof.keys).into())?.filter(|owner| owner.id != contact.id);
+                proof.report_claimant(transaction, contact, owner, &mut events)?;
             } else if let Some(contact) = find_move_target(transaction, source_id)?
                 && !proof.retain_path_to_added_link(transaction, source_id, &contact)?
             {
@@ -246,12 +253,9 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
         }
     }
     // The contact's own chain has now arrived, and shows which of two messages with one number is not its own.
-    for source_id in RECENT_DEPARTURES.delete_matching(transaction, |_, _| true)? {
+    for (source_id, ()) in RECENT_DEPARTURES.list(transaction)? {
         reattribute_later_messages(transaction, source_id)?;
     }
-    RECENT_PROOFS.delete_matching(transaction, |_, _| true)?;
-    MOVE_ORIGINS.delete_matching(transaction, |_, _| true)?;
-    ENDPOINT_LOGS.delete_matching(transaction, |_, _| true)?;
     Ok(events)
 }
 
@@ -340,11 +344,17 @@ impl MoveProof {
         }
         match former_owner {
             Some((mut contact, former)) if self.is_later_version_1_move(transaction, &contact, &former)? => {
-                FORMER_MAILBOXES.put(transaction, &source_id, &FormerMailbox::new(contact.id, Some(self.departure)))?;
+                let version_1_time = (self.departure.move_count == 0).then_some(self.departure.announced_at);
+                let departure = Departure { version_1_time, ..self.departure };
+                FORMER_MAILBOXES.put(transaction, &source_id, &FormerMailbox::new(contact.id, Some(departure)))?;
                 return contact.replace_keys(transaction, self.keys, Some(self.departure), events).map(|()| true);
             }
             // A named contact has reached this mailbox after a stranger that has left it, so it makes the same move.
             Some((stranger, _)) if stranger.is_stranger && !contacts.is_empty() => {}
+            // The notice of a return to `source_id` may still be waiting, so the end of the backlog reports the conflict.
+            Some((contact, _)) if self.is_competing_return(transaction, source_id, &contact)? => {
+                return UNREVIEWED_MAILBOXES.put(transaction, &source_id, &()).map(|()| false);
+            }
             Some((contact, former)) if contact.has_had_mailbox(target_id) => {
                 // A stranger's proof stays, because a named contact may still reach this mailbox.
                 let is_final = !contact.is_stranger;
@@ -401,6 +411,35 @@ impl MoveProof {
             reattribute_later_messages(transaction, source_id)?;
         }
         Ok(is_followed)
+    }
+
+    /// Returns whether this move leads from `source_id` back to another former mailbox of `contact`, and is none that
+    /// the contact made. The contact had left `source_id` for a third mailbox, and had left the target with a lower count.
+    fn is_competing_return(
+        &self,
+        transaction: &mut dyn Transaction,
+        source_id: MailboxId,
+        contact: &ContactRecord,
+    ) -> Result<bool, StoreError> {
+        let Departure { local_mailbox, move_count, epoch, announced_at, .. } = self.departure;
+        let (target_id, conversation_id) = (MailboxId::from(&self.keys), contact.get_conversation_id_at(local_mailbox));
+        let mut list_departures = |id| {
+            let former = FORMER_MAILBOXES.get(transaction, &id)?.filter(|former| former.contact_id == contact.id);
+            let mut departures = former.map(|former| former.departures).unwrap_or_default();
+            departures.retain(|departure| contact.get_conversation_id_at(departure.local_mailbox) == conversation_id);
+            Ok::<_, StoreError>(departures)
+        };
+        let (source_departures, target_departures) = (list_departures(source_id)?, list_departures(target_id)?);
+        Ok(target_departures
+            .iter()
+            .map(|departure| departure.move_count)
+            .max()
+            .is_some_and(|count| (1..move_count).contains(&count))
+            && !source_departures.is_empty()
+            && source_departures.iter().all(|departure| {
+                departure.target_id.is_some_and(|id| id != target_id)
+                    && (departure.epoch, departure.announced_at) < (epoch, announced_at)
+            }))
     }
 
     /// Returns whether this move is earlier than the one from `source_id` that `contact` made in the same backlog. Within
@@ -517,8 +556,7 @@ impl MoveProof {
         former: &FormerMailbox,
     ) -> Result<bool, StoreError> {
         // A move that version 1 had not announced or got acknowledged is the first for its upgraded sender.
-        let time =
-            self.departure.version_1_time.or((self.departure.move_count == 1).then_some(self.departure.announced_at));
+        let time = (self.departure.move_count <= 1).then_some(self.departure.announced_at);
         let times = former.departures.first().and_then(|first| first.version_1_time).zip(time);
         Ok(times.is_some_and(|(first_time, time)| first_time < time)
             && contact.link.keys != self.keys
@@ -577,14 +615,26 @@ impl MoveProof {
     pub(super) fn report_conflict(
         &self,
         transaction: &mut dyn Transaction,
+        contact: ContactRecord,
+        events: &mut Vec<Event>,
+    ) -> Result<(), StoreError> {
+        let owner = find_move_target(transaction, (&self.keys).into())?;
+        self.report_claimant(transaction, contact, owner, events)
+    }
+
+    /// Like [`Self::report_conflict`], with the `owner` of the keys, or else a new stranger.
+    fn report_claimant(
+        &self,
+        transaction: &mut dyn Transaction,
         mut contact: ContactRecord,
+        owner: Option<ContactRecord>,
         events: &mut Vec<Event>,
     ) -> Result<(), StoreError> {
         let target_id = MailboxId::from(&self.keys);
         if contact.is_blocked || BLOCKED_MAILBOXES.contains(transaction, &target_id)? {
             return Ok(());
         }
-        let mut claimant = match find_move_target(transaction, target_id)? {
+        let mut claimant = match owner {
             Some(owner) if owner.is_reported_claimant || owner.id == contact.id => return Ok(()),
             Some(owner) => owner,
             None => ContactRecord::insert_stranger(transaction, self.keys, self.departure.local_mailbox)?,

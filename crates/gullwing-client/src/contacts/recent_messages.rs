@@ -91,9 +91,12 @@ pub(super) fn reattribute_later_messages(
             departures.as_ref().is_none_or(|departures| departures.is_empty() && message.written_at > announced_at);
         let conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
         for departure in departures.into_iter().flatten() {
+            let reference = MessageReference { sequence, id };
             follows_move |= sequence > departure.last_sequence
-                || ((reuses_sequence || sequence == departure.last_sequence)
-                    && !departure.vouches_for(transaction, &conversation, MessageReference { sequence, id })?)
+                || ((reuses_sequence
+                    || sequence == departure.last_sequence
+                    || departure.excludes_message(transaction, conversation.id, reference)?)
+                    && !departure.vouches_for(transaction, &conversation, reference)?)
                 || (conversation.received.has_fork()
                     && departure
                         .find_chain_message(transaction, &conversation, sequence)?

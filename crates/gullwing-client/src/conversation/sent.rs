@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::{AcknowledgedRange, MessageId, MessageReference};
+use gullwing_protocol::message::{AcknowledgedRange, IdPrefix, MessageId, MessageReference};
 
 use super::{Conversation, ConversationId};
 use crate::store::{StoreError, Table, Transaction};
@@ -157,6 +157,22 @@ impl Conversation {
             &SentMessage { id, cumulative_checksum, confirmed_from: None },
         )?;
         Ok(Position { conversation_id: self.id, sequence, previous })
+    }
+
+    /// Returns the ids from `last_sequence` down to the earliest unconfirmed one among `max_count` consecutive numbers.
+    pub(crate) fn list_id_prefixes(
+        &self,
+        transaction: &mut dyn Transaction,
+        last_sequence: u32,
+        max_count: usize,
+    ) -> Result<Vec<IdPrefix>, StoreError> {
+        let mut messages = Vec::new();
+        for sequence in (1..=last_sequence).rev().take(max_count) {
+            let Some(message) = SENT_MESSAGES.get(transaction, &(self.id, sequence))? else { break };
+            messages.push(message);
+        }
+        while messages.pop_if(|message| message.confirmed_from.is_some()).is_some() {}
+        Ok(messages.iter().map(|message| message.id.get_prefix()).collect())
     }
 
     /// Returns the first pending message after `sequence`.

@@ -72,6 +72,7 @@ impl DepartureV2 {
             epoch: self.epoch,
             announced_at: Timestamp(u64::MAX),
             version_1_time: None,
+            target_id: None,
             precedes_added_link: false,
         }
     }

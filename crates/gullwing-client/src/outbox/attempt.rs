@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, seal_envelope};
+use gullwing_protocol::envelope::{SealError, SealInput, SenderKey, get_predecessor_capacity, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
 use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::message::{
+    ConversationHeader, MessageId, MessageKind, MessagePart, encode_predecessors, split_message,
+};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
@@ -33,6 +35,9 @@ use crate::{Client, ClientError, Event};
 
 /// A smaller correction of a timestamp is the time between two readings of one clock.
 const MIN_TIMESTAMP_CORRECTION: Duration = Duration::from_secs(1);
+
+/// The acknowledged ranges that a notice's list of predecessors does not displace.
+const NOTICE_RANGE_COUNT: usize = 30;
 
 /// A message with the keys and acknowledgements that its conversation has now.
 struct PreparedMessage {
@@ -281,6 +286,14 @@ impl Client {
             Some((entry, body)) => (MessageKind::Content, entry.timestamp, body),
             None => match record.payload {
                 Payload::Withdrawal { id } => (MessageKind::Control, self.router().now(), id.0.to_vec()),
+                Payload::Control { previous_sender: Some(_), .. } if conversation.sent.confirmation_id != Some(id) => {
+                    let range_count = header.acknowledged_ranges.len().min(NOTICE_RANGE_COUNT);
+                    let max_count =
+                        get_predecessor_capacity(self.parameters().coding, earlier_senders.len(), range_count);
+                    let last_sequence = header.previous.map_or(0, |previous| previous.sequence);
+                    let prefixes = conversation.list_id_prefixes(transaction, last_sequence, max_count)?;
+                    (MessageKind::Control, self.router().now(), encode_predecessors(&prefixes))
+                }
                 _ => (MessageKind::Control, self.router().now(), Vec::new()),
             },
         };

@@ -144,7 +144,7 @@ impl Follower<'_> {
                 && period.contains(&now)
                 && unreviewed_since.is_none_or(|time| time <= period.start)
             {
-                self.client.conclude_backlog()?;
+                self.client.conclude_backlog(period.start)?;
                 unreviewed_since = None;
             }
         }

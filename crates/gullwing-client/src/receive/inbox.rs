@@ -71,6 +71,7 @@ pub(crate) fn commit_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
+    is_pushed: bool,
     released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<Vec<Event>, StoreError> {
     assembly.is_modified = false;
@@ -90,7 +91,7 @@ pub(crate) fn commit_assembly(
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(Vec::new()),
         None if assembly.is_cover() => (EnvelopeRecord::new(plan.address, None), Vec::new()),
-        None => open_assembly(client, transaction, plan, assembly, released_ids)?,
+        None => open_assembly(client, transaction, plan, assembly, is_pushed, released_ids)?,
     };
     assembly.is_withheld = withheld_parts::is_withheld(transaction, assembly.id)?;
     if is_new {
@@ -119,6 +120,7 @@ fn open_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
+    is_pushed: bool,
     released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<(EnvelopeRecord, Vec<Event>), StoreError> {
     let content = match assembly.content.take() {
@@ -131,7 +133,7 @@ fn open_assembly(
     };
     let (events, receipt_signer) = match content {
         Ok((envelope, key_mailbox_id)) => {
-            let origin = EnvelopeOrigin { envelope_id: assembly.id, key_mailbox_id };
+            let origin = EnvelopeOrigin { envelope_id: assembly.id, key_mailbox_id, is_pushed };
             let events = accept_envelope(client, transaction, &plan.mailbox, plan.address.epoch, &envelope, origin)?;
             discard_other_seals(transaction, plan, assembly.id, &envelope)?;
             let has_delivered = events.iter().any(|event| matches!(event, Event::Delivered(_)));

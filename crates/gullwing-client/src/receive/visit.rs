@@ -77,6 +77,8 @@ pub(crate) struct Visit<'a> {
     report: PollReport,
     /// Whether it makes the client's delivery queue wait.
     is_listing: bool,
+    /// Whether it has received a push after its fetch.
+    is_receiving_pushes: bool,
     /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
     renewal_time: Option<Instant>,
     /// Whether the directory lacked a middle.
@@ -126,6 +128,7 @@ impl<'a> Visit<'a> {
             acknowledgements: AcknowledgementQueue::default(),
             report: PollReport::default(),
             is_listing: false,
+            is_receiving_pushes: false,
             needs_newer_directory: false,
             last_response_at: None,
             has_failure: false,
@@ -202,6 +205,7 @@ impl<'a> Visit<'a> {
                 event = self.exchange.wait_for_push() => event,
             };
             let Some(event) = event else { break };
+            self.is_receiving_pushes = true;
             self.acknowledgements.start_batching();
             self.handle_event(event);
             Box::pin(self.run_until_idle(TimeLimit::new(SEARCH_TIMEOUT, true))).await?;

@@ -226,8 +226,7 @@ async fn check_competing_moves(seed: u64) {
         );
         let contact = get_contact(&recipient, "bob");
         assert!(contact.link == link, "wrong link: {context}");
-        // A move to a former mailbox of the contact cannot be distinguished from a repeated notice.
-        assert!(contact.has_conflict || thief_mailboxes[0] == "travel", "no conflict: {context}");
+        assert!(contact.has_conflict, "no conflict: {context}");
         for (text, is_owner) in &texts {
             assert_eq!(
                 find_sender(&recipient, text).unwrap() == "bob",

@@ -957,7 +957,6 @@ async fn a_lost_phone_takes_no_sequence_number_of_an_unfetched_message() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost phone was announced under the contact's name")]
 async fn a_lost_phone_that_uses_an_unfetched_number_is_announced_as_a_stranger() {
     let (network, alice, bob) = create_mutual_contacts();
     let (thief, events) = (bob.copy_identity(3), alice.record_events());
@@ -976,6 +975,43 @@ async fn a_lost_phone_that_uses_an_unfetched_number_is_announced_as_a_stranger()
         "bob",
         "the lost phone was announced under the contact's name"
     );
+}
+
+/// Bob writes `message_count` messages and moves. Alice opens his notice, and then the first message of each device.
+async fn check_announced_names(message_count: usize) {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (thief, mut envelopes) = (bob.copy_identity(3), Vec::new());
+    for (sender, text) in [(&thief, "thief"), (&bob, "owner")] {
+        sender.save_text("alice", text).await;
+        envelopes.extend(take_envelopes(&network));
+    }
+    for _ in 1..message_count {
+        bob.save_text("alice", "unfetched").await;
+        take_envelopes(&network);
+    }
+    retire_mailbox(&bob, "default", "new").await;
+    let notice = take_envelopes(&network);
+    for envelopes in envelopes.into_iter().permutations(2) {
+        let alice = alice.copy_identity(4);
+        let events = alice.record_events();
+        deliver_backlog(&network, &alice, &[notice.clone(), envelopes].concat()).await;
+        let get_message = |event| if let Event::Delivered(delivery) = event { Some(delivery.message) } else { None };
+        let messages = events.try_iter().filter_map(get_message).filter(|message| message.contact == "bob");
+        assert_eq!(Vec::from_iter(messages.map(|message| message.body)), [b"owner"], "wrong announced name");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_decides_the_announced_names_of_a_backlog() {
+    for message_count in [1, 3, 4, 250] {
+        check_announced_names(message_count).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "wrong announced name")]
+async fn a_notice_decides_the_announced_names_of_300_unfetched_messages() {
+    check_announced_names(300).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -1308,7 +1344,6 @@ async fn a_lost_phone_that_returns_with_other_move_counts_is_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no conflict: thief_mailbox=travel")]
 async fn a_lost_phone_that_moves_to_a_former_mailbox_is_a_conflict() {
     for thief_mailbox in ["thief", "travel"] {
         let (network, alice, phone) = create_mutual_contacts();
@@ -1331,6 +1366,22 @@ async fn a_lost_phone_that_moves_to_a_former_mailbox_is_a_conflict() {
         assert_ne!(find_sender(&alice, "thief").unwrap(), "bob");
         assert!(contact.has_conflict, "no conflict: thief_mailbox={thief_mailbox}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no conflict")]
+async fn an_old_copy_that_moves_to_a_mailbox_which_its_owner_has_since_left_is_a_conflict() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.create_mailbox("work").unwrap();
+    let thief = bob.copy_identity(3);
+    for (sender, mailbox) in [(&bob, "work"), (&bob, "new"), (&thief, "work")] {
+        move_to_mailbox(sender, mailbox).await;
+        network.publish_directory(&[]);
+        assert!(alice.run_poll(Full).await.is_complete);
+    }
+    let contact = get_contact(&alice, "bob");
+    assert_eq!(contact.link, bob.get_link(Some("new")).unwrap());
+    assert!(contact.has_conflict, "no conflict");
 }
 
 #[tokio::test(start_paused = true)]

@@ -228,7 +228,6 @@ async fn a_backdated_notice_does_not_replace_a_move_that_a_follower_has_conclude
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the follower kept the later move")]
 async fn a_follower_that_gets_no_push_of_the_earlier_move_follows_it() {
     let (_network, alice, bob) = create_mutual_contacts();
     let thief = bob.copy_identity(3);
@@ -248,6 +247,32 @@ async fn a_follower_that_gets_no_push_of_the_earlier_move_follows_it() {
     let contact = get_contact(&alice, "bob");
     assert!(contact.has_conflict);
     assert!(contact.link == link, "the follower kept the later move");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_becomes_final_although_the_follower_stops_before_its_next_round() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.create_mailbox("private").unwrap();
+    // The scripted relays push nothing, so only the published mailbox has a round after the notice.
+    alice.publish_mailbox("default", None).unwrap();
+    move_alice(&bob.copy_identity(3), "stolen").await;
+    let backdated_notice = take_envelopes(&network);
+    let wait_for_conclusion = async {
+        sleep(Duration::from_secs(22)).await;
+        let link = retire_mailbox(&bob, "default", "new").await;
+        while alice.store.read(|transaction| transaction.count_records("replaceable_moves")).unwrap() == 0 {
+            sleep(Duration::from_secs(1)).await;
+        }
+        link
+    };
+    let link = tokio::select! {
+        result = timeout(TIMEOUT, alice.follow()) => panic!("the move was never replaceable: {result:?}"),
+        link = wait_for_conclusion => link,
+    };
+    sleep(2 * TIMEOUT).await;
+    deliver_backlog(&network, &alice, &backdated_notice).await;
+    let contact = get_contact(&alice, "bob");
+    assert!(contact.link == link && contact.has_conflict);
 }
 
 #[tokio::test(start_paused = true)]

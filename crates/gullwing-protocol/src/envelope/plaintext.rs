@@ -20,7 +20,7 @@ use crate::genesis::Coding;
 use crate::hash::{compute_hash, encode_value};
 use crate::key_chain::AdvertisedKey;
 use crate::mailbox::{MailboxKeys, MailboxSecret};
-use crate::message::MessagePart;
+use crate::message::{ConversationHeader, IdPrefix, MessagePart};
 use crate::secret::Secret;
 use crate::verification::check_condition;
 
@@ -39,6 +39,15 @@ pub(super) const MAX_HEADER_LENGTH: usize = 2 * size_of::<Mac>()
     + (1 + MailboxKeys::LENGTH)
     + (1 + ADVERTISED_KEY_LENGTH)
     + PART_HEADER_LENGTH;
+
+/// Returns how many predecessors a notice can list beside `earlier_count` earlier senders and `range_count` ranges.
+pub fn get_predecessor_capacity(coding: Coding, earlier_count: usize, range_count: usize) -> usize {
+    let header_length =
+        encode_value(&Some(ConversationHeader::default())).len() + range_count * ACKNOWLEDGED_RANGE_LENGTH;
+    // The list has a tag, and the earlier senders have a count.
+    coding.body_capacity().saturating_sub(header_length + earlier_count * EARLIER_SENDER_LENGTH + 2)
+        / size_of::<IdPrefix>()
+}
 
 #[derive(BorshSerialize)]
 pub(super) struct Content {

@@ -114,3 +114,52 @@ fn keeps_the_proxy_without_a_configuration_file_in_the_library_and_in_a_backup()
     alice.run_command(&["proxy", "clear"]);
     alice.run_command(&["receive"]);
 }
+
+/// Runs the commands of "A lost or seized phone" in `docs/safety.md`. Since Bob's backup, Alice has moved and he has
+/// blocked Carol. His lost phone keeps polling.
+#[test]
+fn the_lost_phone_procedure_reaches_a_moved_contact_and_omits_a_blocked_one() {
+    let page = include_str!("../../../../docs/safety.md");
+    let section = page.split("\n## ").find(|section| section.starts_with("A lost or seized phone")).unwrap();
+    let [_, restore_block, instructions, retirement_block, _] =
+        Vec::from_iter(section.split("```")).try_into().unwrap();
+    let network = TestNetwork::start(&[]);
+    let ((alice, phone), carol) = (network.create_contacts(), network.create_client("carol"));
+    phone.add_contact(&carol);
+    carol.add_contact(&phone);
+    let old_link = phone.get_link();
+    phone.run_command(&["backup", network.path().join("FILE").to_str().unwrap()]);
+    phone.run_command(&["contact", "block", "carol"]);
+    alice.run_command(&["mailbox", "create", "second"]);
+    alice.run_command(&["mailbox", "retire", "default", "--move-to", "second"]);
+    phone.run_command(&["receive"]);
+    phone.run_command(&["send", "alice", "acknowledges the move"]);
+    alice.run_command(&["receive"]);
+
+    let bob = TestClient { name: "bob".into(), data_directory: network.path().join("restored") };
+    let run_commands = |block: &str| {
+        for line in block.lines().filter_map(|line| line.strip_prefix("gullwing ")) {
+            let mut command = bob.build_command(&Vec::from_iter(line.split(' ')));
+            command.current_dir(network.path()).env("GULLWING_NEW_PASSPHRASE", PASSPHRASE);
+            parse_records(&command.output().unwrap(), 0);
+        }
+    };
+    run_commands(restore_block);
+    assert_eq!(get_column(&bob.run_command(&["contact", "list"]), "is_blocked"), json!([false, false]));
+    run_commands(
+        &instructions.split('`').find(|span| span.contains("contact block")).unwrap().replace("NAME", "carol"),
+    );
+    run_commands(retirement_block);
+    let has_unacknowledged_move = || bob.run_command(&["contact", "list"])[0]["has_unacknowledged_move"] == true;
+    for client in [&alice, &phone, &bob, &alice, &carol] {
+        client.run_command(&["receive"]);
+    }
+    assert_eq!(carol.run_command(&["contact", "list"])[0]["link"], old_link);
+    let contact = alice.run_command(&["contact", "list"]).remove(0);
+    assert!(contact["link"] == bob.get_link() && contact["has_conflict"] == false, "{contact}");
+    assert!(has_unacknowledged_move());
+    bob.run_command(&["send", "alice", "new phone", "--confirm"]);
+    alice.run_command(&["receive"]);
+    bob.run_command(&["receive"]);
+    assert!(!has_unacknowledged_move());
+}

@@ -29,7 +29,16 @@ impl Visit<'_> {
             self.acknowledgements.save_results(transaction, now)?;
             let modified = self.assembler.iter_mut().filter(|assembly| assembly.is_modified);
             let events = modified
-                .map(|assembly| commit_assembly(self.client, transaction, &self.plan, assembly, &mut released_ids))
+                .map(|assembly| {
+                    commit_assembly(
+                        self.client,
+                        transaction,
+                        &self.plan,
+                        assembly,
+                        self.is_receiving_pushes,
+                        &mut released_ids,
+                    )
+                })
                 .flatten_ok()
                 .try_collect()?;
             released_entries = self.load_released_acknowledgements(transaction, released_ids)?;
