@@ -15,7 +15,7 @@ use gullwing_protocol::token::TokenVerifier;
 use crate::executor::{Executor, map_items};
 use crate::membership::Membership;
 use crate::rejection::{Rejection, require_condition};
-use crate::report::StateReport;
+use crate::report::{CertifiedCredits, StateReport};
 use crate::rules::Rules;
 use crate::state::{State, migration};
 use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, Transaction};
@@ -134,21 +134,31 @@ impl Ledger {
         outcomes
     }
 
-    /// Applies the first block after a restart from this state. `newest` is the newest certified directory that the
-    /// validators found, which a lost block may have published.
-    pub fn apply_restart_block(&mut self, timestamp: Timestamp, newest: Option<&Directory>) {
+    /// Applies the first block after a restart from this state. `newest` and `credits` are the newest certified values
+    /// that the validators found, which may come from lost blocks.
+    pub fn apply_restart_block(
+        &mut self,
+        timestamp: Timestamp,
+        newest: Option<&Directory>,
+        credits: Option<&CertifiedCredits>,
+    ) {
         let (state, parameters) = (&mut self.state, self.view.parameters());
         let supply = state.compute_supply(parameters);
         state.upgrade_rules(Rules::V3);
-        let mut base = self.view.directory().clone();
-        if let Some(newest) = newest.filter(|newest| newest.version > base.version) {
-            base = newest.clone();
-            state.import_directory(&mut base, timestamp, parameters);
+        let lost_directory = newest.filter(|newest| newest.version > self.view.version());
+        let lost_credits = credits.filter(|credits| credits.summary().height > state.height);
+        let mut base = lost_directory.unwrap_or(self.view.directory()).clone();
+        // Escrow pays credit, and credit pays bonds.
+        lost_directory.inspect(|directory| state.import_issuers(directory, timestamp, parameters));
+        lost_credits.inspect(|credits| state.repeat_payments(credits, parameters));
+        if lost_directory.is_some() {
+            state.import_relays(&mut base, parameters);
         }
+        lost_credits.inspect(|credits| state.import_credits(credits));
         state.start_block(timestamp.max(Timestamp(base.timestamp.0 + 1)));
         state.apply_restart();
         state.skip_sequences();
-        if newest.is_some() {
+        if newest.is_some() && credits.is_none() {
             state.cancel_unlisted_registrations(&base, parameters);
         }
         let directory = state.build_directory(&base, parameters);
@@ -202,14 +212,26 @@ impl Ledger {
 
     /// Returns the whole state.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        encode_value(&(SNAPSHOT_FORMAT_VERSION, self.view.network_id(), &self.state, self.view.directory()))
+        let mut bytes =
+            encode_value(&(SNAPSHOT_FORMAT_VERSION, self.view.network_id(), &self.state, self.view.directory()));
+        if self.state.rules >= Rules::V3 {
+            bytes.extend(encode_value(&self.state.removed_relays));
+        }
+        bytes
     }
 
     /// Loads the result of any release's [`Self::encode_snapshot`]. The caller has authenticated `bytes`.
     pub fn decode_snapshot(genesis: &Genesis, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
         let (network_id, state, directory) = match u32::deserialize(&mut bytes)? {
             1 => migration::decode_version_1(genesis, bytes)?,
-            SNAPSHOT_FORMAT_VERSION => borsh::from_slice(bytes)?,
+            SNAPSHOT_FORMAT_VERSION => {
+                let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
+                match state.rules >= Rules::V3 {
+                    true => state.removed_relays = borsh::from_slice(bytes)?,
+                    false => borsh::from_slice::<()>(bytes)?,
+                }
+                (network_id, state, directory)
+            }
             format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),
         };
         let initial = DirectoryView::from_genesis(genesis);

@@ -1,5 +1,6 @@
 //! Ledger state as its readers see it, certified by one signature of a summary.
 
+mod credits;
 mod query;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +11,8 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::IssuerKeyId;
 use serde::{Deserialize, Serialize};
 
+pub use self::credits::CertifiedCredits;
+pub(crate) use self::credits::{CreditReport, RelayCredit};
 pub use self::query::{Answer, AnswerError, CertifiedAnswer, Query, StateReport};
 use crate::audit::{AuditFailure, Challenge};
 use crate::membership::Membership;

@@ -33,7 +33,7 @@ use self::registry::Registry;
 use self::settlement::Settlement;
 use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
 use crate::membership::Membership;
-use crate::report::{ClaimState, Phase};
+use crate::report::{ClaimState, Phase, RelayCredit};
 use crate::rules::Rules;
 use crate::transaction::IssuerCheckpoint;
 
@@ -64,6 +64,10 @@ pub(crate) struct State {
     /// The time of the last restart from an older state, or zero.
     pub restarted_at: Timestamp,
     mirrors: Vec<Mirror>,
+    /// The relays that were removed under [`Rules::V3`] in this term, to whose start a restart can return. A snapshot
+    /// has them after its directory.
+    #[borsh(skip)]
+    pub removed_relays: BTreeMap<NodeId, RelayCredit>,
 }
 
 impl State {
@@ -91,6 +95,7 @@ impl State {
             proposals: ProposalLog::default(),
             restarted_at: Timestamp::default(),
             mirrors: Vec::new(),
+            removed_relays: BTreeMap::new(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),

@@ -71,6 +71,14 @@ impl Service {
 
     async fn certify_state(&self, height: u64, report: StateReport) {
         let signature = self.sign_statement(report.compute_statement()).await;
+        // A relay that reads this state erases the receipts that it has settled.
+        if let Some(write_credits) = self.credits_writer.get().cloned() {
+            let credits = report.certify_credits(signature);
+            let result = tokio::task::spawn_blocking(move || write_credits(credits)).await;
+            if let Err(error) = result.unwrap_or_else(|error| Err(error.into())) {
+                return tracing::warn!(height, %error, "cannot save the credits, so this state is not served");
+            }
+        }
         if self.certified_state.borrow().as_ref().is_none_or(|state| state.height < height) {
             let state = CertifiedState { height, report, signature, certified_at: Instant::now() };
             self.certified_state.send_replace(Some(Arc::new(state)));

@@ -1,5 +1,6 @@
 //! Runs the service on the consensus engine of one term after another.
 
+mod credits;
 mod handover;
 mod monitor;
 mod peers;
@@ -35,6 +36,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use self::credits::CreditsFile;
 pub(crate) use self::handover::ChainNumber;
 use self::handover::{Handover, HandoverHeader};
 use self::resharing::ResharingStatus;
@@ -61,6 +63,7 @@ struct Node {
     current_term: Arc<CurrentTerm>,
     shares: Arc<Mutex<ShareManager>>,
     watermark: Arc<Mutex<Watermark>>,
+    credits_file: Arc<CreditsFile>,
     /// The durable handover of the newest term, or `None` in the founders' term.
     handover: watch::Sender<Option<Handover>>,
     /// The other members and players.
@@ -94,6 +97,7 @@ pub async fn run_validator(
     let state = StateDirectory::open(data_directory, network_id)?;
     let handover = watch::Sender::new(Handover::load_file(data_directory, &network_id, &group_key)?);
     let watermark = Arc::new(Mutex::new(Watermark::open(data_directory)?));
+    let credits_file = Arc::new(CreditsFile::open(data_directory, &network_id, &group_key)?);
 
     let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
     config.peer_addresses.values().try_for_each(|address| check_address("peer_addresses", address))?;
@@ -128,12 +132,15 @@ pub async fn run_validator(
         current_term,
         shares,
         watermark,
+        credits_file: Arc::clone(&credits_file),
         handover,
         peers: watch::Sender::default(),
         resharing_status: Mutex::default(),
         restart_offer: Mutex::default(),
     });
     node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
+    let write_credits = move |credits| credits_file.save_credits(credits).map_err(io::Error::other);
+    node.service.credits_writer.get_or_init(|| Arc::new(write_credits));
     tasks.spawn(serve_monitoring(listener, node.clone()));
     tasks.spawn(maintain_bootstrap_directory(network_path, node.service.certified_directory.subscribe()));
     let mut result = Ok(());
@@ -224,9 +231,9 @@ impl Node {
         if let Some(commitment) = &term.commitment {
             return self.certify_restart(term, commitment).await;
         }
-        let find_directory = async {
+        let find_inputs = async {
             if term.is_restart {
-                let _ = term.restart_directory.set(self.find_newest_directory().await);
+                let _ = term.restart_inputs.set(self.find_restart_inputs(term).await);
             }
             std::future::pending().await
         };
@@ -235,7 +242,7 @@ impl Node {
             handover = self.fetch_handover(term.number) => Ok(handover),
             Err(error) = self.run_resharings(term) => Err(error),
             result = self.commit_to_restart(term) => return result.map(|()| None),
-            never = find_directory => never,
+            never = find_inputs => never,
         };
         handover.map(Some).with_path(&self.data_directory)
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use gullwing_consensus::Committee;
 use gullwing_ledger::Ledger;
 use gullwing_ledger::executor::Executor;
+use gullwing_ledger::report::CertifiedCredits;
 use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::{Genesis, NetworkId};
@@ -70,11 +71,16 @@ pub(crate) trait PeerHandler: Send + Sync {
     async fn handle_request(&self, peer: NodeId, request: Vec<u8>) -> io::Result<Bytes>;
 }
 
+/// Blocks until its argument is durable.
+pub(crate) type CreditsWriter = Arc<dyn Fn(CertifiedCredits) -> io::Result<()> + Send + Sync>;
+
 pub(crate) struct Service {
     pub(crate) inputs: ServiceInputs,
     pub(crate) network_id: NetworkId,
     pub(crate) committee: Arc<dyn Committee>,
     pub(crate) peer_handler: OnceLock<Weak<dyn PeerHandler>>,
+    /// Unset if the validator has no data directory.
+    pub(crate) credits_writer: OnceLock<CreditsWriter>,
     /// The longest that a leader waits for a reason to make a block.
     pub(crate) max_block_delay: Duration,
     pub(crate) ledger: RwLock<Ledger>,
@@ -112,6 +118,7 @@ impl Service {
             network_id: *ledger.directory().network_id(),
             committee,
             peer_handler: OnceLock::new(),
+            credits_writer: OnceLock::new(),
             max_block_delay,
             mempool: Mutex::default(),
             last_backlog_at: Mutex::default(),

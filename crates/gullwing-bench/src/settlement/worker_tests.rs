@@ -109,7 +109,7 @@ struct Scenario {
     factory: DeliveryFactory,
     disk: MemoryDisk,
     status: watch::Sender<ClaimsStatus>,
-    validator: AbortOnDropHandle<()>,
+    _validator: AbortOnDropHandle<()>,
 }
 
 impl Scenario {
@@ -127,7 +127,7 @@ impl Scenario {
             clock,
             disk: MemoryDisk::default(),
             status: watch::Sender::default(),
-            validator,
+            _validator: validator,
         };
         scenario.add_receipts(1..RECEIPT_COUNT + 1, Epoch(0)).await;
         scenario.wait_until(Duration::ZERO, |answer| answer.summary.directory_version > 0).await;
@@ -412,23 +412,4 @@ async fn pays_a_relay_that_gets_no_cpu_time_for_the_whole_claim_window() {
     timeout(TIMEOUT, worker).await.unwrap();
     let balance = scenario.wait_until(Duration::ZERO, |_| true).await.relays[0].operator_balance;
     assert_eq!(balance, FULL_CREDIT, "the starved relay was not paid");
-}
-
-/// A known issue: the relay has erased the receipts of the payment that the lost blocks made.
-#[tokio::test]
-#[should_panic(expected = "the undone payment was not repeated")]
-async fn pays_a_relay_again_after_the_loss_of_the_blocks_that_paid_it() {
-    let mut scenario = Scenario::start().await;
-    scenario.publish_claim().await;
-    scenario.assert_settled_credit(FULL_CREDIT).await;
-    scenario.validator.abort();
-    (&mut scenario.validator).await.unwrap_err();
-    let deadline = Instant::now() + TIMEOUT;
-    while let Err(error) = std::net::TcpListener::bind(&scenario.genesis.validators[0].address) {
-        assert!(Instant::now() < deadline, "the validator's address is still in use: {error}");
-        sleep(Duration::from_millis(20)).await;
-    }
-    (scenario.validator, scenario.ledger) = spawn_validator(&scenario.genesis, &scenario.clock);
-    let credit = scenario.measure_credit(Duration::ZERO, scenario.genesis.parameters.calendar.epoch_duration()).await;
-    assert_eq!(credit, FULL_CREDIT, "the undone payment was not repeated");
 }

@@ -8,7 +8,7 @@ use gullwing_protocol::genesis::{GroupKey, GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
 use serde::{Deserialize, Serialize};
 
-use super::{BalanceReport, CommitteeReport, RelayReport, StateSummary};
+use super::{BalanceReport, CertifiedCredits, CommitteeReport, CreditReport, RelayReport, StateSummary};
 use crate::trie::{Commitment, KeyPrefix, Proof, ProofError, Trie, TrieBuilder, TrieLeaf as _};
 
 /// What an answer includes besides the summary.
@@ -26,15 +26,16 @@ pub enum Query {
 
 /// The signed value, which commits to a whole [`StateReport`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct ReportHeader {
-    summary: StateSummary,
+pub(super) struct ReportHeader {
+    pub(super) summary: StateSummary,
     balances_hash: [u8; 32],
     relays_root: Commitment,
     committee_hash: [u8; 32],
+    pub(super) credits_hash: [u8; 32],
 }
 
 impl ReportHeader {
-    fn compute_statement(&self) -> Statement {
+    pub(super) fn compute_statement(&self) -> Statement {
         Statement::State { hash: compute_hash("gullwing/v1/state", self) }
     }
 }
@@ -49,6 +50,7 @@ pub struct StateReport {
     balances: Vec<BalanceReport>,
     relays: Trie<RelayReport>,
     committee: CommitteeReport,
+    credits: CreditReport,
 }
 
 impl StateReport {
@@ -56,6 +58,7 @@ impl StateReport {
         summary: StateSummary,
         balances: Vec<BalanceReport>,
         committee: CommitteeReport,
+        credits: CreditReport,
         relays: impl Iterator<Item = RelayReport>,
     ) -> Self {
         let mut builder = TrieBuilder::default();
@@ -66,8 +69,9 @@ impl StateReport {
             balances_hash: hash_balances(&balances),
             relays_root: relays.root(),
             committee_hash: committee.compute_hash(),
+            credits_hash: credits.compute_hash(),
         };
-        Self { header, balances, relays, committee }
+        Self { header, balances, relays, committee, credits }
     }
 
     /// Returns the summary.
@@ -83,6 +87,11 @@ impl StateReport {
     /// Returns what the validators sign to certify this report.
     pub fn compute_statement(&self) -> Statement {
         self.header.compute_statement()
+    }
+
+    /// Returns what a restart keeps, given the validators' `signature` of [`Self::compute_statement`].
+    pub fn certify_credits(&self, signature: GroupSignature) -> CertifiedCredits {
+        CertifiedCredits { header: self.header.clone(), signature, report: self.credits.clone() }
     }
 
     /// Answers `query`, given the validators' `signature` of [`Self::compute_statement`].
@@ -130,6 +139,8 @@ pub enum AnswerError {
     WrongRelays(#[from] ProofError),
     #[error("the committee does not match the certified summary")]
     WrongCommittee,
+    #[error("the credits do not match the certified summary")]
+    WrongCredits,
 }
 
 /// The complete answer to a query at a finalized height, which need not be the newest.

@@ -93,6 +93,7 @@ impl State {
 
     pub(super) fn apply_resharing_step(&mut self, signer: NodeId, step: &ResharingStep) {
         let Some(former_members) = self.membership.apply_step(signer, step, self.timestamp) else { return };
+        self.removed_relays.clear();
         let ids = self.membership.members.iter().map(|member| member.id);
         if ids.clone().ne(former_members.iter().map(|member| member.id)) {
             let former_indexes: Vec<_> = ids.clone().map(|id| self.committee.find_index(&id)).collect();

@@ -54,8 +54,11 @@ impl State {
             entries.for_each(|entry| entry.updated_at = self.timestamp);
         }
         directory.prune_history();
-        for operator in self.registry.remove_retired_relays(&directory) {
-            self.accounts.add_units(operator, parameters.relay_bond);
+        for (id, credit) in self.registry.remove_retired_relays(&directory) {
+            self.accounts.add_units(credit.operator, parameters.relay_bond);
+            if self.rules >= Rules::V3 {
+                self.removed_relays.insert(id, credit);
+            }
         }
         directory
     }

@@ -12,7 +12,7 @@ use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::Timestamp;
 
 use super::beacon::BeaconRounds;
-use crate::report::{ClaimReport, RelayState};
+use crate::report::{ClaimReport, RelayCredit, RelayState};
 
 /// The number of settled claims that a relay's report keeps, of about 70 bytes each.
 const SETTLED_CLAIM_HISTORY_LENGTH: usize = 16;
@@ -81,6 +81,10 @@ impl Registration {
         }
     }
 
+    pub(crate) fn report_credit(&self) -> RelayCredit {
+        RelayCredit { operator: self.operator, settled_credit: self.settled_credit, retired_at: self.retired_at }
+    }
+
     pub(crate) fn record_settled_claim(&mut self, claim: ClaimReport, credit: u64) {
         self.settled_credit = self.settled_credit.saturating_add(credit);
         if self.settled_claims.len() == SETTLED_CLAIM_HISTORY_LENGTH {
@@ -95,7 +99,7 @@ pub(crate) struct Registry {
     /// Each holds one bond.
     pub relays: BTreeMap<NodeId, Registration>,
     /// Relays whose bonds were returned. Without this, anyone could replay a registration.
-    removed_ids: BTreeSet<NodeId>,
+    pub removed_ids: BTreeSet<NodeId>,
     /// An operator keeps its class and half for good.
     pub assignments: BTreeMap<AccountId, (OperatorClass, GuardHalf)>,
     next_index: u32,
@@ -237,15 +241,15 @@ impl Registry {
     }
 
     /// Removes the relays that retired before the history of `directory`, and so can have no unsettled receipt.
-    /// The delay also makes it costly to register repeatedly for a chosen salt. Returns each bond's owner.
-    pub(crate) fn remove_retired_relays(&mut self, directory: &Directory) -> Vec<AccountId> {
+    /// The delay also makes it costly to register repeatedly for a chosen salt. The caller returns their bonds.
+    pub(crate) fn remove_retired_relays(&mut self, directory: &Directory) -> BTreeMap<NodeId, RelayCredit> {
         let is_removable = |_: &NodeId, relay: &mut Registration| {
             relay.retired_at.is_some_and(|time| time < directory.history_start) && relay.get_entry(directory).is_none()
         };
-        let (ids, operators): (Vec<_>, _) =
-            self.relays.extract_if(.., is_removable).map(|(id, relay)| (id, relay.operator)).unzip();
-        self.removed_ids.extend(ids);
-        operators
+        let removed: BTreeMap<_, _> =
+            self.relays.extract_if(.., is_removable).map(|(id, relay)| (id, relay.report_credit())).collect();
+        self.removed_ids.extend(removed.keys());
+        removed
     }
 }
 

@@ -7,7 +7,7 @@ use gullwing_protocol::signature::AccountId;
 use super::State;
 use super::registry::Registration;
 use crate::report::{
-    AccountRole, BalanceReport, IssuerReport, RelayReport, SettlementReport, StateReport, StateSummary,
+    AccountRole, BalanceReport, CreditReport, IssuerReport, RelayReport, SettlementReport, StateReport, StateSummary,
 };
 
 impl State {
@@ -32,7 +32,22 @@ impl State {
             settlements: self.report_settlements(),
         };
         let relays = self.registry.relays.values().map(|relay| self.report_relay(relay, directory));
-        StateReport::new(summary, self.report_balances(view.parameters()), self.report_committee(), relays)
+        StateReport::new(
+            summary,
+            self.report_balances(view.parameters()),
+            self.report_committee(),
+            self.report_credits(),
+            relays,
+        )
+    }
+
+    fn report_credits(&self) -> CreditReport {
+        let credits = self.registry.relays.iter().map(|(id, relay)| (*id, relay.report_credit()));
+        let credits = credits.filter(|(_, credit)| credit.settled_credit > 0 || credit.retired_at.is_some());
+        CreditReport {
+            unsettled_keys: self.settlements.keys().copied().collect(),
+            relays: credits.chain(self.removed_relays.clone()).collect(),
+        }
     }
 
     fn report_settlements(&self) -> Vec<SettlementReport> {

@@ -1,5 +1,5 @@
 //! The restart from an older state. It keeps what stored messages depend on: each relay's position in the draw, and
-//! each issuer key.
+//! each issuer key. It also keeps what relays cannot repeat: payments and retirements.
 
 use gullwing_protocol::directory::{Directory, IssuerEntry};
 use gullwing_protocol::genesis::Parameters;
@@ -7,7 +7,8 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::State;
-use super::settlement::Settlement;
+use super::settlement::{Settlement, get_claim_opening};
+use crate::report::CertifiedCredits;
 
 impl State {
     /// No counter increases as fast as the time in milliseconds, so that exceeds every number in a lost block.
@@ -26,19 +27,60 @@ impl State {
         }
     }
 
-    /// Adopts the content of a `directory` that a lost block published. Removes each relay from it whose bond
-    /// [`Self::withdraw_units`] cannot pay.
-    pub(crate) fn import_directory(
-        &mut self,
-        directory: &mut Directory,
-        restart_time: Timestamp,
-        parameters: &Parameters,
-    ) {
+    /// Adopts the issuers and settings of a `directory` that a lost block published.
+    pub(crate) fn import_issuers(&mut self, directory: &Directory, restart_time: Timestamp, parameters: &Parameters) {
         self.suspended_issuers.clone_from(&directory.settings.suspended_issuers);
         self.mirrors.clone_from(&directory.settings.mirrors);
         for issuer in &directory.issuers {
             self.import_issuer(issuer, restart_time, parameters);
         }
+    }
+
+    /// Ends the settlements that lost blocks ended, and pays each relay what `credits` has in excess of this state.
+    pub(crate) fn repeat_payments(&mut self, credits: &CertifiedCredits, parameters: &Parameters) {
+        // A key that was published after `credits` is not in it either.
+        let settled = self.settlements.extract_if(.., |key_id, settlement| {
+            !credits.report.unsettled_keys.contains(key_id)
+                && get_claim_opening(parameters, settlement.key.epoch) <= credits.summary().timestamp
+        });
+        self.accounts.treasury += settled.map(|(_, settlement)| settlement.escrow).sum::<u64>();
+        for (id, credit) in &credits.report.relays {
+            if !self.registry.removed_ids.contains(id) {
+                let paid_credit = self.registry.relays.get(id).map_or(0, |relay| relay.settled_credit);
+                let amount = self.collect_units(credit.settled_credit.saturating_sub(paid_credit));
+                self.accounts.add_units(credit.operator, amount);
+            }
+        }
+    }
+
+    /// Takes up to `amount` from the treasury, and then from the issuers, to which lost escrow has returned. Returns the
+    /// units taken.
+    fn collect_units(&mut self, amount: u64) -> u64 {
+        let mut total = amount.min(self.accounts.treasury);
+        self.accounts.treasury -= total;
+        for account in self.issuers.values().map(|node| AccountId(node.id.0)) {
+            let part = self.accounts.get_balance(account).min(amount - total);
+            self.accounts.remove_units(account, part);
+            total += part;
+        }
+        total
+    }
+
+    /// Adopts each relay's total and retirement, after [`Self::repeat_payments`] and [`Self::import_relays`].
+    pub(crate) fn import_credits(&mut self, credits: &CertifiedCredits) {
+        for (id, credit) in &credits.report.relays {
+            if let Some(relay) = self.registry.relays.get_mut(id) {
+                relay.settled_credit = relay.settled_credit.max(credit.settled_credit);
+                relay.retired_at = credit.retired_at.or(relay.retired_at);
+            } else if credit.retired_at.is_some() && self.registry.removed_ids.insert(*id) {
+                self.removed_relays.insert(*id, *credit);
+            }
+        }
+    }
+
+    /// Adopts the relays of a `directory` that a lost block published. Removes each relay from it whose bond
+    /// [`Self::withdraw_units`] cannot pay.
+    pub(crate) fn import_relays(&mut self, directory: &mut Directory, parameters: &Parameters) {
         directory.relays.retain(|relay| {
             self.registry.relays.contains_key(&relay.node.id)
                 || self.withdraw_units(relay.operator, parameters.relay_bond)

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
 use gullwing_ledger::api::{Request, Response};
+use gullwing_ledger::report::CertifiedCredits;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
@@ -46,6 +47,8 @@ enum PeerRequest {
     },
     /// Answered by the header of the state from which the validator would restart the ledger, or by `None`.
     RestartOffer,
+    /// Answered by the newest certified credits, or by no bytes.
+    Credits,
 }
 
 async fn send_request(connection: &ValidatorConnection, request: &PeerRequest) -> io::Result<Vec<u8>> {
@@ -82,6 +85,10 @@ impl PeerHandler for Node {
                 _ => Err(io::Error::other(format!("no handover has chain={chain:?} and offset={offset}"))),
             },
             PeerRequest::RestartOffer => Ok(encode_value(&*self.restart_offer.lock()).into()),
+            PeerRequest::Credits if !self.is_peer(&peer) => Err(io::Error::other("the validator is unknown")),
+            PeerRequest::Credits => {
+                Ok(self.credits_file.get_credits().as_deref().map(encode_value).unwrap_or_default().into())
+            }
             PeerRequest::Dealing { .. } if !self.is_peer(&peer) => Err(io::Error::other("the dealer is unknown")),
             PeerRequest::Dealing { round, dealing } => self
                 .use_shares(move |shares| shares.handle_dealing(&peer, round, &Zeroizing::new(dealing)))
@@ -109,6 +116,11 @@ impl Node {
     pub(super) async fn fetch_restart_offer(&self, peer: ValidatorEntry) -> Option<HandoverHeader> {
         let response = send_request(&self.create_connection(peer), &PeerRequest::RestartOffer).await.ok()?;
         borsh::from_slice(&response).ok()?
+    }
+
+    pub(super) async fn fetch_credits(&self, peer: ValidatorEntry) -> Option<CertifiedCredits> {
+        let response = send_request(&self.create_connection(peer), &PeerRequest::Credits).await.ok()?;
+        self.service.decode_credits(&response)
     }
 
     /// Returns the first verified handover after `current_chain` that any peer delivers.

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use gullwing_consensus::{Application, Committee, Status, ThresholdSignature};
 use gullwing_ledger::Rules;
 use gullwing_ledger::membership::Membership;
-use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::GroupSignature;
 use gullwing_protocol::time::Timestamp;
 use parking_lot::Mutex;
@@ -20,6 +19,7 @@ use tokio::sync::SetOnce;
 
 use super::handover::{ChainNumber, Handover, HandoverCertificate, HandoverHeader};
 use super::restart::RestartCommitment;
+use super::restart_block::RestartInputs;
 use super::watermark::Watermark;
 
 use crate::service::Service;
@@ -42,8 +42,8 @@ pub(super) struct Term {
     pub(super) predates_version_3: bool,
     /// Whether the first block is a restart block.
     pub(super) is_restart: bool,
-    /// The result of this validator's search for the directory of the restart block.
-    pub(super) restart_directory: SetOnce<Option<Arc<DirectoryView>>>,
+    /// The result of this validator's search for the content of the restart block.
+    pub(super) restart_inputs: SetOnce<RestartInputs>,
     /// Set if this validator has abandoned the chain.
     pub(super) commitment: Option<RestartCommitment>,
     /// Set if this validator has a share of the term, and so runs its engine.
@@ -75,7 +75,7 @@ impl Term {
             number,
             predates_version_3: number.restart_number == 0 && ledger.get_rules() < Rules::V3,
             is_restart: header.is_some_and(|header| header.is_restart),
-            restart_directory: SetOnce::new(),
+            restart_inputs: SetOnce::new(),
             commitment,
             committee: OnceLock::new(),
             first_restart_time: ledger.get_restart_time(),
@@ -124,14 +124,14 @@ impl Term {
 impl Application for Term {
     async fn build_payload(&self, ancestors: &[Bytes]) -> Bytes {
         if self.is_restart && ancestors[0].is_empty() {
-            return self.service.build_restart_payload(self.restart_directory.wait().await.as_deref());
+            return self.service.build_restart_payload(self.restart_inputs.wait().await);
         }
         self.service.build_payload(ancestors).await
     }
 
     async fn verify_payload(&self, parent: &Bytes, payload: &Bytes) -> bool {
         if self.is_restart && parent.is_empty() {
-            return self.service.verify_restart_payload(payload, self.restart_directory.wait().await.as_deref()).await;
+            return self.service.verify_restart_payload(payload, self.restart_inputs.wait().await).await;
         }
         self.service.verify_payload(parent, payload).await
     }
@@ -186,7 +186,7 @@ impl Application for Term {
         (self.number.restart_number, height) < (record.restart_number, record.height)
             || (record.restart_height == Some(height) && !awaits_restart_block)
             || self.commitment.is_some()
-            || (awaits_restart_block && !self.restart_directory.initialized())
+            || (awaits_restart_block && !self.restart_inputs.initialized())
     }
 
     fn handle_message(&self, message: Bytes) {

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
-use gullwing_ledger::report::{Query, StateSummary};
+use gullwing_ledger::report::{Query, RelayState, StateSummary};
 use gullwing_ledger::transaction::{Decision, Proposal};
+use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
@@ -382,5 +383,31 @@ async fn a_validator_with_the_lost_history_follows_a_restart_of_an_earlier_relea
     committee.start_validators(&[0]);
     committee.wait_for_block(&[1, 2, 3, 0]).await;
     assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+    committee.stop_validators(ALL).await;
+}
+
+/// No directory shows an ejection, so only the credits can restore it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_uses_the_credits_of_the_only_validator_that_has_the_newest() {
+    let mut committee = TestCommittee::new().await;
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    let old_credits = fs::read(committee.get_path(1, "credits")).unwrap();
+    let relay = committee.genesis.directory.relays[0].node.id;
+    for validator in &committee.validators[..3] {
+        let proposal = Proposal { nonce: 0, decision: Decision::EjectRelay(relay) };
+        cast_vote(validator.path(), Host::default(), proposal).await.unwrap();
+    }
+    committee.wait_for_field(ALL, "certified_height", committee.fetch_summary().await.height + 1).await;
+    committee.stop_validators(ALL).await;
+    committee.erase_states(ALL);
+    fs::write(committee.get_path(1, "credits"), &old_credits).unwrap();
+    fs::write(committee.get_path(2, "credits"), &old_credits[..old_credits.len() / 2]).unwrap();
+    fs::remove_file(committee.get_path(3, "credits")).unwrap();
+    committee.request_restart(ALL, 0).await;
+    committee.wait_for_block(ALL).await;
+    let ledger = LedgerClient::without_identity(committee.genesis.clone(), Host::default());
+    let answer = ledger.query_state(Query::Relays(KeyPrefix::from_key(relay.0))).await.unwrap();
+    assert_eq!(answer.relays[0].state, RelayState::Retired);
     committee.stop_validators(ALL).await;
 }

@@ -1,0 +1,60 @@
+//! The effects of blocks that a restart must not undo, because relays erase their receipts or stop once they see them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::genesis::{GroupKey, GroupSignature, NetworkId};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::IssuerKeyId;
+
+use super::StateSummary;
+use super::query::{AnswerError, ReportHeader};
+
+/// What one relay has earned, and whether it has retired.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RelayCredit {
+    pub operator: AccountId,
+    pub settled_credit: u64,
+    pub retired_at: Option<Timestamp>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CreditReport {
+    pub unsettled_keys: BTreeSet<IssuerKeyId>,
+    /// Each relay that has credit or has retired, including those removed in the current term.
+    pub relays: BTreeMap<NodeId, RelayCredit>,
+}
+
+impl CreditReport {
+    pub(super) fn compute_hash(&self) -> [u8; 32] {
+        compute_hash("gullwing/v3/credits", self)
+    }
+}
+
+/// The payments and retirements up to one block, with the certificate of that block's state.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedCredits {
+    pub(super) header: ReportHeader,
+    pub(super) signature: GroupSignature,
+    pub(crate) report: CreditReport,
+}
+
+impl CertifiedCredits {
+    /// Returns the summary of the certified state.
+    pub fn summary(&self) -> &StateSummary {
+        &self.header.summary
+    }
+
+    /// Returns whether `other` has the same payments and retirements, at any height.
+    pub fn has_equal_report(&self, other: &Self) -> bool {
+        self.header.credits_hash == other.header.credits_hash
+    }
+
+    /// Verifies that the validators have certified this value.
+    pub fn verify(&self, network_id: &NetworkId, group_key: &GroupKey) -> Result<(), AnswerError> {
+        self.header.compute_statement().verify(network_id, group_key, &self.signature)?;
+        if self.report.compute_hash() == self.header.credits_hash { Ok(()) } else { Err(AnswerError::WrongCredits) }
+    }
+}
