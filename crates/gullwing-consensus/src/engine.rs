@@ -49,6 +49,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Config {
     /// Separates this chain's connections, votes and blocks from any other's.
     pub chain_id: [u8; 32],
+    /// Separates the connections of validators whose stored blocks may be of different histories of the chain.
+    pub history_id: u64,
     /// Whether the chain is old enough for a stored snapshot whose certificate does not cover `chain_id`.
     pub accepts_version_1_snapshots: bool,
     /// The seed of this validator's Ed25519 identity key.
@@ -182,7 +184,7 @@ impl Engine {
             .map_err(|cause| EngineError::Listen { address: listen_address.clone(), cause })?;
         Ok(NetworkConfig {
             identity,
-            namespace: [HANDSHAKE_NAMESPACE, &self.config.chain_id[..]].concat(),
+            namespace: [HANDSHAKE_NAMESPACE, &self.config.chain_id, &self.config.history_id.to_le_bytes()].concat(),
             listen_address,
             peers,
             max_handshake_count: self.config.max_handshake_count,

@@ -6,6 +6,7 @@ use std::{fs, io};
 use gullwing_consensus::{KeyShare, SnapshotStore};
 use gullwing_protocol::genesis::{GroupKey, NetworkId, ValidatorEntry};
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,9 @@ use crate::{ValidatorAddresses, ValidatorError};
 
 const CONSENSUS_DIRECTORY_NAME: &str = "consensus";
 const SNAPSHOT_FILE_NAME: &str = "snapshot";
+/// In the consensus directory, so that it is copied and removed with the blocks that it describes.
+const RESTART_TIME_FILE_NAME: &str = "restart-time";
+const DISCARDED_DIRECTORY_NAME: &str = "discarded";
 const TERM_PREFIX: &str = "term-";
 const RESTART_INFIX: &str = "-restart-";
 /// The version of everything in `state/`, and of the block payloads.
@@ -114,7 +118,7 @@ impl StateDirectory {
 
     pub(crate) fn remove_earlier_terms(&self, current_term: ChainNumber) -> Result<(), FileError> {
         let parse_term = |name: &str| match name {
-            CONSENSUS_DIRECTORY_NAME | SNAPSHOT_FILE_NAME => Some(ChainNumber::default()),
+            CONSENSUS_DIRECTORY_NAME | SNAPSHOT_FILE_NAME | DISCARDED_DIRECTORY_NAME => Some(ChainNumber::default()),
             _ => {
                 let numbers = name.strip_prefix(TERM_PREFIX)?;
                 let (term, restart_number) = numbers.split_once(RESTART_INFIX).unwrap_or((numbers, "0"));
@@ -129,6 +133,37 @@ impl StateDirectory {
             }
         }
         Ok(())
+    }
+}
+
+impl TermDirectory {
+    /// Returns the time of the last restart of the stored blocks' history, or `None` if only a replay can show it.
+    /// An empty directory gets `initial_time`.
+    pub(crate) fn load_restart_time(&self, initial_time: Timestamp) -> Result<Option<Timestamp>, FileError> {
+        let directory = &self.consensus_directory;
+        if !self.snapshot_path.exists() && directory.read_dir().with_path(directory)?.next().is_none() {
+            self.save_restart_time(initial_time)?;
+        }
+        let text = fs::read_to_string(directory.join(RESTART_TIME_FILE_NAME)).unwrap_or_default();
+        Ok(text.strip_suffix('\n').and_then(|digits| digits.parse().ok()).map(Timestamp))
+    }
+
+    pub(crate) fn save_restart_time(&self, time: Timestamp) -> Result<(), FileError> {
+        files::replace_file(&self.consensus_directory.join(RESTART_TIME_FILE_NAME), format!("{}\n", time.0).as_bytes())
+    }
+
+    /// Removes the snapshot, and then atomically the votes and blocks.
+    pub(crate) fn discard_blocks(&self) -> Result<(), FileError> {
+        if self.snapshot_path.exists() {
+            files::remove_file(&self.snapshot_path)?;
+        }
+        let path = &self.consensus_directory.with_file_name(DISCARDED_DIRECTORY_NAME);
+        if path.exists() {
+            fs::remove_dir_all(path).with_path(path)?;
+        }
+        fs::rename(&self.consensus_directory, path).with_path(path)?;
+        files::create_private_directory(&self.consensus_directory)?;
+        fs::remove_dir_all(path).with_path(path)
     }
 }
 

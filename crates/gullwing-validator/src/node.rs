@@ -2,6 +2,7 @@
 
 mod credits;
 mod handover;
+mod history;
 mod monitor;
 mod peers;
 mod resharing;
@@ -16,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use gullwing_consensus::{Application as _, Config, Engine, KeyShare, MAX_PROPOSAL_DELAY};
+use gullwing_consensus::{Application as _, Config, Engine, EngineError, KeyShare, MAX_PROPOSAL_DELAY};
 use gullwing_ledger::Ledger;
 use gullwing_ledger::executor::ThreadExecutor;
 use gullwing_protocol::directory::DirectoryView;
@@ -39,6 +40,7 @@ use tokio_util::sync::CancellationToken;
 use self::credits::CreditsFile;
 pub(crate) use self::handover::ChainNumber;
 use self::handover::{Handover, HandoverHeader};
+use self::history::HistoryUpdate;
 use self::resharing::ResharingStatus;
 use self::restart::RestartCommitment;
 pub use self::restart::prepare_restart;
@@ -178,11 +180,30 @@ impl Node {
         };
         let finish_term = async {
             let _stop_on_drop = stop.drop_guard_ref();
-            stop.run_until_cancelled(self.finish_term(&term)).await.unwrap_or(Ok(()))
+            stop.run_until_cancelled(self.finish_term(&term)).await.unwrap_or(Ok(None))
         };
         let (engine_result, result) = tokio::join!(run_engine, finish_term);
-        engine_result?;
-        result
+        let update = match engine_result {
+            // Release 0.2.0 may have stored blocks of both histories.
+            Err(error @ EngineError::Storage(_)) if term.predates_version_3 => {
+                Some(self.find_later_restart(&term).await.ok_or(error)?)
+            }
+            engine_result => engine_result.map(|()| result)??,
+        };
+        match update {
+            Some(HistoryUpdate::Identified(time)) => state.open_term(term.number)?.save_restart_time(time)?,
+            Some(HistoryUpdate::Superseded(time)) => {
+                tracing::warn!(
+                    restart_time = time.0,
+                    "the ledger has restarted without the stored blocks: discarding them"
+                );
+                let directory = state.open_term(term.number)?;
+                directory.discard_blocks()?;
+                directory.save_restart_time(time)?;
+            }
+            None => {}
+        }
+        Ok(())
     }
 
     /// Puts the service into the state with which the newest known term starts.
@@ -212,18 +233,23 @@ impl Node {
         Ok(Arc::new(term))
     }
 
-    /// Takes part in the resharing or restart that ends `term`, and saves the next handover.
-    async fn finish_term(&self, term: &Term) -> Result<(), ValidatorError> {
+    /// Takes part in the resharing or restart that ends `term`, and saves the next handover. Returns early if the
+    /// stored blocks need an update.
+    async fn finish_term(&self, term: &Term) -> Result<Option<HistoryUpdate>, ValidatorError> {
         self.publish_peers(term, &term.membership);
+        if term.is_isolated() {
+            return Ok(Some(self.identify_history(term).await));
+        }
         let handover = tokio::select! {
             result = self.obtain_handover(term) => result?,
+            update = self.wait_for_later_restart(term) => return Ok(Some(update)),
             () = self.wait_for_clock_step() => None,
         };
         if let Some(handover) = handover {
             handover.save_file(&self.data_directory)?;
             self.handover.send_replace(Some(handover));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the handover that follows `term`, or `None` once [`Term::commitment`] is outdated.
@@ -271,8 +297,14 @@ impl Node {
             (member.id.0, self.config.peer_addresses.get(&member.id).unwrap_or(&member.consensus_address).clone())
         });
         let directory = state.open_term(term.number)?;
+        let history_id = match term.predates_version_3 {
+            true => (directory.load_restart_time(term.first_restart_time)?)
+                .map_or_else(rand::random, |time| term.stored_restart_time.get_or_init(|| time).0),
+            false => 0,
+        };
         let engine = Engine::new(Config {
             chain_id: term.chain_id,
+            history_id,
             accepts_version_1_snapshots: term.predates_version_3,
             identity_seed: self.service.inputs.identity.to_seed(),
             key_share,

@@ -122,6 +122,7 @@ impl TestCommittee {
         fs::create_dir_all(self.get_storage_directory(index)).unwrap();
         let engine = Engine::new(Config {
             chain_id: [9; 32],
+            history_id: 0,
             accepts_version_1_snapshots: false,
             max_handshake_count: usize::MAX,
             identity_seed: get_identity_seed(index).into(),

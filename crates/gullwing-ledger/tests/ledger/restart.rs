@@ -364,3 +364,14 @@ fn refuses_credits_with_any_changed_byte() {
         );
     }
 }
+
+/// A known issue: release 0.2.0 saved no credits, and the relay has erased its receipts.
+#[test]
+#[should_panic(expected = "the undone payment was not repeated")]
+fn a_restart_without_credits_repeats_a_lost_payment() {
+    let (mut states, paid_index) = record_settlement_states();
+    let (lost, network) = (states.remove(paid_index + 1), &mut states[0]);
+    network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()), None);
+    (0..5 * 8).for_each(|_| network.advance_time(EPOCH / 8));
+    assert_eq!(network.sum_balances([get_storage_operator(0)]), 18, "the undone payment was not repeated");
+}

@@ -17,6 +17,7 @@ use gullwing_ledger::report::CertifiedCredits;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Timestamp;
 use gullwing_transport::ledger_client::ValidatorConnection;
 use zeroize::Zeroizing;
 
@@ -49,6 +50,8 @@ enum PeerRequest {
     RestartOffer,
     /// Answered by the newest certified credits, or by no bytes.
     Credits,
+    /// Answered by the time of the last restart of the validator's history.
+    RestartTime,
 }
 
 async fn send_request(connection: &ValidatorConnection, request: &PeerRequest) -> io::Result<Vec<u8>> {
@@ -85,6 +88,7 @@ impl PeerHandler for Node {
                 _ => Err(io::Error::other(format!("no handover has chain={chain:?} and offset={offset}"))),
             },
             PeerRequest::RestartOffer => Ok(encode_value(&*self.restart_offer.lock()).into()),
+            PeerRequest::RestartTime => Ok(encode_value(&self.get_restart_time().await).into()),
             PeerRequest::Credits if !self.is_peer(&peer) => Err(io::Error::other("the validator is unknown")),
             PeerRequest::Credits => {
                 Ok(self.credits_file.get_credits().as_deref().map(encode_value).unwrap_or_default().into())
@@ -116,6 +120,11 @@ impl Node {
     pub(super) async fn fetch_restart_offer(&self, peer: ValidatorEntry) -> Option<HandoverHeader> {
         let response = send_request(&self.create_connection(peer), &PeerRequest::RestartOffer).await.ok()?;
         borsh::from_slice(&response).ok()?
+    }
+
+    pub(super) async fn fetch_restart_time(&self, peer: ValidatorEntry) -> Option<Timestamp> {
+        let response = send_request(&self.create_connection(peer), &PeerRequest::RestartTime).await.ok()?;
+        borsh::from_slice(&response).ok()
     }
 
     pub(super) async fn fetch_credits(&self, peer: ValidatorEntry) -> Option<CertifiedCredits> {
@@ -167,6 +176,8 @@ impl Node {
                     .await?;
             state.extend(chunk.into_iter().take(CHUNK_LENGTH as usize));
         }
-        Handover::new(certificate, state.into()).map(Some)
+        let handover = Handover::new(certificate, state.into())?;
+        self.check_handover_history(&handover).await?;
+        Ok(Some(handover))
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Term {
     pub(super) number: ChainNumber,
     /// Whether an earlier release may have run this chain.
     pub(super) predates_version_3: bool,
+    /// The last restart of the stored blocks' history. Set if `predates_version_3` and the engine may connect to peers.
+    pub(super) stored_restart_time: OnceLock<Timestamp>,
     /// Whether the first block is a restart block.
     pub(super) is_restart: bool,
     /// The result of this validator's search for the content of the restart block.
@@ -49,7 +51,7 @@ pub(super) struct Term {
     /// Set if this validator has a share of the term, and so runs its engine.
     pub(super) committee: OnceLock<Arc<dyn Committee>>,
     /// The time of the last restart before the chain's start.
-    first_restart_time: Timestamp,
+    pub(super) first_restart_time: Timestamp,
     service: Arc<Service>,
     watermark: Arc<Mutex<Watermark>>,
     /// The ledger's height minus the chain's.
@@ -74,6 +76,7 @@ impl Term {
             chain_id: header.map_or(service.network_id.0, HandoverHeader::compute_chain_id),
             number,
             predates_version_3: number.restart_number == 0 && ledger.get_rules() < Rules::V3,
+            stored_restart_time: OnceLock::new(),
             is_restart: header.is_some_and(|header| header.is_restart),
             restart_inputs: SetOnce::new(),
             commitment,
@@ -85,6 +88,11 @@ impl Term {
             final_state: SetOnce::new(),
             watermark_error: SetOnce::new(),
         }
+    }
+
+    /// Returns whether the engine replays blocks of an unknown history, and so must not connect to peers.
+    pub(super) fn is_isolated(&self) -> bool {
+        self.predates_version_3 && self.committee.get().is_some() && self.stored_restart_time.get().is_none()
     }
 
     /// Waits until the term ends, and returns the next term's handover once a quorum has signed it.

@@ -112,6 +112,14 @@ impl TestCommittee {
         join_all(tasks.map(stop_task)).await;
     }
 
+    /// Stops every validator once one has exited, and ignores their errors.
+    pub async fn stop_after_first_exit(&mut self) {
+        let tasks: Vec<_> = self.validators.iter_mut().filter_map(|validator| validator.task.take()).collect();
+        wait_until("a validator exits", async || tasks.iter().any(|(_, task)| task.is_finished())).await;
+        tasks.iter().for_each(|(shutdown, _)| shutdown.cancel());
+        join_all(tasks.into_iter().map(|(_, task)| task)).await;
+    }
+
     /// Returns the body of a monitoring page, or an empty string if the validator does not listen yet.
     pub async fn fetch_page(&self, index: usize, path: &str) -> String {
         let validator = &self.validators[index];

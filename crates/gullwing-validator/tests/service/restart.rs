@@ -8,10 +8,11 @@ use futures::future::join_all;
 use gullwing_ledger::report::{Query, RelayState, StateSummary};
 use gullwing_ledger::transaction::{Decision, Proposal};
 use gullwing_ledger::trie::KeyPrefix;
+use gullwing_protocol::certificate::Statement;
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
-use gullwing_validator::{cast_vote, prepare_restart};
+use gullwing_validator::{cast_vote, prepare_restart, sign_with_shares};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
@@ -410,4 +411,85 @@ async fn a_restart_uses_the_credits_of_the_only_validator_that_has_the_newest() 
     let answer = ledger.query_state(Query::Relays(KeyPrefix::from_key(relay.0))).await.unwrap();
     assert_eq!(answer.relays[0].state, RelayState::Retired);
     committee.stop_validators(ALL).await;
+}
+
+const RESTART_TIME_PATH: &str = "state/consensus/restart-time";
+
+/// Returns stopped validators with the files that a restart of release 0.2.0 leaves. Validator 0 has the lost history,
+/// and the others a second one on the same chain, with a grant and the deciding vote.
+async fn create_two_histories(lost_grant_count: u64) -> TestCommittee {
+    let (mut committee, quorum) = (TestCommittee::new().await, &ALL[1..]);
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    for nonce in 0..lost_grant_count {
+        committee.grant_unit(quorum, nonce).await;
+    }
+    committee.wait_for_field(ALL, "height", 3 * lost_grant_count).await;
+    committee.stop_validators(ALL).await;
+    committee.erase_states(quorum);
+    quorum.iter().for_each(|&index| fs::remove_file(committee.get_path(index, "watermark")).unwrap());
+    committee.start_validators(quorum);
+    committee.wait_for_block(quorum).await;
+    committee.grant_unit(quorum, 0).await;
+    // A validator that cannot save the handover exits, and stays on the chain.
+    let mut votes = tokio::task::JoinSet::new();
+    for &index in quorum {
+        fs::create_dir(committee.get_path(index, "handover")).unwrap();
+        let (path, proposal) = (committee.get_path(index, ""), Proposal { nonce: 0, decision: Decision::Restart });
+        votes.spawn(async move { cast_vote(&path, Host::default(), proposal).await });
+    }
+    committee.stop_after_first_exit().await;
+    votes.shutdown().await;
+    quorum.iter().for_each(|&index| fs::remove_dir(committee.get_path(index, "handover")).unwrap());
+    ALL.iter().for_each(|&index| fs::remove_file(committee.get_path(index, RESTART_TIME_PATH)).unwrap());
+    committee
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_validator_that_missed_a_restart_of_an_earlier_release_starts_in_any_order() {
+    let check_order = async |indexes: &[usize]| {
+        let mut committee = create_two_histories(0).await;
+        for &index in indexes {
+            committee.start_validators(&[index]);
+            sleep(Duration::from_secs(2)).await;
+        }
+        committee.wait_for_block(indexes).await;
+        assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1, "indexes={indexes:?}");
+        committee.stop_validators(ALL).await;
+    };
+    join_all([ALL, &[0, 1, 2], &[1, 2, 0]].map(check_order)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_handover_of_the_lost_history_does_not_undo_a_restart_of_an_earlier_release() {
+    let mut committee = create_two_histories(0).await;
+    let state = gullwing_ledger::Ledger::new(&committee.genesis).encode_snapshot();
+    let (term, length, hash) = (1, state.len() as u64, compute_hash("gullwing/v1/handover", &state[..]));
+    let message = Statement::Handover { term, length, hash }.compute_message(&committee.genesis.compute_network_id());
+    let paths = Vec::from_iter(ALL.iter().map(|&index| committee.get_path(index, "")));
+    let handover = (*b"gullwing-handover-v1:", term, length, hash, sign_with_shares(&paths, message).unwrap(), state);
+    fs::write(committee.get_path(0, "handover"), encode_value(&handover)).unwrap();
+    committee.start_validators(&ALL[..3]);
+    sleep(Duration::from_secs(3)).await;
+    committee.start_validators(&ALL[3..]);
+    committee.wait_for_block(ALL).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+    committee.stop_validators(ALL).await;
+}
+
+/// A known issue: the certificates of release 0.2.0 do not name their history.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "validator 1 exited")]
+async fn a_validator_that_misreports_its_history_stops_no_other_during_the_upgrade() {
+    let mut committee = create_two_histories(18).await;
+    let paths = [0, 1].map(|index| committee.get_path(index, RESTART_TIME_PATH));
+    committee.start_validators(&[1]);
+    wait_until("the history is identified", async || paths[1].exists()).await;
+    fs::copy(&paths[1], &paths[0]).unwrap();
+    committee.start_validators(&[0]);
+    for _ in 0..120 {
+        committee.fetch_page(1, "/health").await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    committee.stop_validators(&[1]).await;
 }
