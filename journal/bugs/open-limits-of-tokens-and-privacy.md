@@ -10,11 +10,11 @@ Model reviews found these. Each test is expected to fail. A row or entry that na
 | A shared receive guard pairs correspondents | Cover traffic was the attempt, and only slows it. Only a constant rate hides the rhythm. A guard serves all of a mailbox's contacts, so it [cannot differ](receive-guard-pairs-correspondents.md) from each one's | `a_shared_receive_guard_pairs_correspondents_no_better_than_chance`, which fails for real if the advantage grows |
 | Small networks share send guards | See [its entry](late-guards-move-send-to-other-half.md) | `a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed` |
 | An immediate catch-up links addresses | It must ask a relay about both epochs at once, or omit one | `an_immediate_poll_shows_each_relay_one_address` |
-| A small issuer's key links addresses | A relay needs the key to verify the token and to be paid. Hiding it needs a proof of one among all issuers' keys, which is another token scheme | `the_issuer_key_of_a_single_sender_does_not_link_two_addresses` |
+| A small issuer's key links addresses | See [below](#why-a-token-names-its-issuer) | `the_issuer_key_of_a_single_sender_does_not_link_two_addresses` |
 | An active guard recognizes cover | See [its entry](receive-guard-pairs-correspondents.md) | `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message` |
 | Three false delays throttle a guard | A relay can also really delay its status, so nothing disproves a report. An attempt with a median of seven passed the test, but only moves the bound to four liars, and failed two tests because it reacts later to overload | `three_false_reports_do_not_raise_the_delay` |
-| Repeated floods unlist a relay for days | To a validator it looks like a relay that forwards only while it is unlisted, which the growing exclusion exists to stop | `lists_a_relay_again_soon_after_a_second_flood` |
-| A guard recognizes probes | It sees every connection's address. Only a proxy that clients use too hides a validator's | `unlists_a_guard_that_serves_only_the_address_of_the_probes` |
+| Repeated floods unlist a relay for days | See [its entry](separate-floods-accumulate-exclusions.md) | `lists_a_relay_again_soon_after_a_second_flood` |
+| A guard recognizes probes | See [below](#why-a-guard-can-recognize-probes) | `unlists_a_guard_that_serves_only_the_address_of_the_probes` |
 
 ## Why invented traffic and token reuse stay open
 
@@ -22,7 +22,9 @@ Model reviews found these. Each test is expected to fail. A row or entry that na
 relay then see what they see when three strangers do so, and L2 requires payment in that case. Telling them apart means linking a sender or recipient to
 an operator, which B3 and B5 exclude. No credit is minted, and the sponsor loses at most the quota that it gave away.
 
-**Reuse has no safe fix.** Two relays that share no state cannot both know of a token's first use. These designs were assessed on paper:
+**Reuse has no safe fix.** A prefetched token is signed before its message exists, so it is valid for every group. Let a partition separate two groups while the validators are down.
+The second group then receives the same bytes whether or not the first has accepted the token. A1 requires it to accept in one case, so it does in both.
+These designs were assessed on paper:
 
 | Design | What it breaks |
 | --- | --- |
@@ -30,3 +32,20 @@ an operator, which B3 and B5 exclude. No credit is minted, and the sponsor loses
 | Record each token on the ledger | B10, and sending while the validators are down. |
 | Ask relays that are drawn by the token's id | If their silence refuses the put, or their word is trusted, relays outside the group can block a send. If not, a flood or partition permits reuse. They also learn the time and holders of envelopes that they do not store. |
 | Pay the relays of both uses | Pay is capped by the key's escrow, so one reused token would dilute the pay for all the others. |
+
+## Why a guard can recognize probes
+
+A guard sees each connection's source address, and the directory publishes those of all validators, relays and issuers. Take a guard that serves exactly those, and an honest
+guard that some clients falsely accuse. Every probe from a listed node succeeds at both, even through another relay, and both have the same reports from clients, who are
+anonymous and unlimited in number. So a rule that unlists the first lets anyone unlist an honest guard, and thereby move its clients to other guards. Only a probe from an address
+that the guard cannot tell from a client's separates them. The program cannot create one: `probe_socks5_proxy` uses one that the operator has. Clients leave such a guard by themselves (A4).
+
+## Why a token names its issuer
+
+A relay verifies a token without any other node (A1), and must refuse it once its issuer is suspended (L12). So it can run its check on a stored token with each issuer marked as
+suspended in turn, and the refusal identifies the issuer. That holds for any token that is complete when it is issued, including one under a key that issuers share. Only a proof that the sender
+makes for each put, of one among the unsuspended issuers' keys, avoids it. That is a new cryptographic primitive, and the audit could no longer charge the signer's escrow (L1, L11).
+
+## Cost
+
+No code changed for these. The README's rows state what each limit costs.

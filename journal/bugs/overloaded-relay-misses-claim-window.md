@@ -14,3 +14,8 @@ The fleet run was neither traced nor repeated, and its relays may have lacked CP
 `pays_a_relay_that_gets_no_cpu_time_for_the_whole_claim_window` is expected to fail. Such a relay is down, as far as the ledger can tell, and the window must end,
 because the audit's beacon must follow every claim. An earlier claim would only move the problem to the audit window. By calculation, a fleet relay's 400,000
 daily receipts take about 10 s of CPU time in a window of 48 hours.
+
+No rule pays every such relay. By L5, a claim's pay depends on all other claims of its key: a duplicate fragment or a reused token pays nobody, and the total is capped.
+By L2, the punctual relays are paid by epoch 18, and the rest of the escrow goes to the treasury. A claim that arrives later can no longer void theirs, so some deadline must
+precede the payment, and a process can be without CPU time until any deadline. No other party can claim in its place, since only that relay has its receipts. Publishing
+each receipt as it arrives breaks B10. The open case costs the relay one key's pay.

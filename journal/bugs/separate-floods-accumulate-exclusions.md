@@ -10,3 +10,7 @@
 **Still open.** A flood that returns each time the relay is listed produces the same probe results as a relay that forwards only while it is unlisted.
 `lists_a_relay_again_soon_after_a_second_flood` requires 10 minutes after those results, and `excludes_a_relay_that_forwards_only_while_unlisted_for_ever_longer` 80.
 A relay's report of overload would not separate them, because clients are anonymous and a relay can flood itself.
+
+So any rule relists both after the same time. One attempt made every exclusion 10 minutes long, which passed the first test and failed the second. In 4 simulated
+hours, a relay that forwards only while it is unlisted was then listed for 76 minutes instead of 11. Clients' requests through it fail meanwhile, and it is given paid
+fragments, so the attempt was reverted. The open case costs the flooded relay its pay for up to 3.5 days.

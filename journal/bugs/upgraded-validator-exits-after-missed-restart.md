@@ -7,4 +7,18 @@
 - **Rejected:** A resharing at the upgrade needs the absent validator.
 - **Cost:** One change of chain, which pauses the ledger for seconds.
 - **Test:** `a_validator_with_the_lost_history_follows_a_restart_of_an_earlier_release`.
-- **Limit:** Until that block, the chain has the bug of 0.2.0. The changelog says to start such a validator last.
+
+## The order of the upgrade
+
+Until that block the chain still had the bug, so such a validator had to start last. When a model developer started it first, on real processes, it exited in
+one run and reverted another validator in the other.
+
+- **Fix:** On a chain that an earlier release may have run, engines connect only if their stored blocks have the same restart time. A validator learns its own by
+  one replay without peers. It discards its blocks once f + 1 members report a later restart, or one does and its own `network.directory` confirms that. Without
+  blocks, its watermark suffices. A handover of the lost history is refused.
+- **Cost:** One more replay at the first start, a `restart-time` file among the blocks, and a request to each member every 2 s until the validator votes.
+- **Tests:** `a_validator_that_missed_a_restart_of_an_earlier_release_starts_in_any_order`, `a_handover_of_the_lost_history_does_not_undo_a_restart_of_an_earlier_release`.
+
+**Open.** A dishonest validator can name the later restart and send the lost history, as it could under 0.2.0, until the first block after the upgrade. Stored certificates
+do not name their history, and the others need them to agree on the block that ends the chain. A resharing under 0.2.0, before the upgrade, ends the chain too.
+`a_validator_that_misreports_its_history_stops_no_other_during_the_upgrade` is expected to fail.
