@@ -11,9 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Timestamp;
 
 pub(crate) use self::ranges::{Gap, ReceivedRange};
-pub(crate) use self::received::{
-    RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, SaveStatement, WITHDRAWALS, find_received_message,
-};
+pub(crate) use self::received::{RECEIVED_MESSAGES, ReceivedLog, ReceivedMessage, WITHDRAWALS, find_received_message};
 use self::received::{RECEIVED_RANGES, UNTRACKED_IDS, delete_received_records};
 pub(crate) use self::sent::{AcknowledgedMessages, LostMessage, Position, SentLog, record_revocations};
 use crate::contacts::{ContactId, ContactRecord};

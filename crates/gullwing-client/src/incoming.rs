@@ -17,7 +17,7 @@ use crate::contacts::{
     Arrival, CONFIRMATION_REQUESTS, CONTACTS, ContactRecord, FORMER_MAILBOXES, RECENT_MESSAGES, Sender, delete_proofs,
     find_owner,
 };
-use crate::conversation::{Conversation, SaveStatement, WITHDRAWALS, record_untracked_sequence};
+use crate::conversation::{Conversation, WITHDRAWALS, record_untracked_sequence};
 use crate::delivery_reports::{
     CONFIRMATION_SOURCES, ConfirmationSource, erase_expired_seeds, record_acknowledgements, take_reversion_events,
 };
@@ -153,13 +153,7 @@ pub(crate) fn accept_envelope(
         if contact.is_blocked {
             conversation.received.ignore_messages(header.sequence);
         } else {
-            let saved_sequence = header.saved_sequence;
-            conversation.received.record_statement(SaveStatement {
-                saved_sequence,
-                time: sealed_by,
-                written_at,
-                expiry,
-            });
+            conversation.received.record_header(header, written_at, sealed_by, expiry);
             if envelope.sender == contact.link.keys {
                 let source = ConfirmationSource { sender_id: contact.get_mailbox_id(), received_at };
                 events.extend(apply_header(client, transaction, &contact, &mut conversation, header, source)?);
@@ -173,7 +167,7 @@ pub(crate) fn accept_envelope(
     }
     if let Some((id, (envelope_ids, body))) = delivered_id.zip(message) {
         repeat_acknowledged_notice(client, transaction, &contact, arrival)?;
-        let order = SenderOrder::new(&conversation, id, part.header.as_ref(), written_at);
+        let order = SenderOrder::new(&conversation, id, part.header.as_ref(), written_at, part.sent_at);
         let (key, mailbox, timestamp) = ((MessageDirection::Incoming, id), mailbox.name.clone(), part.sent_at);
         let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order: Some(order) };
         record.insert(transaction, key, &body)?;
@@ -295,14 +289,16 @@ fn apply_header(
     header: &ConversationHeader,
     source: ConfirmationSource,
 ) -> Result<Vec<Event>, StoreError> {
-    let (mut ranges, mut events) = (header.acknowledged_ranges.clone(), Vec::new());
+    let (mut ranges, mut events) = (header.list_acknowledgements(), Vec::new());
     for id in contact.list_related_conversations(transaction, conversation.id)? {
         let mut related_conversation = Conversation::load(transaction, id)?;
         let messages = related_conversation.apply_acknowledgements(transaction, &mut ranges, false)?;
         events.extend(record_acknowledgements(client, transaction, &mut related_conversation, messages, source)?);
         related_conversation.save(transaction)?;
     }
+    let own_ranges = Vec::from_iter(header.acknowledged_ranges.iter().copied().filter(|range| ranges.contains(range)));
     let messages = conversation.apply_acknowledgements(transaction, &mut ranges, true)?;
+    conversation.update_prefix_request(transaction, &own_ranges, &header.acknowledged_prefixes)?;
     events.extend(record_acknowledgements(client, transaction, conversation, messages, source)?);
     Ok(events)
 }

@@ -104,6 +104,9 @@ pub type SealFunction<'a> = dyn Fn(Epoch, &[SpendableToken]) -> Result<Vec<Vec<F
 /// Returns whether a message is still in the outbox, for the same recipient.
 pub type QueuePredicate<'a> = dyn Fn(&mut dyn Transaction) -> Result<bool, StoreError> + Sync + 'a;
 
+/// Records the latest seal of a message. Returns false if a concurrent seal has invalidated it.
+pub type CommitFunction<'a> = dyn Fn(&mut dyn Transaction) -> Result<bool, StoreError> + Sync + 'a;
+
 /// A message of the outbox.
 pub struct OutgoingMessage<'a> {
     /// The key of its stored progress.
@@ -118,6 +121,8 @@ pub struct OutgoingMessage<'a> {
     pub guard_half: GuardHalf,
     /// Called once for each epoch in which it is sent, and again if the relays refuse a token.
     pub seal: &'a SealFunction<'a>,
+    /// Called in the transaction that stores the result of `seal`. If it returns false, the message is sealed again.
+    pub commit_seal: &'a CommitFunction<'a>,
     /// Called when one of its envelopes is saved.
     pub record_progress: &'a (dyn Fn() + Sync),
 }
@@ -240,7 +245,7 @@ impl Sender {
         }
     }
 
-    /// Returns `None` if a concurrent send took the tokens.
+    /// Returns `None` if a concurrent send took the tokens or invalidated the seal.
     fn try_seal_message(&self, message: &OutgoingMessage, epoch: Epoch) -> Result<Option<Progress>, SendError> {
         let Some(reservation) = self.wallet.reserve_tokens(epoch, message.envelope_count)? else { return Ok(None) };
         let progress = Progress::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
@@ -248,7 +253,7 @@ impl Sender {
             if let Some(progress) = self.load_seal(transaction, message)? {
                 return Ok(Some(progress));
             }
-            if !reservation.spend_tokens(transaction)? {
+            if !(message.commit_seal)(transaction)? || !reservation.spend_tokens(transaction)? {
                 return Ok(None);
             }
             PROGRESS.put(transaction, &message.id, &progress)?;

@@ -6,7 +6,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use self::header::{AcknowledgedRange, ConversationHeader, MessageReference};
+pub use self::header::{AcknowledgedPrefix, AcknowledgedRange, ConversationHeader, MessageReference};
 use crate::define_bytes_type;
 use crate::genesis::Coding;
 use crate::hash::compute_truncated_hash;

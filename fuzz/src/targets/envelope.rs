@@ -54,6 +54,11 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
             // A header gives up its ranges, and then displaces the advertised key, where the body leaves no space.
             if let Some((header, opened_header)) = expected_part.header.as_mut().zip(opened.part.header.as_ref()) {
                 header.acknowledged_ranges.truncate(opened_header.acknowledged_ranges.len());
+                header.unsaved_ranges.truncate(opened_header.unsaved_ranges.len());
+                header.requested_sequence.take_if(|_| opened_header.requested_sequence.is_none());
+                let prefixes = &opened_header.acknowledged_prefixes;
+                assert!(prefixes.iter().all(|prefix| header.acknowledged_prefixes.contains(prefix)));
+                header.acknowledged_prefixes.clone_from(prefixes);
                 expected_key.take_if(|_| header.acknowledged_ranges.is_empty() && opened.advertised_key.is_none());
             }
             assert_eq!((opened.part, opened.advertised_key), (expected_part, expected_key));

@@ -150,7 +150,8 @@ impl UnattributedMessage {
                 CONFIRMATION_REQUESTS.put(transaction, &conversation.id, &())?;
             }
         }
-        let order = Some(SenderOrder::new(&conversation, self.id, self.header.as_ref(), self.written_at));
+        let order =
+            Some(SenderOrder::new(&conversation, self.id, self.header.as_ref(), self.written_at, record.timestamp));
         HISTORY.put(
             transaction,
             &(MessageDirection::Incoming, self.id),
@@ -205,8 +206,8 @@ impl<'a> Arrival<'a> {
 
     pub(super) fn describe_message(self, id: MessageId) -> UnattributedMessage {
         let Self { mailbox_id, epoch, expiry, written_at, envelope, .. } = self;
-        let header =
-            envelope.part.header.clone().map(|header| ConversationHeader { acknowledged_ranges: Vec::new(), ..header });
+        let mut header = envelope.part.header.clone();
+        header.iter_mut().for_each(|header| header.truncate_lists(0));
         UnattributedMessage { id, header, mailbox_id, epoch, expiry, written_at }
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::{AcknowledgedRange, MessageId, MessageReference};
+use gullwing_protocol::message::{AcknowledgedPrefix, AcknowledgedRange, MessageId, MessageReference};
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 
@@ -16,9 +16,11 @@ use crate::store::{StoreError, Transaction};
 
 /// More ranges fit in no envelope.
 pub(super) const MAX_ACKNOWLEDGED_RANGE_COUNT: usize = 64;
+/// More prefixes fit in no envelope.
+const MAX_PREFIX_COUNT: usize = 140;
 /// The most messages that are reported for one gap, whose length the sender chooses.
 const MAX_GAP_LENGTH: u32 = u8::MAX as u32;
-/// The most messages that a prefix omits from its range. Each costs one read per header.
+/// The most messages that a prefix omits from its range, unless it was requested. Each costs one read per header.
 const MAX_PREFIX_DEPTH: u32 = 1024;
 
 /// Messages with consecutive sequence numbers, each of which names the one before as its predecessor.
@@ -48,13 +50,6 @@ pub(crate) struct Gap {
     pub is_searched: bool,
     /// The messages from this sequence number on have been reported to the user.
     pub reported_from: Option<u32>,
-}
-
-impl Gap {
-    /// Returns those of the gap's `sequences` that have not been reported.
-    pub(super) fn list_unreported_sequences(self, sequences: RangeInclusive<u32>) -> impl Iterator<Item = u32> {
-        sequences.filter(move |&sequence| self.reported_from.is_none_or(|first| sequence < first))
-    }
 }
 
 impl ReceivedRange {
@@ -152,8 +147,8 @@ impl RangeSet {
             if divided_gap.last_message == last_message
                 || !self.ranges.iter().any(|other| sequences.contains(&other.last_message.sequence))
             {
-                let deadline = gap.deadline.min(divided_gap.deadline);
-                *gap = Gap { last_message: gap.last_message, deadline, ..divided_gap };
+                let (deadline, expiry) = (gap.deadline.min(divided_gap.deadline), gap.expiry.min(divided_gap.expiry));
+                *gap = Gap { last_message: gap.last_message, deadline, expiry, ..divided_gap };
             }
         }
         let predecessors = self.ranges.iter().filter_map(|upper| upper.previous);
@@ -255,16 +250,6 @@ impl RangeSet {
         self.ranges.iter().zip(missing_counts).rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT)
     }
 
-    /// Records that the message with `sequence` was pending at the seal of an envelope with `expiry`, so it cannot
-    /// expire earlier. A gap with other messages keeps its deadline, because those may be lost.
-    pub(super) fn record_pending_message(&mut self, sequence: u32, expiry: Timestamp, ignored_sequence: u32) {
-        for (index, gap, sequences) in self.list_gaps(ignored_sequence) {
-            if sequences == (sequence..=sequence) && !gap.is_searched && gap.deadline >= gap.expiry {
-                self.ranges[index].gap = Some(Gap { deadline: gap.deadline.max(expiry), ..gap });
-            }
-        }
-    }
-
     /// Returns whether a message skips the end of a gap. That gap is then on another branch than the message.
     pub(super) fn has_skipped_gap(&self) -> bool {
         let mut highest_gap_end = None::<MessageReference>;
@@ -279,48 +264,69 @@ impl RangeSet {
     }
 
     /// Returns, for each range and the most recently extended first, the last sequence numbers of its prefixes below
-    /// `end_sequence` in descending order, each with the index of the range.
-    fn list_prefix_ends(&self, end_sequence: u32) -> impl Iterator<Item = impl Iterator<Item = (u32, usize)>> {
-        self.ranges.iter().enumerate().rev().map(move |(index, range)| {
+    /// `end_sequence` that omit at most `max_depth` messages, in descending order, each with the index of the range.
+    fn list_prefix_ends(
+        &self,
+        end_sequence: u32,
+        max_depth: u32,
+    ) -> impl Iterator<Item = impl Iterator<Item = (u32, usize)>> {
+        self.ranges.iter().enumerate().rev().take(MAX_ACKNOWLEDGED_RANGE_COUNT).map(move |(index, range)| {
             let last_sequence = range.last_message.sequence;
-            let first_sequence = range.first_sequence.max(last_sequence.saturating_sub(MAX_PREFIX_DEPTH));
+            let first_sequence = range.first_sequence.max(last_sequence.saturating_sub(max_depth));
             (first_sequence..last_sequence.min(end_sequence)).rev().map(move |sequence| (sequence, index))
         })
     }
 
-    /// Fills `acknowledgements` with prefixes of the ranges. A sender that was restored from a backup can verify only
-    /// a range that ends with a message that it knows, and no range does until its next message arrives. That message
-    /// is either unwritten or in a gap, so the longest prefixes alternate with the nearest ones below each gap.
-    pub(super) fn append_prefixes(
+    /// Returns prefixes of `acknowledgements`, the most important first. A sender that was restored from a backup can
+    /// verify only a range that ends with a message that it knows, and no range does until its next message arrives.
+    /// That message is either unwritten or in a gap, so the longest prefixes alternate with the nearest ones below
+    /// each gap and those from `requested_sequence` down.
+    pub(super) fn list_prefixes(
         &self,
         transaction: &mut dyn Transaction,
-        acknowledgements: &mut Vec<AcknowledgedRange>,
-    ) -> Result<(), StoreError> {
-        let capacity = MAX_ACKNOWLEDGED_RANGE_COUNT.saturating_sub(acknowledgements.len());
-        let gaps = self.ranges.iter().rev().filter_map(|range| range.gap).take(capacity);
+        acknowledgements: &[AcknowledgedRange],
+        requested_sequence: Option<u32>,
+    ) -> Result<Vec<AcknowledgedPrefix>, StoreError> {
+        let list_nearest_ends = |end_sequence, max_depth| {
+            self.list_prefix_ends(end_sequence, max_depth).kmerge_by(|first, second| first > second)
+        };
+        let gaps = self.ranges.iter().rev().filter_map(|range| range.gap).take(MAX_ACKNOWLEDGED_RANGE_COUNT);
+        let gap_count = gaps.clone().count();
         let ends_below_gaps = gaps
             .flat_map(|gap| {
-                let ends = self.list_prefix_ends(gap.last_message.sequence).kmerge_by(|first, second| first > second);
-                ends.take(capacity).enumerate()
+                list_nearest_ends(gap.last_message.sequence, MAX_PREFIX_DEPTH).take(MAX_PREFIX_COUNT).enumerate()
             })
             .sorted_by_key(|(rank, _)| *rank)
             .map(|(_, end)| end);
-        let mut ends = self.list_prefix_ends(u32::MAX).flatten().interleave(ends_below_gaps.unique()).unique();
+        let requested_ends =
+            requested_sequence.into_iter().flat_map(|sequence| list_nearest_ends(sequence.saturating_add(1), u32::MAX));
+        let longest_ends = self.list_prefix_ends(u32::MAX, MAX_PREFIX_DEPTH).flatten();
+        // The first prefix below each gap is almost twice as long in the header, so it counts as two.
+        let other_ends = (requested_ends.interleave(ends_below_gaps.unique()).unique().enumerate())
+            .flat_map(|(rank, end)| std::iter::once(Some(end)).chain((rank < gap_count).then_some(None)));
+        let ends = longest_ends.map(Some).interleave(other_ends).flatten().unique();
         // For each range, itself and its prefixes so far, the longest first.
-        let mut prefixes_by_index = BTreeMap::new();
-        while acknowledgements.len() < MAX_ACKNOWLEDGED_RANGE_COUNT
-            && let Some((sequence, index)) = ends.next()
-        {
-            let prefixes = prefixes_by_index.entry(index).or_insert_with(|| vec![Some(self.ranges[index])]);
-            let depth = (self.ranges[index].last_message.sequence - sequence) as usize;
+        let (mut prefixes_by_index, mut acknowledged_prefixes) = (BTreeMap::new(), Vec::new());
+        for (last_sequence, index) in ends {
+            let range = self.ranges[index];
+            let prefixes = prefixes_by_index.entry(index).or_insert_with(|| vec![Some(range)]);
+            let depth = (range.last_message.sequence - last_sequence) as usize;
             while prefixes.len() <= depth
                 && let Some(&Some(prefix)) = prefixes.last()
             {
                 prefixes.push(prefix.find_prefix(transaction, self.conversation_id)?);
             }
-            acknowledgements
-                .extend(prefixes.get(depth).copied().flatten().map(|prefix| prefix.build_acknowledgement(0)));
+            if let Some(&Some(ReceivedRange { id_checksum, .. })) = prefixes.get(depth)
+                && let Some((range_index, _)) = (0..=u8::MAX)
+                    .zip(acknowledgements)
+                    .find(|(_, other)| **other == range.build_acknowledgement(other.missing_count))
+            {
+                acknowledged_prefixes.push(AcknowledgedPrefix { range_index, last_sequence, id_checksum });
+            }
+            if acknowledged_prefixes.len() == MAX_PREFIX_COUNT {
+                break;
+            }
         }
-        Ok(())
+        Ok(acknowledged_prefixes)
     }
 }

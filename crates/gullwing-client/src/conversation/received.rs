@@ -1,9 +1,12 @@
 //! The messages that a conversation has received, and the reports of those that are missing.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::{AcknowledgedRange, ConversationHeader, MessageId, MessageReference};
+use gullwing_protocol::message::{
+    AcknowledgedPrefix, AcknowledgedRange, ConversationHeader, MessageId, MessageReference,
+};
 use gullwing_protocol::time::Timestamp;
 
 use super::ranges::{Gap, GapReport, MAX_ACKNOWLEDGED_RANGE_COUNT, RangeSet, ReceivedRange};
@@ -30,6 +33,8 @@ const MAX_RANGE_COUNT: usize = 1 << 16;
 const MAX_UNBATCHED_RANGE_COUNT: usize = 256;
 /// The most messages that are remembered with one sequence number.
 const MAX_BRANCH_COUNT: usize = 64;
+/// The most unsaved ranges per conversation. Those with the earliest deadlines are then forgotten.
+const MAX_STORED_UNSAVED_RANGE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReceivedMessage {
@@ -49,13 +54,29 @@ pub(crate) fn find_received_message(
 
 /// A header's statement that its sender's messages up to `saved_sequence` were saved by `time`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SaveStatement {
-    pub saved_sequence: u32,
-    pub time: Timestamp,
+struct SaveStatement {
+    saved_sequence: u32,
+    time: Timestamp,
     /// When the header's message was written.
-    pub written_at: Timestamp,
-    /// When the header's envelope expires.
-    pub expiry: Timestamp,
+    written_at: Timestamp,
+    requested_sequence: Option<u32>,
+}
+
+/// Sequence numbers under which a header's sender had saved no message.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct UnsavedRange {
+    first_sequence: u32,
+    last_sequence: u32,
+    /// When that header expires, which no such message can do earlier, or else by when all of them were saved.
+    deadline: Timestamp,
+}
+
+impl UnsavedRange {
+    fn implies(&self, other: &Self) -> bool {
+        self.first_sequence <= other.first_sequence
+            && self.last_sequence >= other.last_sequence
+            && self.deadline >= other.deadline
+    }
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -77,6 +98,9 @@ pub(crate) struct ReceivedLog {
     highest_statement: Option<SaveStatement>,
     /// After a fork, a higher statement may be about another branch.
     latest_statement: Option<SaveStatement>,
+    unsaved_ranges: Vec<UnsavedRange>,
+    /// The sequence numbers that the report of their gap has omitted, because they were unsaved.
+    postponed_sequences: BTreeSet<u32>,
 }
 
 impl ReceivedLog {
@@ -119,7 +143,64 @@ impl ReceivedLog {
         self.ignored_sequence = self.ignored_sequence.max(sequence);
     }
 
-    pub(crate) fn record_statement(&mut self, statement: SaveStatement) {
+    /// Records what `header`, which was sealed by `sealed_by` and expires at `expiry`, states about its sender.
+    pub(crate) fn record_header(
+        &mut self,
+        header: &ConversationHeader,
+        written_at: Timestamp,
+        sealed_by: Timestamp,
+        expiry: Timestamp,
+    ) {
+        let ConversationHeader { saved_sequence, requested_sequence, .. } = *header;
+        self.record_statement(SaveStatement { saved_sequence, time: sealed_by, written_at, requested_sequence });
+        let oldest_sequence = saved_sequence.checked_add(1).filter(|sequence| *sequence != header.sequence);
+        let bounds = header.unsaved_ranges.iter().map(|range| (*range.start(), *range.end()));
+        self.insert_unsaved_ranges(
+            (bounds.chain(oldest_sequence.zip(oldest_sequence))).map(|(first_sequence, last_sequence)| UnsavedRange {
+                first_sequence,
+                last_sequence,
+                deadline: expiry,
+            }),
+        );
+    }
+
+    fn insert_unsaved_ranges(&mut self, ranges: impl IntoIterator<Item = UnsavedRange>) {
+        for range in ranges {
+            if !self.unsaved_ranges.iter().any(|other| other.implies(&range)) {
+                self.unsaved_ranges.retain(|other| !range.implies(other));
+                self.unsaved_ranges.push(range);
+            }
+        }
+        if let Some(statement) = self.get_statement() {
+            for range in self.unsaved_ranges.iter_mut().filter(|range| range.last_sequence <= statement.saved_sequence)
+            {
+                range.deadline = range.deadline.min(statement.time);
+            }
+        }
+        self.unsaved_ranges.sort_by_key(|range| Reverse(range.deadline));
+        self.unsaved_ranges.truncate(MAX_STORED_UNSAVED_RANGE_COUNT);
+    }
+
+    fn get_statement(&self) -> Option<SaveStatement> {
+        if self.has_fork { self.latest_statement } else { self.highest_statement }
+    }
+
+    fn is_reported(&self, gap: Gap, sequence: u32) -> bool {
+        gap.reported_from.is_some_and(|first| first <= sequence) && !self.postponed_sequences.contains(&sequence)
+    }
+
+    /// Returns the time from which a complete poll must find the message of `gap` with `sequence`.
+    fn get_deadline(&self, gap: Gap, sequence: u32) -> Timestamp {
+        // The whole gap is saved, so an unsaved range is outdated or of another branch.
+        if gap.deadline < gap.expiry && !self.postponed_sequences.contains(&sequence) {
+            return gap.deadline;
+        }
+        (self.unsaved_ranges.iter())
+            .filter(|range| (range.first_sequence..=range.last_sequence).contains(&sequence))
+            .fold(gap.deadline, |deadline, range| deadline.max(range.deadline))
+    }
+
+    fn record_statement(&mut self, statement: SaveStatement) {
         if self.highest_statement.is_none_or(|highest| highest.saved_sequence < statement.saved_sequence) {
             self.highest_statement = Some(statement);
         }
@@ -223,14 +304,7 @@ impl Conversation {
         let ranges = RECEIVED_RANGES.get(transaction, &self.id)?.unwrap_or_default();
         let (mut set, log) = (RangeSet { conversation_id: self.id, ranges }, &self.received);
         log.new_ranges.iter().try_for_each(|range| set.insert_range(transaction, *range))?;
-        if let Some(statement) = log.latest_statement {
-            set.record_pending_message(
-                statement.saved_sequence.saturating_add(1),
-                statement.expiry,
-                log.ignored_sequence,
-            );
-        }
-        if let Some(statement) = if log.has_fork { log.latest_statement } else { log.highest_statement } {
+        if let Some(statement) = log.get_statement() {
             set.ranges
                 .iter_mut()
                 .for_each(|range| range.record_saved_messages(statement.saved_sequence, statement.time));
@@ -243,11 +317,14 @@ impl Conversation {
             self.received.ignore_messages(forgotten_range.last_message.sequence);
         }
         self.received.has_fork |= set.has_skipped_gap();
-        let gaps = set.list_gaps(self.received.ignored_sequence).into_iter();
-        let unreported_gaps = gaps.filter(|(_, gap, sequences)| {
-            gap.reported_from.is_none() || gap.list_unreported_sequences(sequences.clone()).next().is_some()
+        let gaps = set.list_gaps(self.received.ignored_sequence);
+        self.received.postponed_sequences.retain(|sequence| gaps.iter().any(|gap| gap.2.contains(sequence)));
+        let deadlines = gaps.into_iter().filter_map(|(_, gap, sequences)| {
+            let sequences = sequences.filter(|sequence| !self.received.is_reported(gap, *sequence));
+            let deadline = sequences.map(|sequence| self.received.get_deadline(gap, sequence)).min();
+            deadline.or(gap.reported_from.is_none().then_some(gap.deadline))
         });
-        match unreported_gaps.map(|(_, gap, _)| gap.deadline).min() {
+        match deadlines.min() {
             Some(deadline) => GAP_DEADLINES.put(transaction, &self.id, &deadline)?,
             None => _ = GAP_DEADLINES.delete(transaction, &self.id)?,
         }
@@ -295,6 +372,8 @@ impl Conversation {
             .into_iter()
             .chain(other_log.latest_statement)
             .for_each(|statement| log.record_statement(statement));
+        log.insert_unsaved_ranges(other_log.unsaved_ranges);
+        log.postponed_sequences.extend(other_log.postponed_sequences);
         log.new_ranges.extend(other_set.ranges);
         self.update_ranges(transaction)
     }
@@ -339,10 +418,15 @@ impl Conversation {
         let gaps = set.list_gaps(self.received.ignored_sequence);
         // The gaps below two branches overlap, and a message without a known id must be reported only once.
         let mut reported_sequences = BTreeSet::from_iter(gaps.iter().flat_map(|(_, gap, sequences)| {
-            sequences.clone().filter(|sequence| gap.reported_from.is_some_and(|first| first <= *sequence))
+            sequences.clone().filter(|sequence| self.received.is_reported(*gap, *sequence))
         }));
+        let mut postponed_sequences = self.received.postponed_sequences.clone();
         for (index, mut gap, sequences) in gaps {
-            if gap.deadline > start_time {
+            let first_sequence = *sequences.start();
+            let (due_sequences, unsaved_sequences): (Vec<_>, Vec<_>) = sequences
+                .filter(|sequence| !self.received.is_reported(gap, *sequence))
+                .partition(|sequence| self.received.get_deadline(gap, *sequence) <= start_time);
+            if gap.deadline > start_time || (due_sequences.is_empty() && !unsaved_sequences.is_empty()) {
                 continue;
             }
             gap.is_searched = true;
@@ -352,13 +436,17 @@ impl Conversation {
                     (reported_sequences.insert(sequence) && sequence > self.received.untracked_sequence)
                         || get_id(sequence).is_some()
                 };
-                let first_sequence = *sequences.start();
-                let missing_ids = gap.list_unreported_sequences(sequences).filter(is_reportable).map(get_id).collect();
+                postponed_sequences.retain(|sequence| !due_sequences.contains(sequence));
+                let missing_ids = due_sequences.into_iter().filter(is_reportable).map(get_id).collect();
+                let is_unreported =
+                    |sequence: &u32| !reported_sequences.contains(sequence) || get_id(*sequence).is_some();
+                postponed_sequences.extend(unsaved_sequences.into_iter().filter(is_unreported));
                 reports.push(GapReport { last_id: gap.last_message.id, missing_ids });
                 gap.reported_from = Some(gap.reported_from.map_or(first_sequence, |first| first.min(first_sequence)));
             }
             set.ranges[index].gap = Some(gap);
         }
+        self.received.postponed_sequences = postponed_sequences;
         self.store_ranges(transaction, set).map(|()| reports)
     }
 
@@ -369,7 +457,7 @@ impl Conversation {
         transaction: &mut dyn Transaction,
         mailbox_ids: &[MailboxId],
         related_ids: &[ConversationId],
-    ) -> Result<Vec<AcknowledgedRange>, StoreError> {
+    ) -> Result<(Vec<AcknowledgedRange>, Vec<AcknowledgedPrefix>), StoreError> {
         let mut sets = vec![(self.load_ranges(transaction)?, self.received.ignored_sequence)];
         for id in related_ids {
             let conversation = Self::load(transaction, *id)?;
@@ -395,7 +483,9 @@ impl Conversation {
             acknowledgements.push(range.build_acknowledgement(missing_count));
         }
         acknowledgements.truncate(MAX_ACKNOWLEDGED_RANGE_COUNT);
-        sets[0].0.append_prefixes(transaction, &mut acknowledgements).map(|()| acknowledgements)
+        let requested_sequence = self.received.latest_statement.and_then(|statement| statement.requested_sequence);
+        let prefixes = sets[0].0.list_prefixes(transaction, &acknowledgements, requested_sequence)?;
+        Ok((acknowledgements, prefixes))
     }
 }
 

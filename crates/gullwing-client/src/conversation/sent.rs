@@ -1,9 +1,12 @@
 //! The numbering of outgoing messages, and the matching of acknowledgements to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::{AcknowledgedRange, IdPrefix, MessageId, MessageReference};
+use gullwing_protocol::message::{AcknowledgedPrefix, AcknowledgedRange, IdPrefix, MessageId, MessageReference};
+use gullwing_protocol::time::Timestamp;
+use itertools::Itertools as _;
 
 use super::{Conversation, ConversationId};
 use crate::store::{StoreError, Table, Transaction};
@@ -12,6 +15,13 @@ pub(super) const SENT_MESSAGES: Table<(ConversationId, u32), SentMessage> = Tabl
 
 /// A contact's acknowledgement advances the numbering at most to here, so it cannot exhaust the sequence numbers.
 const MAX_ADOPTED_SEQUENCE: u32 = u32::MAX / 2;
+/// The most unsaved ranges in a header, where each displaces one prefix.
+const MAX_UNSAVED_RANGE_COUNT: usize = 32;
+const MAX_MONOTONIC_TIME_COUNT: usize = 16;
+/// The most sent messages that are read per header to select the next request for prefixes.
+const MAX_REQUEST_READ_COUNT: usize = 1024;
+/// A request for prefixes is abandoned after this many headers without them. A log of version 2 may lack the ids.
+const MAX_UNANSWERED_COUNT: u8 = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct SentMessage {
@@ -53,9 +63,35 @@ pub(crate) struct SentLog {
     pub overdue_confirmation_id: Option<MessageId>,
     /// The hash of the epoch, both mailboxes and the acknowledged ranges of the latest saved control message.
     pub acknowledgement_hash: Option<[u8; 32]>,
+    /// The timestamps of the highest sequence numbers that were sealed with `has_monotonic_time`.
+    pub monotonic_times: BTreeMap<u32, Timestamp>,
+    /// The `requested_sequence` of the next header.
+    pub requested_sequence: Option<u32>,
+    /// How many received headers have not answered that request.
+    pub unanswered_count: u8,
 }
 
 impl SentLog {
+    /// Returns whether the message with `sequence` and the timestamp `time` may be sealed with `has_monotonic_time`.
+    pub(crate) fn is_monotonic_time(&self, sequence: u32, time: Timestamp) -> bool {
+        let times = &self.monotonic_times;
+        let is_complete = times.len() < MAX_MONOTONIC_TIME_COUNT;
+        times.range(..=sequence).next_back().map_or(is_complete, |(_, lower_time)| *lower_time <= time)
+            && times.range(sequence..).next().is_none_or(|(_, upper_time)| time <= *upper_time)
+    }
+
+    /// Records a seal with `has_monotonic_time`. Returns false if it contradicts an earlier one.
+    pub(crate) fn record_monotonic_time(&mut self, sequence: u32, time: Timestamp) -> bool {
+        if !self.is_monotonic_time(sequence, time) {
+            return false;
+        }
+        self.monotonic_times.insert(sequence, time);
+        if self.monotonic_times.len() > MAX_MONOTONIC_TIME_COUNT {
+            self.monotonic_times.pop_first();
+        }
+        true
+    }
+
     /// Unless the contact's former mailbox authorized the change, the new one is told only of pending messages.
     pub(crate) fn record_key_change(&mut self, is_move: bool) {
         self.key_change_sequence = self.highest_sequence;
@@ -173,6 +209,70 @@ impl Conversation {
         }
         while messages.pop_if(|message| message.confirmed_from.is_some()).is_some() {}
         Ok(messages.iter().map(|message| message.id.get_prefix()).collect())
+    }
+
+    /// Returns the `unsaved_ranges` of the header with `header_sequence`. `find_position` returns that of a pending message.
+    pub(crate) fn list_unsaved_ranges(
+        &self,
+        transaction: &mut dyn Transaction,
+        header_sequence: u32,
+        find_position: impl Fn(&mut dyn Transaction, MessageId) -> Result<Option<Position>, StoreError>,
+    ) -> Result<Vec<RangeInclusive<u32>>, StoreError> {
+        let bounds = (self.sent.pending_sequences.iter().map(|sequence| (*sequence, *sequence)))
+            .coalesce(|lower, upper| if lower.1 + 1 == upper.0 { Ok((lower.0, upper.1)) } else { Err((lower, upper)) });
+        let mut ranges = Vec::new();
+        for (mut first_sequence, mut last_sequence) in bounds.take(MAX_UNSAVED_RANGE_COUNT) {
+            // The last messages of the chain are in no gap, and the contact is not told that they exist.
+            if self.sent.last_message.is_none_or(|last| last.sequence <= last_sequence) {
+                if header_sequence <= first_sequence {
+                    break;
+                }
+                last_sequence = last_sequence.min(header_sequence - 1);
+            }
+            // The numbers that a pending message skips are in its gap until it arrives.
+            if let Some(message) = SENT_MESSAGES.get(transaction, &(self.id, first_sequence))?
+                && let Some(position) = find_position(transaction, message.id)?
+                && position.sequence == first_sequence
+            {
+                first_sequence = position.previous.map_or(0, |previous| previous.sequence) + 1;
+            }
+            ranges.push(first_sequence..=last_sequence);
+        }
+        Ok(ranges)
+    }
+
+    /// Selects the next unconfirmed message that one of `ranges` may contain, and that `prefixes` do not decide. The
+    /// requests descend from header to header, and then start again at the highest such message.
+    pub(crate) fn update_prefix_request(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        ranges: &[AcknowledgedRange],
+        prefixes: &[AcknowledgedPrefix],
+    ) -> Result<(), StoreError> {
+        let interiors = ranges.iter().map(|range| range.first_sequence..range.last_sequence);
+        let find_candidate = |end_sequence: u32| {
+            let ends = interiors.clone().filter_map(|range| (range.start..range.end.min(end_sequence)).next_back());
+            ends.max().filter(|sequence| !self.sent.precedes_replacement(*sequence))
+        };
+        let previous_request =
+            self.sent.requested_sequence.filter(|_| self.sent.unanswered_count < MAX_UNANSWERED_COUNT);
+        let start_sequence = previous_request.or(self.sent.last_message.map(|last| last.sequence));
+        let mut request = start_sequence.and_then(|sequence| find_candidate(sequence + 1));
+        for _ in 0..MAX_REQUEST_READ_COUNT {
+            let Some(sequence) = request else { break };
+            let message = SENT_MESSAGES.get(transaction, &(self.id, sequence))?;
+            if message.as_ref().is_some_and(|message| message.confirmed_from.is_none())
+                && interiors.clone().filter(|range| range.contains(&sequence)).count()
+                    > prefixes.iter().filter(|prefix| prefix.last_sequence == sequence).count()
+            {
+                break;
+            }
+            request = find_candidate(message.and_then(|message| message.confirmed_from).unwrap_or(sequence));
+        }
+        let is_unanswered = request.is_some() && request == previous_request;
+        self.sent.unanswered_count = if is_unanswered { self.sent.unanswered_count + 1 } else { 0 };
+        self.sent.requested_sequence = request;
+        Ok(())
     }
 
     /// Returns the first pending message after `sequence`.

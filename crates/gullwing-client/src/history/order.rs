@@ -35,6 +35,8 @@ pub(crate) struct SenderOrder {
     pub written_at: Timestamp,
     /// Whether the sender's messages were known to be of several branches.
     pub follows_fork: bool,
+    /// The sender's timestamp, if it never decreases within a branch.
+    pub monotonic_time: Option<Timestamp>,
 }
 
 impl SenderOrder {
@@ -44,6 +46,7 @@ impl SenderOrder {
         id: MessageId,
         header: Option<&ConversationHeader>,
         written_at: Timestamp,
+        sent_at: Timestamp,
     ) -> Self {
         Self {
             stream_id: StreamId::from_conversation(conversation),
@@ -51,6 +54,7 @@ impl SenderOrder {
             previous_id: header.and_then(|header| header.previous).map(|previous| previous.id),
             written_at,
             follows_fork: conversation.received.has_fork(),
+            monotonic_time: header.filter(|header| header.has_monotonic_time).map(|_| sent_at),
         }
     }
 }
@@ -59,6 +63,7 @@ impl SenderOrder {
 /// still follows its predecessor, whatever the sender's clock.
 fn sort_branches(stream: &mut [(SenderOrder, usize)]) {
     let has_fork = stream.iter().any(|(order, _)| order.follows_fork)
+        || !stream.iter().filter_map(|(order, _)| order.monotonic_time).is_sorted()
         || stream
             .windows(2)
             .any(|pair| pair[0].0.message.sequence == pair[1].0.message.sequence && pair[0].0.message.sequence > 0);
@@ -123,6 +128,7 @@ mod tests {
             previous_id: sequence.checked_sub(1).map(|sequence| MessageId([sequence; 16])),
             written_at: Timestamp(time),
             follows_fork: false,
+            monotonic_time: None,
         }
     }
 

@@ -177,7 +177,8 @@ fn migrate_partial_messages(transaction: &mut dyn Transaction, calendar: &Calend
             // Its sequence number is unknown, so it gets the stream that no numbered message has.
             let conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox_id))?;
             let stream_id = StreamId::new(conversation.id, None);
-            let order = Some(SenderOrder { stream_id, ..SenderOrder::new(&conversation, id, None, timestamp) });
+            let order =
+                Some(SenderOrder { stream_id, ..SenderOrder::new(&conversation, id, None, timestamp, timestamp) });
             let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order };
             insert_recovered_message(transaction, id, &record, &joined.join_parts().1)?;
             continue;

@@ -189,6 +189,7 @@ fn migrate_history(
                 previous_id: previous.map(|(_, id)| *id),
                 written_at: timestamp,
                 follows_fork: false,
+                monotonic_time: None,
             }
         };
         HISTORY.put(
@@ -267,7 +268,7 @@ mod tests {
             Timestamp(0),
             Timestamp(0),
         )?;
-        let ranges = conversation.list_acknowledged_ranges(transaction, &[], &[])?.into_iter();
+        let ranges = conversation.list_acknowledged_ranges(transaction, &[], &[])?.0.into_iter();
         assert_eq!(
             Vec::from_iter(ranges.take(3).map(|range| (range.first_sequence, range.last_sequence, range.id_checksum))),
             [(1, 1, compute_checksum(1..=1)), (2, 2, compute_checksum(7..=7)), (2, 3, compute_checksum(2..=3))]
@@ -291,7 +292,7 @@ mod tests {
             Timestamp(0),
         )?;
         assert_eq!(
-            conversation.list_acknowledged_ranges(transaction, &[], &[])?[0].id_checksum,
+            conversation.list_acknowledged_ranges(transaction, &[], &[])?.0[0].id_checksum,
             compute_checksum(1..=1)
         );
         Ok(())

@@ -16,6 +16,7 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
 use itertools::Itertools as _;
+use parking_lot::Mutex;
 
 use super::submission::find_sent_message;
 use super::{
@@ -23,7 +24,7 @@ use super::{
     read_saved_report, withdraw_message,
 };
 use crate::contacts::{CONTACTS, ContactRecord, Endpoint};
-use crate::conversation::{Conversation, Position};
+use crate::conversation::{Conversation, Position, SentLog};
 use crate::delivery_reports::{AWAITED_CONFIRMATIONS, FORMER_MAILBOX_SAVES};
 use crate::event_log::append_events;
 use crate::history::{BODIES, HISTORY, MessageDirection, OUTGOING_STATES};
@@ -44,6 +45,7 @@ struct PreparedMessage {
     id: MessageId,
     parts: Vec<MessagePart>,
     position: Position,
+    sent_log: SentLog,
     written_at: Option<ClockReadings>,
     contact: ContactRecord,
     /// The contact's mailbox, or the claimant of a [`Payload::Answer`].
@@ -67,7 +69,8 @@ impl PreparedMessage {
 
     /// Covers `epoch`, because a control message of an earlier epoch can expire before this message does.
     fn compute_acknowledgement_hash(&self, epoch: Epoch) -> [u8; 32] {
-        let ranges = self.parts[0].header.as_ref().map(|header| &header.acknowledged_ranges);
+        let ranges =
+            self.parts[0].header.as_ref().map(|header| (&header.acknowledged_ranges, &header.acknowledged_prefixes));
         compute_hash("gullwing/v3/saved-acknowledgements", &(epoch, self.sender.sender, self.recipient, ranges))
     }
 
@@ -269,17 +272,23 @@ impl Client {
         }
         let state = OUTGOING_STATES.get(transaction, &id)?.unwrap_or_default();
         let related_ids = contact.list_related_conversations(transaction, conversation.id)?;
+        let (acknowledged_ranges, acknowledged_prefixes) =
+            conversation.list_acknowledged_ranges(transaction, &endpoint.mailboxes, &related_ids)?;
         let header = ConversationHeader {
             sequence: record.position.sequence,
             previous: record.position.previous,
             saved_sequence: conversation.sent.get_saved_sequence(),
             move_count,
             requests_confirmation: state.requests_confirmation,
-            acknowledged_ranges: conversation.list_acknowledged_ranges(
+            acknowledged_ranges,
+            has_monotonic_time: false,
+            unsaved_ranges: conversation.list_unsaved_ranges(
                 transaction,
-                &endpoint.mailboxes,
-                &related_ids,
+                record.position.sequence,
+                |transaction, id| Ok(OUTBOX.get(transaction, &id)?.map(|record| record.position)),
             )?,
+            requested_sequence: conversation.sent.requested_sequence,
+            acknowledged_prefixes,
         };
         let key = (MessageDirection::Outgoing, id);
         let (kind, sent_at, body) = match HISTORY.get(transaction, &key)?.zip(BODIES.get(transaction, &key)?) {
@@ -306,6 +315,7 @@ impl Client {
             id,
             parts,
             position: record.position,
+            sent_log: conversation.sent,
             written_at,
             contact,
             recipient,
@@ -323,7 +333,27 @@ impl Client {
         message: &PreparedMessage,
         record_progress: &(dyn Fn() + Sync),
     ) -> Result<Saved, SendError> {
-        let seal = |epoch, tokens: &[SpendableToken]| self.seal_envelopes(message, epoch, tokens);
+        // The timestamp of the latest seal. Absent if the message is sealed without `has_monotonic_time`.
+        let monotonic_time = Mutex::new((message.parts[0].kind == MessageKind::Content).then_some(Timestamp(0)));
+        let seal = |epoch, tokens: &[SpendableToken]| {
+            let sent_at = self.correct_timestamp(message.parts[0].sent_at, message.written_at);
+            let mut time = monotonic_time.lock();
+            *time = (time.is_some() && message.sent_log.is_monotonic_time(message.position.sequence, sent_at))
+                .then_some(sent_at);
+            self.seal_envelopes(message, epoch, tokens, sent_at, time.is_some())
+        };
+        let commit_seal = |transaction: &mut dyn Transaction| {
+            let Some(time) = *monotonic_time.lock() else { return Ok(true) };
+            let mut conversation = Conversation::load(transaction, message.position.conversation_id)?;
+            // A merge of two contacts may have given the conversation another id.
+            if Conversation::exists(transaction, conversation.id)?
+                && conversation.sent.record_monotonic_time(message.position.sequence, time)
+            {
+                return conversation.save(transaction).map(|()| true);
+            }
+            *monotonic_time.lock() = None;
+            Ok(false)
+        };
         let outgoing = OutgoingMessage {
             id: message.id,
             envelope_count: message.parts.len(),
@@ -331,6 +361,7 @@ impl Client {
             is_queued: &|transaction| message.is_queued(transaction),
             guard_half: message.sender.guard_half,
             seal: &seal,
+            commit_seal: &commit_seal,
             record_progress,
         };
         let mut stock_lock = None;
@@ -365,6 +396,8 @@ impl Client {
         message: &PreparedMessage,
         epoch: Epoch,
         tokens: &[SpendableToken],
+        sent_at: Timestamp,
+        has_monotonic_time: bool,
     ) -> Result<Vec<Vec<Fragment>>, SealError> {
         let (network_id, parameters, mut rng) = (&self.network_id(), self.parameters(), self.router().fork_rng());
         let recipient = &message.recipient;
@@ -375,11 +408,12 @@ impl Client {
             true => message.endpoint.advertised_key,
             false => Some(AdvertisedKey::from_link(&message.contact.link.keys, epoch)),
         };
-        let sent_at = self.correct_timestamp(message.parts[0].sent_at, message.written_at);
         let seal_part = |(part, token): (&MessagePart, _)| {
             // An acknowledged proof is repeated, for a contact that restores a backup, where it displaces nothing.
             let has_proof = message.endpoint.acknowledged_index < message.endpoint.count_moves()
                 || has_room_for_proof(part, parameters.coding);
+            let mut part = MessagePart { sent_at, ..part.clone() };
+            part.header.iter_mut().for_each(|header| header.has_monotonic_time = has_monotonic_time);
             let input = SealInput {
                 network_id,
                 coding: parameters.coding,
@@ -391,7 +425,7 @@ impl Client {
                 advertised_key,
                 recipient,
                 recipient_key,
-                part: &MessagePart { sent_at, ..part.clone() },
+                part: &part,
             };
             seal_envelope(&input, token, &mut rng)
         };

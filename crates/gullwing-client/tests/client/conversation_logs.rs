@@ -8,7 +8,8 @@ use gullwing_client::PollMode::{Full, Immediate, Routine};
 use gullwing_client::{
     ClientError, ContactChangeReason, Event, HistoryQuery, MessageId, Retirement, SendOptions, SendStatus,
 };
-use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use gullwing_protocol::message::{ConversationHeader, MessageKind, MessageReference, MessageSeed, split_message};
+use gullwing_protocol::token_signer::TokenSigner;
 use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
@@ -21,7 +22,7 @@ use crate::identity::{receive_message, store_part};
 use crate::moves::{
     Envelope, deliver_envelopes, find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes,
 };
-use crate::network::{DAY, HOUR, TestNetwork};
+use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::outbox::silence_storage_relays;
 use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
@@ -126,7 +127,9 @@ async fn a_reply_confirms_a_backlog_that_had_more_than_1024_gaps() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restored_sender_is_confirmed_at_once_or_after_its_next_message() {
-    for (forgotten_count, expected_state) in [(1, Confirmed), (40, Confirmed), (70, Unconfirmed)] {
+    for (forgotten_count, expected_state) in
+        [(1, Confirmed), (40, Confirmed), (70, Confirmed), (130, Confirmed), (150, Unconfirmed)]
+    {
         let (_network, alice, bob) = create_mutual_contacts();
         alice.save_text("bob", "in the backup").await;
         let restored = alice.copy_identity(3);
@@ -266,7 +269,7 @@ async fn a_message_is_not_missing_while_its_sender_states_that_it_is_pending() {
             missing_counts.push(list_missing_ids(&bob).await.len());
         }
         // After the last statement has expired, the message may have been saved and have expired too.
-        assert_eq!(missing_counts, if has_lost_message { [0, 2, 0] } else { [0, 0, 1] });
+        assert_eq!(missing_counts, if has_lost_message { [0, 1, 1] } else { [0, 0, 1] });
     }
 }
 
@@ -664,12 +667,21 @@ async fn a_gap_below_two_branches_is_reported_once() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reply did not confirm the message")]
 async fn a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages() {
+    check_first_reply_after_restore(70).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reply did not confirm the message")]
+async fn a_reply_confirms_a_restored_sender_that_has_forgotten_150_messages() {
+    check_first_reply_after_restore(150).await;
+}
+
+async fn check_first_reply_after_restore(forgotten_count: usize) {
     let (_network, alice, bob) = create_mutual_contacts();
     alice.save_text("bob", "in the backup").await;
     let restored = alice.copy_identity(3);
-    for _ in 0..70 {
+    for _ in 0..forgotten_count {
         alice.save_text("bob", "forgotten").await;
     }
     bob.run_poll(Full).await;
@@ -678,17 +690,24 @@ async fn a_reply_confirms_a_restored_sender_that_has_forgotten_70_messages() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reply did not confirm the message")]
 async fn a_reply_confirms_a_restored_sender_that_has_forgotten_50_messages_above_a_gap() {
-    let (network, alice, bob) = create_mutual_contacts();
-    for _ in 0..40 {
-        alice.save_text("bob", "below the gap").await;
+    for (gap_count, forgotten_count) in [(1, 50), (1, 62), (10, 53), (20, 43)] {
+        check_restore_above_gaps(gap_count, forgotten_count).await;
     }
-    bob.run_poll(Full).await;
-    lose_text(&network, &alice, "lost").await;
+}
+
+async fn check_restore_above_gaps(gap_count: usize, forgotten_count: usize) {
+    let (network, alice, bob) = create_mutual_contacts();
+    for _ in 0..gap_count {
+        for _ in 0..80 / gap_count {
+            alice.save_text("bob", "below the gap").await;
+        }
+        bob.run_poll(Full).await;
+        lose_text(&network, &alice, "lost").await;
+    }
     alice.save_text("bob", "in the backup").await;
     let restored = alice.copy_identity(3);
-    for _ in 0..50 {
+    for _ in 0..forgotten_count {
         alice.save_text("bob", "forgotten").await;
     }
     bob.run_poll(Full).await;
@@ -698,7 +717,6 @@ async fn a_reply_confirms_a_restored_sender_that_has_forgotten_50_messages_above
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a pending message was reported as missing")]
 async fn two_messages_that_stay_pending_beyond_the_retention_are_not_missing() {
     let (network, alice, bob) = create_mutual_contacts();
     for _ in 0..2 {
@@ -712,9 +730,85 @@ async fn two_messages_that_stay_pending_beyond_the_retention_are_not_missing() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a pending message was reported as missing")]
+async fn a_pending_message_of_a_silent_sender_is_not_missing() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.enqueue_message("bob", b"pending").unwrap();
+    alice.save_text("bob", "later").await;
+    bob.run_poll(Full).await;
+    sleep(10 * DAY).await;
+    network.publish_directory(&[]);
+    assert_eq!(list_missing_ids(&bob).await, [], "a pending message was reported as missing");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_number_that_a_pending_message_skips_is_not_missing() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let ids = ["deleted", "pending"].map(|text| alice.enqueue_message("bob", text.as_bytes()).unwrap());
+    alice.delete_message(ids[0]).unwrap();
+    for _ in 0..2 {
+        alice.save_text("bob", &pad_text("later")).await;
+        sleep(5 * DAY).await;
+        network.publish_directory(&[]);
+        let report = bob.run_poll(Immediate).await;
+        assert!(report.is_complete && report.missing.is_empty(), "{report:?}");
+    }
+}
+
+/// Alice keeps writing for longer than the retention. Her pending messages are then saved, and arrive or are lost.
+#[tokio::test(start_paused = true)]
+async fn exactly_the_lost_messages_among_pending_ones_are_missing() {
+    let signers = Vec::from_iter((1..=6).map(|index| TokenSigner::generate(FIRST_EPOCH + 5 * index)));
+    for seed in 0..SCENARIO_COUNT {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (network, alice, bob) = create_mutual_contacts();
+        let (mut pending_ids, mut lost_count, mut envelopes) = (Vec::new(), 0, Vec::new());
+        for _ in 0..ACTION_COUNT {
+            if rng.random() {
+                pending_ids.push(alice.enqueue_message("bob", b"pending").unwrap());
+            } else if rng.random() {
+                lose_text(&network, &alice, "lost").await;
+                lost_count += 1;
+            } else {
+                alice.save_text("bob", "delivered").await;
+                envelopes.extend(take_envelopes(&network));
+            }
+        }
+        let events = bob.record_events();
+        let count_reports = || events.try_iter().filter(|event| matches!(event, Event::Missing(_))).count();
+        let write_for_15_days = async |signers: &[TokenSigner]| {
+            for signer in signers {
+                alice.save_text("bob", "later").await;
+                sleep(5 * DAY).await;
+                network.publish_version(|directory| {
+                    directory.issuers[0].keys.push(signer.public_key().clone());
+                    directory.issuers[0].updated_at = directory.timestamp;
+                });
+                alice.import_tokens((0..=ACTION_COUNT).map(|_| signer.mint_token(&mut rand::rng())).collect()).unwrap();
+                assert!(bob.run_poll(Immediate).await.is_complete);
+            }
+        };
+        deliver_envelopes(&network, &bob, &envelopes).await;
+        write_for_15_days(&signers[..3]).await;
+        assert_eq!(count_reports(), std::mem::take(&mut lost_count), "seed={seed}");
+        pending_ids.shuffle(&mut rng);
+        for id in pending_ids {
+            assert_eq!(alice.transmit_message(id, TIMEOUT).await.unwrap().status, SendStatus::Saved);
+            if rng.random() {
+                network.lock().nodes.fragments.clear();
+                lost_count += 1;
+            }
+            bob.run_poll(Full).await;
+        }
+        write_for_15_days(&signers[3..]).await;
+        assert_eq!(count_reports(), lost_count, "seed={seed}");
+    }
+}
+
 /// Bob has two messages of Alice's backup and `forgotten_count` later ones. After her restore he lacks `lost_count`
 /// messages, so no message that he has shows where the backup ends.
-async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize) {
+async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize, request_count: usize) {
     let (network, alice, bob) = create_mutual_contacts();
     for _ in 0..2 {
         alice.save_text("bob", "in the backup").await;
@@ -733,7 +827,16 @@ async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize) {
     bob.run_poll(Full).await;
     bob.save_text("alice", "reply").await;
     restored.run_poll(Full).await;
-    let expected_states = [vec![Confirmed; 2], vec![Unconfirmed; lost_count], vec![Confirmed; 70]].concat();
+    for _ in 0..request_count {
+        restored.save_text("bob", "request").await;
+        bob.save_text("alice", "crosses the request").await;
+        restored.run_poll(Full).await;
+        bob.run_poll(Full).await;
+        bob.save_text("alice", "reply").await;
+        restored.run_poll(Full).await;
+    }
+    let expected_states =
+        [vec![Confirmed; 2], vec![Unconfirmed; lost_count], vec![Confirmed; 70 + request_count]].concat();
     assert!(
         list_delivery_states(&restored) == expected_states,
         "the reply left wrong states: forgotten_count={forgotten_count}, lost_count={lost_count}"
@@ -743,14 +846,20 @@ async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize) {
 #[tokio::test(start_paused = true)]
 async fn a_reply_confirms_a_backup_whose_successors_are_lost() {
     for (forgotten_count, lost_count) in [(2, 40), (70, 1), (25, 25)] {
-        check_fork_below_gap(forgotten_count, lost_count).await;
+        check_fork_below_gap(forgotten_count, lost_count, 0).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reply left wrong states")]
 async fn a_reply_confirms_a_backup_with_40_forgotten_and_40_lost_successors() {
-    check_fork_below_gap(40, 40).await;
+    check_fork_below_gap(40, 40, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn requested_prefixes_confirm_a_backup_whose_end_no_other_prefix_reaches() {
+    for (forgotten_count, lost_count, request_count) in [(80, 80, 1), (200, 200, 5), (1100, 1, 1)] {
+        check_fork_below_gap(forgotten_count, lost_count, request_count).await;
+    }
 }
 
 /// Returns the restored Alice and Bob, who has the sequence numbers 1 and 4 of her first branch and 2 of her second.
@@ -778,10 +887,51 @@ async fn branches_without_a_common_sequence_number_are_ordered_by_time() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the history is out of order")]
 async fn branches_are_ordered_by_time_before_a_message_reveals_the_fork() {
     let (_, bob) = create_disjoint_branches().await;
     assert_eq!(bob.list_received_texts(), ["1", "2", "3"], "the history is out of order");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the history is out of order")]
+async fn a_version_2_branch_is_ordered_by_time_before_a_message_reveals_the_fork() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (time, coding) = (network.get_time(), network.genesis.parameters.coding);
+    let mut part = split_message(MessageSeed([1; 16]), MessageKind::Content, time, b"1", coding).unwrap().remove(0);
+    let previous = Some(MessageReference { sequence: 2, id: MessageId([2; 16]) });
+    part.header = Some(ConversationHeader { sequence: 3, previous, saved_sequence: 2, ..Default::default() });
+    store_part(&network, &alice, &bob, "default", &part, 5);
+    sleep(HOUR).await;
+    alice.save_text("bob", "2").await;
+    assert_eq!(bob.receive_texts(Full).await.len(), 2);
+    assert_eq!(bob.list_received_texts(), ["1", "2"], "the history is out of order");
+}
+
+/// Alice's clock changes between the writing and the seal of each message, so their timestamps are in random order.
+#[tokio::test(start_paused = true)]
+async fn the_timestamps_of_one_branch_never_reorder_it() {
+    for seed in 0..SCENARIO_COUNT {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (_network, alice, bob) = create_mutual_contacts();
+        sleep(2 * HOUR).await;
+        let mut delays = Vec::from_iter((1..=60).map(|minutes| Duration::from_secs(60 * minutes)));
+        delays.reverse();
+        delays.chunks_mut(rng.random_range(3..20)).for_each(|delays| delays.shuffle(&mut rng));
+        let mut messages = Vec::from_iter(delays.into_iter().enumerate().map(|(index, delay)| {
+            let text = index.to_string();
+            (alice.restart_with_clock_delay(delay).enqueue_message("bob", text.as_bytes()).unwrap(), text)
+        }));
+        messages.retain(|_| rng.random_ratio(2, 3));
+        let (mut ids, texts): (Vec<_>, Vec<_>) = messages.into_iter().unzip();
+        ids.chunks_mut(rng.random_range(1..40)).for_each(|ids| ids.shuffle(&mut rng));
+        alice.mint_tokens(ids.len());
+        for ids in ids.chunks(4) {
+            futures::future::join_all(ids.iter().map(|id| alice.transmit_message(*id, TIMEOUT))).await;
+        }
+        bob.run_poll(Full).await;
+        assert!(!bob.list_history(None).unwrap().is_sorted_by_key(|message| message.timestamp), "seed={seed}");
+        assert_eq!(bob.list_received_texts(), texts, "seed={seed}");
+    }
 }
 
 /// Alice is restored from her latest backup, and some of her messages are lost.

@@ -127,6 +127,7 @@ impl Device {
                 is_queued: &|_| Ok(true),
                 guard_half: GuardHalf(false),
                 seal: &seal,
+                commit_seal: &|_| Ok(true),
                 record_progress: &|| {},
             })
             .await

@@ -82,19 +82,24 @@ impl Content {
     /// Returns how many earlier senders fit beside this content in `max_length` bytes.
     fn get_earlier_sender_capacity(&self, max_length: usize) -> usize {
         let Some(header) = self.part.header.as_ref().filter(|_| self.has_earlier_moves()) else { return 0 };
-        let optional_count = header.acknowledged_ranges.len().saturating_sub(RESERVED_RANGE_COUNT);
-        let length = self.encode().len() - optional_count * ACKNOWLEDGED_RANGE_LENGTH;
+        let reserved_count = header.acknowledged_ranges.len().min(RESERVED_RANGE_COUNT);
+        let length = self.get_length_without_lists() + reserved_count * ACKNOWLEDGED_RANGE_LENGTH;
         max_length.saturating_sub(length + 1) / EARLIER_SENDER_LENGTH
     }
 
-    /// Drops acknowledged ranges, and then the advertised key, until the encoding has at most `max_length` bytes. A
-    /// header without ranges is no longer than that key, so it never costs an envelope.
+    fn get_length_without_lists(&self) -> usize {
+        let mut part = self.part.clone();
+        part.header.iter_mut().for_each(|header| header.truncate_lists(0));
+        Self { part, ..*self }.encode().len()
+    }
+
+    /// Drops the header's lists, and then the advertised key, until the encoding has at most `max_length` bytes. A
+    /// header without lists is no longer than that key, so it never costs an envelope.
     fn truncate_to_length(&mut self, max_length: usize) {
-        let length = borsh::object_length(self).expect("a content's length fits in usize");
-        let excess_count = length.saturating_sub(max_length).div_ceil(ACKNOWLEDGED_RANGE_LENGTH);
-        if let Some(ranges) = self.part.header.as_mut().map(|header| &mut header.acknowledged_ranges) {
-            self.advertised_key.take_if(|_| excess_count > ranges.len());
-            ranges.truncate(ranges.len().saturating_sub(excess_count));
+        let length = self.get_length_without_lists();
+        if let Some(header) = &mut self.part.header {
+            header.truncate_lists(max_length.saturating_sub(length));
+            self.advertised_key.take_if(|_| length > max_length);
         }
     }
 

@@ -4,7 +4,8 @@ use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::message::{
-    AcknowledgedRange, ConversationHeader, MAX_MESSAGE_LENGTH, MessageReference, MessageTooLong, split_message,
+    AcknowledgedPrefix, AcknowledgedRange, ConversationHeader, MAX_MESSAGE_LENGTH, MessageReference, MessageTooLong,
+    split_message,
 };
 use gullwing_protocol::request::{MAX_PAYLOAD_LENGTH, Request};
 
@@ -71,6 +72,54 @@ fn fits_a_header_beside_any_body() {
         let opened = fixture.open_fragments(&fixture.seal_input(input)).unwrap();
         assert_eq!((&opened.part.body, opened.part.header), (&fixture.part.body, build_header(expected_range_count)));
         assert_eq!(opened.advertised_key.is_some(), has_key);
+    }
+}
+
+#[test]
+fn a_version_2_header_keeps_its_encoding() {
+    let range = AcknowledgedRange { first_sequence: 1, last_sequence: 2, id_checksum: 3, missing_count: 4 };
+    let bytes = borsh::to_vec(&(6u32, None::<MessageReference>, 5u32, 1u8, true, vec![range; 64])).unwrap();
+    let header = ConversationHeader {
+        sequence: 6,
+        saved_sequence: 5,
+        move_count: 1,
+        requests_confirmation: true,
+        acknowledged_ranges: vec![range; 64],
+        ..Default::default()
+    };
+    assert_eq!(borsh::from_slice::<ConversationHeader>(&bytes).unwrap(), header);
+    assert_eq!(borsh::to_vec(&header).unwrap(), bytes);
+}
+
+#[test]
+fn a_truncated_header_fits_its_length_and_has_one_encoding() {
+    let range = AcknowledgedRange { first_sequence: 1, last_sequence: 50, id_checksum: 3, missing_count: 4 };
+    let build_prefix = |index: u8| AcknowledgedPrefix {
+        range_index: index % 2,
+        last_sequence: u32::from(index) * 5 % 23,
+        id_checksum: 7,
+    };
+    let full_header = ConversationHeader {
+        acknowledged_ranges: vec![range; 2],
+        has_monotonic_time: true,
+        unsaved_ranges: vec![1..=2, 4..=4],
+        requested_sequence: Some(9),
+        acknowledged_prefixes: (0..30).map(build_prefix).collect(),
+        ..Default::default()
+    };
+    for max_length in 0..400 {
+        let mut header = full_header.clone();
+        header.truncate_lists(max_length);
+        let bytes = borsh::to_vec(&header).unwrap();
+        assert!(bytes.len() <= borsh::object_length(&ConversationHeader::default()).unwrap() + max_length);
+        assert_eq!(borsh::from_slice::<ConversationHeader>(&bytes).unwrap(), header);
+        for bit_index in 0..8 * bytes.len() {
+            let mut changed_bytes = bytes.clone();
+            changed_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            if let Ok(header) = borsh::from_slice::<ConversationHeader>(&changed_bytes) {
+                assert_eq!(borsh::to_vec(&header).unwrap(), changed_bytes);
+            }
+        }
     }
 }
 
