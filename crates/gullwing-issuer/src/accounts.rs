@@ -44,6 +44,8 @@ pub(crate) enum Change {
     Admission { network_id: NetworkId },
     /// A key's previous generation of digests is durable in its archive, and a new generation starts.
     Rotation { epoch: Epoch },
+    /// A [`Self::Revocation`] that these accounts lack, and that an earlier run's checkpoint includes.
+    PublishedRevocation { voucher_id: VoucherId, token_count: u64 },
 }
 
 /// The totals of one key.
@@ -112,6 +114,14 @@ impl Accounts {
         }
     }
 
+    fn add_lost_debits(&mut self, voucher_id: VoucherId, token_count: u64) {
+        self.add_debits(voucher_id, token_count);
+        // Any key may have signed them.
+        for KeyAccount { usage, .. } in self.keys.values_mut() {
+            usage.signed_token_count += usage.count_available_tokens().min(token_count);
+        }
+    }
+
     pub(crate) fn apply_change(&mut self, change: &Change) {
         match change {
             Change::Debit { voucher_id, epoch, digests } => {
@@ -132,12 +142,10 @@ impl Accounts {
                     self.archives.entry(*epoch).or_default().push(Arc::new(Segment::new(offset, &archived)));
                 }
             }
-            Change::Loss { token_count } => {
-                self.add_debits(LOST_ID, *token_count);
-                // Any key may have signed them.
-                for KeyAccount { usage, .. } in self.keys.values_mut() {
-                    usage.signed_token_count += usage.count_available_tokens().min(*token_count);
-                }
+            Change::Loss { token_count } => self.add_lost_debits(LOST_ID, *token_count),
+            Change::PublishedRevocation { voucher_id, token_count } => {
+                self.revoked_ids.insert(*voucher_id);
+                self.add_lost_debits(*voucher_id, *token_count);
             }
             Change::WriteOff => {
                 let lost_count = self.spent_counts.remove(&LOST_ID).unwrap_or(0);
@@ -156,6 +164,10 @@ impl Accounts {
 
     pub(crate) fn is_revoked(&self, voucher_id: &VoucherId) -> bool {
         self.revoked_ids.contains(voucher_id)
+    }
+
+    pub(crate) fn revoked_ids(&self) -> &BTreeSet<VoucherId> {
+        &self.revoked_ids
     }
 
     pub(crate) fn is_run_confirmed(&self) -> bool {

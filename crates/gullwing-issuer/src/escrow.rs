@@ -14,7 +14,7 @@ use tokio::time::{Duration, Instant, sleep};
 
 use crate::IssuerError;
 use crate::accounts::{Change, KeyUsage};
-use crate::checkpoint::{CheckpointCipher, get_run_id};
+use crate::checkpoint::{CheckpointCipher, compute_revocation_checksum, get_run_id};
 use crate::service::Service;
 
 /// How often local usage is compared with the escrow.
@@ -95,10 +95,13 @@ impl EscrowWorker {
             tracing::warn!(%error, "cannot record the revoked vouchers");
         }
         let debited_count = self.service.journal.lock_state().accounts().debited_count();
+        let checksum = compute_revocation_checksum(self.service.journal.lock_state().accounts().revoked_ids().iter());
         // The count must be durable first, or a crash would look like the return of an old copy.
         self.service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
-        let action =
-            Action::Checkpoint { previous: report.checkpoint, checkpoint: self.cipher.seal_count(debited_count) };
+        let action = Action::Checkpoint {
+            previous: report.checkpoint,
+            checkpoint: self.cipher.seal_count(debited_count, checksum),
+        };
         Ok((report, action))
     }
 
@@ -132,14 +135,19 @@ impl EscrowWorker {
         if report.node != self.node {
             actions.push(Action::UpdateNode { node: self.node.clone(), sequence: report.next_sequence });
         }
+        // One key's file must hold back neither the checkpoint nor another key.
+        let mut key_result = Ok(());
         for (epoch, token_count) in self.plan_top_ups(report.balance / token_cost) {
-            let token_signer = self.service.credentials.create_signer(epoch).await?;
-            actions.push(Action::build_funding(&token_signer, &self.node.id, token_count * token_cost));
+            match self.service.credentials.create_signer(epoch).await {
+                Ok(signer) => actions.push(Action::build_funding(&signer, &self.node.id, token_count * token_cost)),
+                Err(error) => key_result = Err(error),
+            }
         }
         let results = futures::future::join_all(actions.into_iter().map(|action| self.submit_action(action))).await;
         // Tokens are signed only against certified escrow, never on the word of the validator that answered.
         let report = self.read_ledger().await?;
         results.into_iter().collect::<Result<(), _>>()?;
+        key_result?;
         Ok(report.balance / token_cost)
     }
 
@@ -166,12 +174,15 @@ impl EscrowWorker {
         }
         let list_keys = || summary.settlements.iter().filter(|key| key.issuer == report.index);
         for key in list_keys() {
-            self.service.record_escrow(key.key_id, key.epoch, key.escrow)?;
+            if let Err(error) = self.service.record_escrow(key.key_id, key.epoch, key.escrow) {
+                tracing::warn!(%error, "cannot read a token key");
+            }
         }
         // Only this run's checkpoint proves that the response is recent, and that it replaced the one read before.
         match report.checkpoint {
             Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => {
-                self.published_count = self.published_count.max(self.cipher.open_count(checkpoint));
+                self.published_count =
+                    self.published_count.max(self.cipher.open_count(checkpoint).map(|(count, _)| count));
                 self.service
                     .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
                 if !self.service.journal.lock_state().accounts().is_run_confirmed() {
@@ -180,13 +191,15 @@ impl EscrowWorker {
                 let _ = self.service.caught_up.set(());
             }
             Some(checkpoint) => {
-                let debited_count = self.cipher.open_count(checkpoint).unwrap_or(0);
-                self.service.record_earlier_debits(get_run_id(&checkpoint), debited_count);
+                let (debited_count, checksum) = self.cipher.open_count(checkpoint).unwrap_or_default();
+                self.service.record_earlier_debits(get_run_id(&checkpoint), debited_count, checksum);
             }
             None => {}
         }
         self.service.metrics.suspended.set(report.is_suspended.into());
-        self.service.remove_expired_keys(summary.timestamp)?;
+        if let Err(error) = self.service.remove_expired_keys(summary.timestamp) {
+            tracing::warn!(%error, "cannot erase an expired token key");
+        }
         self.service.journal.commit_changes().await.map_err(IssuerError::Journal)?;
         self.service.metrics.balance.set(report.balance.try_into().unwrap_or(i64::MAX));
         Ok(report)

@@ -17,7 +17,8 @@ use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
-use crate::accounts::{Change, RunId, TokenDigest};
+use crate::accounts::{Accounts, Change, RunId, TokenDigest};
+use crate::checkpoint::{RevocationChecksum, compute_revocation_checksum};
 use crate::journal::Journal;
 use crate::monitor::{Metrics, describe_loss};
 use crate::{Credentials, IssuerError, IssuerInputs, VoucherId};
@@ -99,9 +100,7 @@ impl Service {
     /// Records that the ledger holds `escrow` units for a key, and returns whether its private half is present.
     pub(crate) fn record_escrow(&self, key_id: IssuerKeyId, epoch: Epoch, escrow: u64) -> Result<bool, IssuerError> {
         let has_signer = || self.signers.read().contains_key(&key_id);
-        if !has_signer() {
-            self.load_signer(epoch)?;
-        }
+        let load_result = if has_signer() { Ok(()) } else { self.load_signer(epoch) };
         let (has_signer, token_count) = (has_signer(), escrow / self.get_token_cost());
         let mut state = self.journal.lock_state();
         // A key without its file needs an account too, so that lost debits count against it when the file returns.
@@ -109,7 +108,7 @@ impl Service {
         if is_usable && token_count > state.accounts().get_usage(epoch).escrowed_token_count {
             state.record_change(Change::Escrow { epoch, token_count });
         }
-        Ok(has_signer)
+        load_result.map(|()| has_signer)
     }
 
     /// Lowers each key's recorded escrow to the result of `get_escrow`, which is less after a restart of the ledger.
@@ -143,8 +142,7 @@ impl Service {
         let revocations = self.credentials.list_revocations()?;
         for &(voucher_id, quota) in &revocations {
             let mut state = self.journal.lock_state();
-            let token_count =
-                quota.min(MAX_REVOKED_COUNT).saturating_sub(state.accounts().get_spent_count(&voucher_id));
+            let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
             state.record_change(Change::Revocation { voucher_id, token_count });
         }
         self.journal.commit_changes().await.map_err(IssuerError::Journal)?;
@@ -152,8 +150,18 @@ impl Service {
     }
 
     /// Records the debits that the journal lacks, given a checkpoint of `debited_count` from the earlier run `run_id`.
-    pub(crate) fn record_earlier_debits(&self, run_id: RunId, debited_count: u64) {
+    pub(crate) fn record_earlier_debits(&self, run_id: RunId, debited_count: u64, checksum: RevocationChecksum) {
+        let mut revocations = self.credentials.list_revocations().unwrap_or_default();
         let mut state = self.journal.lock_state();
+        revocations.retain(|(voucher_id, _)| !state.accounts().is_revoked(voucher_id));
+        let revoked_ids = revocations.iter().map(|(voucher_id, _)| voucher_id).chain(state.accounts().revoked_ids());
+        // A revocation that the checkpoint does not include would hide lost debits.
+        if compute_revocation_checksum(revoked_ids) == checksum {
+            for (voucher_id, quota) in revocations {
+                let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
+                state.record_change(Change::PublishedRevocation { voucher_id, token_count });
+            }
+        }
         let known_count = state.accounts().count_debits_through(run_id);
         if debited_count > known_count {
             state.record_change(Change::Loss { token_count: debited_count - known_count });
@@ -263,6 +271,10 @@ impl Service {
         let hash = compute_hash("gullwing/v1/blinded-token-digest", &(&*self.identity.to_seed(), blinded_token));
         TokenDigest::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
+}
+
+fn count_revoked_tokens(accounts: &Accounts, voucher_id: &VoucherId, quota: u64) -> u64 {
+    quota.min(MAX_REVOKED_COUNT).saturating_sub(accounts.get_spent_count(voucher_id))
 }
 
 fn report_storage_failure(error: impl std::fmt::Display) -> Refusal {

@@ -105,6 +105,47 @@ impl TestIssuer {
         }))
     }
 
+    /// Replaces the genesis by one with a running validator, and with `balance` for the issuer.
+    fn start_validator(&self, balance: u64) -> AbortOnDropHandle<()> {
+        let (key, identity) = (SoloKey::generate(&mut rand::make_rng()), derive_identity(99));
+        let network_path = self.directory.path().join(NETWORK_FILE_NAME);
+        let mut genesis = read_genesis(&network_path).unwrap();
+        let address = gullwing_runtime::ports::allocate_address([127, 0, 0, 1].into()).unwrap().to_string();
+        (genesis.validators[0].id, genesis.validators[0].address) = (NodeId(identity.public_key()), address.clone());
+        genesis.group_key = key.get_group_key();
+        genesis.balances = vec![GenesisBalance { account: AccountId(self.node.id.0), balance }];
+        // A checkpoint is then due every few seconds.
+        genesis.parameters.directory_interval_ms = 4_000;
+        std::fs::write(network_path, genesis.to_toml()).unwrap();
+        let Host { clock, sockets } = Host::default();
+        let inputs = ServiceInputs {
+            genesis: Arc::new(genesis),
+            listen_address: address,
+            clock,
+            network: Arc::new(TlsNetwork::for_node(Arc::clone(&sockets), &identity)),
+            identity,
+            probes: ProbeInputs::new(sockets),
+            executor: Arc::new(SerialExecutor),
+        };
+        AbortOnDropHandle::new(tokio::spawn(async { Sequencer::new(key).run(inputs).await.unwrap() }))
+    }
+
+    /// Returns once the ledger has a checkpoint that was prepared after the call.
+    async fn wait_for_checkpoint(&self) {
+        let genesis = read_genesis(&self.directory.path().join(NETWORK_FILE_NAME)).unwrap();
+        let (ledger, mut checkpoints) =
+            (LedgerClient::without_identity(Arc::new(genesis), Host::default()), Vec::new());
+        let poll_ledger = async {
+            while checkpoints.len() < 3 {
+                let answer = ledger.query_state(Query::Summary).await;
+                checkpoints.extend(answer.map(|answer| answer.summary.issuers[0].checkpoint));
+                checkpoints.dedup();
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(TIMEOUT, poll_ledger).await.expect("the issuer renews its checkpoint");
+    }
+
     fn create_voucher(&self, token_count: u64) -> Voucher {
         create_voucher(self.directory.path(), token_count).unwrap()
     }
@@ -345,6 +386,43 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
     std::fs::write(path, copy).unwrap();
     let _node = issuer.start_node();
     assert_eq!(issuer.redeem_voucher(voucher, &tokens[5..]).await, Err(Refusal::Overloaded));
+}
+
+#[tokio::test]
+async fn a_restored_revocation_offsets_lost_debits_only_if_the_checkpoint_includes_it() {
+    let check_restore = async |is_published| {
+        let issuer = TestIssuer::new();
+        let (_validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
+        let (vouchers, tokens) = ([(); 3].map(|()| issuer.create_voucher(50)), issuer.blind_tokens(3));
+        issuer.wait_for_checkpoint().await;
+        let names = ["accounts".to_owned(), format!("{}.toml", VoucherId::from(&vouchers[0].secret))];
+        let paths = names.map(|name| path.join("vouchers").join(name));
+        let copies = paths.map(|path| (std::fs::read(&path).unwrap(), path));
+        revoke_voucher(path, &vouchers[0]).unwrap();
+        issuer.redeem_voucher(vouchers[2], &tokens).await.unwrap();
+        issuer.wait_for_checkpoint().await;
+        node.abort();
+        assert!(node.await.unwrap_err().is_cancelled());
+
+        copies.iter().for_each(|(content, path)| std::fs::write(path, content).unwrap());
+        revoke_voucher(path, &vouchers[if is_published { 0 } else { 1 }]).unwrap();
+        let _node = issuer.start_node();
+        issuer.wait_for_checkpoint().await;
+        let (status, expected_count) = (issuer.fetch_page("/status").await, if is_published { 3 } else { 53 });
+        assert!(status.contains(&format!(r#""lost_debit_count":{expected_count},"#)), "{status}");
+    };
+    tokio::join!(check_restore(true), check_restore(false));
+}
+
+#[tokio::test]
+async fn renews_its_checkpoint_and_escrow_although_the_next_key_cannot_be_created() {
+    let issuer = TestIssuer::new();
+    std::fs::create_dir(issuer.directory.path().join(format!("token-keys/{}.der", CURRENT_EPOCH + 1))).unwrap();
+    let (_validator, _node, voucher) = (issuer.start_validator(5_000), issuer.start_node(), issuer.create_voucher(100));
+    issuer.wait_for_checkpoint().await;
+    for tokens in issuer.blind_tokens(ESCROWED_TOKEN_COUNT as usize + 4).chunks(4) {
+        issuer.redeem_voucher(voucher, tokens).await.unwrap();
+    }
 }
 
 /// A known issue: after a crash, neither the copy nor the ledger has a trace of the debits since the last checkpoint.

@@ -161,6 +161,8 @@ async fn import_bootstrap_directory(data_directory: &Path, inputs: &RelayInputs)
 /// Orders the relay of `data_directory` to retire, now if it is running and otherwise when it next starts.
 pub fn request_retirement(data_directory: &Path) -> Result<(), FileError> {
     read_config(data_directory)?;
+    // The relay signs its retirement with this key.
+    read_identity(data_directory)?;
     replace_file(&data_directory.join(RETIREMENT_FILE_NAME), b"")
 }
 
@@ -176,6 +178,15 @@ async fn watch_retirement_file(path: PathBuf, retirement: CancellationToken) {
 mod tests {
     use super::*;
     use crate::test_fixture::build_test_genesis;
+
+    #[test]
+    fn refuses_a_retirement_without_the_identity_key() {
+        let directory = tempfile::tempdir().unwrap();
+        init_relay(directory.path(), &NodeAddresses::from_address("127.0.0.1:7400"), None).unwrap();
+        std::fs::remove_file(directory.path().join("identity.key")).unwrap();
+        assert!(request_retirement(directory.path()).is_err());
+        assert!(!directory.path().join(RETIREMENT_FILE_NAME).exists());
+    }
 
     /// While the only blocking thread is occupied, a synchronization can finish only on the caller's thread.
     #[test]

@@ -85,6 +85,8 @@ impl State {
             self.registry.relays.contains_key(&relay.node.id)
                 || self.withdraw_units(relay.operator, parameters.relay_bond)
         });
+        // Every operator has an account, even if another one has paid its bond.
+        directory.relays.iter().for_each(|relay| self.accounts.add_units(relay.operator, 0));
         self.registry.import_entries(&directory.relays, self.membership.members.len());
     }
 

@@ -375,3 +375,14 @@ fn a_restart_without_credits_repeats_a_lost_payment() {
     (0..5 * 8).for_each(|_| network.advance_time(EPOCH / 8));
     assert_eq!(network.sum_balances([get_storage_operator(0)]), 18, "the undone payment was not repeated");
 }
+
+#[test]
+fn an_operator_that_joined_in_lost_blocks_can_get_a_relay_limit() {
+    let mut network = Network::new(build_plan(24));
+    let mut lost = network.clone();
+    lost.activate_new_relay(30, 30);
+    lost.advance_time(MINUTE);
+    network.restart_after_loss(&lost);
+    network
+        .approve_decision(Decision::SetRelayLimit { operator: Party::Operator(30).derive_account(), relay_count: 0 });
+}
