@@ -269,3 +269,8 @@ tokens or receipts. They had 4,096 messages in flight, against 192 here.
 | --- | --- | --- | --- |
 | Three rnostr 0.4.8 relays | 1,910 (1,886–1,956) | 745 (712–904) | 446b314, profile-guided |
 | Five NATS 2.15.1 servers, with deletion | 2,697 (2,402–2,777) | 675 (670–754) | ce4eec5 |
+
+## The cost of the fixes since 0.2.0
+
+[Performance](../docs/performance.md#changes-since-020) has the comparison of 7ca7d34. Three runs of dc9caa6 by the same method had medians within 4% of those.
+One of its lossy runs had a send p99 of 918 ms. That was not traced, and did not recur at 7ca7d34.
