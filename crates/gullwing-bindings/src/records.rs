@@ -254,7 +254,7 @@ pub struct Contact {
     pub is_blocked: bool,
     /// Whether a second party has claimed to be this contact. `add_contact` resolves the conflict.
     pub has_conflict: bool,
-    /// Whether it was moved to another local mailbox and has not written there yet. Its notice may never have reached it.
+    /// Whether it may still have an old link: it has not written to the mailbox to which it was moved, or `mailbox` is retired.
     pub has_unacknowledged_move: bool,
 }
 

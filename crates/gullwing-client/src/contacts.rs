@@ -50,6 +50,9 @@ const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::new("blocked_mailboxes");
 /// its move.
 pub(crate) const ANSWERED_NOTICES: Table<(ContactId, [MailboxId; 2]), Epoch> = Table::new("answered_notices");
 
+/// Each contact and claimant whose conflict has been reported, even if the user has resolved it.
+pub(crate) const REPORTED_CLAIMS: Table<[ContactId; 2], ()> = Table::new("reported_claims");
+
 pub(crate) const BACKUP_TABLES: &[&str] = &[
     CONTACTS.name(),
     CONTACTS_BY_NAME.name(),
@@ -57,6 +60,7 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     FORMER_MAILBOXES.name(),
     PENDING_PROOFS.name(),
     PROOF_SOURCES.name(),
+    REPORTED_CLAIMS.name(),
     LISTED_PREDECESSORS.name(),
     UNREVIEWED_MAILBOXES.name(),
     BLOCKED_MAILBOXES.name(),
@@ -79,7 +83,7 @@ pub struct Contact {
     pub is_blocked: bool,
     /// Whether a second party has claimed to be this contact. [`Client::add_contact`] resolves the conflict.
     pub has_conflict: bool,
-    /// Whether it was moved to another local mailbox and has not written there yet. Its notice may never have reached it.
+    /// Whether it may still have an old link: it has not written to the mailbox to which it was moved, or `mailbox` is retired.
     pub has_unacknowledged_move: bool,
 }
 
@@ -95,6 +99,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     MOVE_ORIGINS.delete(transaction, &contact.id)?;
     REPLACEABLE_MOVES.delete(transaction, &contact.id)?;
     LISTED_PREDECESSORS.delete_matching(transaction, |id, _| id.contact_id == contact.id)?;
+    REPORTED_CLAIMS.delete_matching(transaction, |ids, _| ids.contains(&contact.id))?;
     ANSWERED_NOTICES.delete_matching(transaction, |(id, _), _| *id == contact.id)?;
     SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
     delete_contact_events(transaction, contact.id)?;
@@ -156,6 +161,9 @@ impl Client {
                 contact.report_change(ContactChangeReason::Moved, *link, &mut events);
                 contact.save(transaction)?;
             }
+            if mailbox.is_none() {
+                self.move_unblocked_contact(transaction, &mut contact)?;
+            }
             apply_related_proofs(transaction, &contact, &mut events)?;
             Ok(append_events(self, transaction, events)?)
         })?;
@@ -205,7 +213,7 @@ impl Client {
             if was_blocked {
                 self.move_unblocked_contact(transaction, &mut contact)?;
             }
-            for mailbox_id in contact.former_mailboxes {
+            for mailbox_id in contact.former_mailboxes.iter().copied().chain([contact.get_mailbox_id()]) {
                 apply_proofs(transaction, mailbox_id, &mut events)?;
             }
             append_events(self, transaction, events).map_err(ClientError::from)
@@ -245,19 +253,13 @@ pub(crate) fn build_contacts(
     records: Vec<ContactRecord>,
 ) -> Result<Vec<Contact>, StoreError> {
     let build_contact = |record: ContactRecord| {
-        let mailbox = MAILBOXES.get(transaction, &record.get_reply_mailbox())?.map(|mailbox| mailbox.name);
-        let has_unacknowledged_move =
-            record.endpoints.iter().any(|endpoint| endpoint.acknowledged_index < endpoint.count_moves());
+        let mailbox = MAILBOXES.get(transaction, &record.get_reply_mailbox())?;
+        let has_unacknowledged_move = mailbox.as_ref().is_none_or(|mailbox| mailbox.last_epoch.is_some())
+            || record.endpoints.iter().any(|endpoint| endpoint.acknowledged_index < endpoint.count_moves());
+        let mailbox = mailbox.map(|mailbox| mailbox.name).unwrap_or_default();
         let ContactRecord { name, link, is_blocked, claimant_ids, .. } = record;
         let has_conflict = !claimant_ids.is_empty();
-        Ok(Contact {
-            name,
-            link,
-            mailbox: mailbox.unwrap_or_default(),
-            is_blocked,
-            has_conflict,
-            has_unacknowledged_move,
-        })
+        Ok(Contact { name, link, mailbox, is_blocked, has_conflict, has_unacknowledged_move })
     };
     records.into_iter().map(build_contact).collect()
 }

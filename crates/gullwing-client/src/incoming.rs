@@ -314,7 +314,12 @@ pub(crate) fn delete_expired_records(
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
-    delete_proofs(transaction, |_, proof| proof.departure.epoch < oldest_epoch)?;
+    // The unblock reports a conflict from its pending proof.
+    let mut blocked_contacts = CONTACTS.list_values(transaction)?;
+    blocked_contacts.retain(|contact| contact.is_blocked);
+    delete_proofs(transaction, |id, proof| {
+        proof.departure.epoch < oldest_epoch && !blocked_contacts.iter().any(|contact| contact.has_had_mailbox(id))
+    })?;
     let calendar = &client.parameters().calendar;
     RECENT_MESSAGES
         .delete_matching(transaction, |_, recent| calendar.get_epoch(recent.received_at) + 1 < oldest_epoch)?;

@@ -128,11 +128,16 @@ pub(crate) fn erase_expired_keys(transaction: &mut dyn Transaction, oldest_epoch
     let is_expired = |_: &_, mailbox: &MailboxRecord| mailbox.last_epoch.is_some_and(|epoch| epoch < oldest_epoch);
     let erased_ids = MAILBOXES.delete_matching(transaction, is_expired)?;
     let remaining_ids = Vec::from_iter(MAILBOXES.list(transaction)?.into_iter().map(|(id, _)| id));
+    let mut awaited_ids = Vec::new();
     for mut contact in CONTACTS.list_values(transaction)? {
         let mut has_changed = false;
         for endpoint in &mut contact.endpoints {
-            has_changed |=
-                endpoint.retain_sender_keys(transaction, &contact.link.keys, |id| !remaining_ids.contains(id))?;
+            let awaits_move = contact.is_blocked
+                && !contact.is_stranger
+                && SUCCESSORS.contains(transaction, &endpoint.get_mailbox())?;
+            awaited_ids.extend(awaits_move.then(|| endpoint.get_mailbox()));
+            has_changed |= endpoint
+                .retain_sender_keys(transaction, &contact.link.keys, awaits_move, |id| !remaining_ids.contains(id))?;
         }
         if has_changed {
             contact.save(transaction)?;
@@ -140,8 +145,8 @@ pub(crate) fn erase_expired_keys(transaction: &mut dyn Transaction, oldest_epoch
     }
     for id in erased_ids {
         MAILBOX_SECRETS.delete(transaction, &id)?;
-        SUCCESSORS.delete(transaction, &id)?;
     }
+    SUCCESSORS.delete_matching(transaction, |id, _| !remaining_ids.contains(id) && !awaited_ids.contains(id))?;
     for (id, mut secrets) in MAILBOX_SECRETS.list(transaction)? {
         secrets.key_chain.erase_keys_before(oldest_epoch);
         MAILBOX_SECRETS.put(transaction, &id, &secrets)?;

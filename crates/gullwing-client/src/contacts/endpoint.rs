@@ -80,17 +80,21 @@ impl Endpoint {
     }
 
     /// Retains the keys of those former mailboxes that `is_erased` selects, before their secrets are deleted.
-    /// Deletes the keys that no proof needs any more. Returns whether there were or are any.
+    /// Deletes the keys that no proof needs any more. Returns whether there were or are any. If `awaits_move`, the current
+    /// mailbox counts as a former one.
     pub(crate) fn retain_sender_keys(
         &mut self,
         transaction: &mut dyn Transaction,
         recipient: &MailboxKeys,
+        awaits_move: bool,
         is_erased: impl Fn(&MailboxId) -> bool,
     ) -> Result<bool, StoreError> {
         let mut keys = Vec::new();
         // The latest proof is repeated even after its acknowledgement, for a contact that restores a backup.
         let first_index = self.acknowledged_index.min(self.count_moves().saturating_sub(1));
-        for id in self.mailboxes[first_index..self.count_moves()].iter().filter(|id| is_erased(id)) {
+        for id in
+            self.mailboxes[first_index..self.count_moves() + usize::from(awaits_move)].iter().filter(|id| is_erased(id))
+        {
             keys.extend(self.find_sender_key(transaction, *id, recipient)?);
         }
         Ok(!std::mem::replace(&mut self.retained_keys, keys).is_empty() || !self.retained_keys.is_empty())

@@ -8,7 +8,10 @@ use gullwing_protocol::mailbox::MailboxKeys;
 
 use super::move_order::MOVE_ORIGINS;
 use super::moves::{Departure, FORMER_MAILBOXES, FormerMailbox, PENDING_PROOFS, find_move_target};
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactRecord, ENDPOINT_LOGS, Endpoint, delete_contact, list_contacts_at};
+use super::{
+    BLOCKED_MAILBOXES, CONTACTS, ContactRecord, ENDPOINT_LOGS, Endpoint, REPORTED_CLAIMS, delete_contact,
+    list_contacts_at,
+};
 use crate::conversation::{Conversation, ConversationId, reassign_conversation};
 use crate::delivery_reports::record_former_mailbox_saves;
 use crate::event::{ContactChange, ContactChangeReason, Event};
@@ -168,12 +171,16 @@ impl ContactRecord {
         }
         self.claimant_ids.retain(|id| *id != stranger.id);
         self.claimant_ids.extend(stranger.claimant_ids.iter().filter(|id| **id != self.id));
-        if stranger.is_reported_claimant {
-            for mut other in CONTACTS.list_values(transaction)?.into_iter().filter(|other| other.id != self.id) {
-                if let Some(id) = other.claimant_ids.iter_mut().find(|id| **id == stranger.id) {
-                    (*id, self.is_reported_claimant) = (self.id, true);
-                    other.save(transaction)?;
-                }
+        for ids in REPORTED_CLAIMS.delete_matching(transaction, |ids, _| ids.contains(&stranger.id))? {
+            let ids @ [contact_id, claimant_id] = ids.map(|id| if id == stranger.id { self.id } else { id });
+            if contact_id != claimant_id {
+                REPORTED_CLAIMS.put(transaction, &ids, &())?;
+            }
+            if let Some(mut other) = CONTACTS.get(transaction, &contact_id)?.filter(|other| other.id != self.id)
+                && let Some(id) = other.claimant_ids.iter_mut().find(|id| **id == stranger.id)
+            {
+                *id = self.id;
+                other.save(transaction)?;
             }
         }
         self.is_blocked |= self.is_stranger && stranger.is_blocked;

@@ -14,7 +14,7 @@ use super::moves::{
     find_former_owner, find_move_target, list_proofs, store_proof,
 };
 use super::recent_messages::{list_stranger_messages, reattribute_later_messages};
-use super::{CONTACTS, ContactId, ContactRecord, list_contacts_at};
+use super::{CONTACTS, ContactId, ContactRecord, REPORTED_CLAIMS, list_contacts_at};
 use crate::event::Event;
 use crate::mailboxes::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
@@ -370,8 +370,9 @@ impl MovePath {
         let Some(mut contact) = CONTACTS.get(transaction, &self.contact.id)? else { return Ok(()) };
         let mut is_reported = false;
         for id in &mailbox_ids {
-            is_reported |= find_move_target(transaction, *id)?
-                .is_some_and(|owner| owner.is_reported_claimant && owner.id != contact.id);
+            if let Some(owner) = find_move_target(transaction, *id)? {
+                is_reported |= REPORTED_CLAIMS.contains(transaction, &[contact.id, owner.id])?;
+            }
         }
         mailbox_ids.retain(|id| contact.former_mailboxes.contains(id));
         followed.detach_mailboxes(transaction, &mut contact, &mailbox_ids)?;

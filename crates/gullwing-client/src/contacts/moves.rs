@@ -9,7 +9,7 @@ use itertools::Itertools as _;
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
 use super::move_order::{MOVE_ORIGINS, order_moves};
 use super::recent_messages::reattribute_later_messages;
-use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, find_owner, list_contacts_at};
+use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, REPORTED_CLAIMS, find_owner, list_contacts_at};
 use crate::event::{ContactChange, ContactChangeReason, Event};
 use crate::mailboxes::{MAILBOXES, MailboxId};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
@@ -634,13 +634,16 @@ impl MoveProof {
         if contact.is_blocked || BLOCKED_MAILBOXES.contains(transaction, &target_id)? {
             return Ok(());
         }
-        let mut claimant = match owner {
-            Some(owner) if owner.is_reported_claimant || owner.id == contact.id => return Ok(()),
+        let claimant = match owner {
+            Some(owner)
+                if owner.id == contact.id || REPORTED_CLAIMS.contains(transaction, &[contact.id, owner.id])? =>
+            {
+                return Ok(());
+            }
             Some(owner) => owner,
             None => ContactRecord::insert_stranger(transaction, self.keys, self.departure.local_mailbox)?,
         };
-        claimant.is_reported_claimant = true;
-        claimant.save(transaction)?;
+        REPORTED_CLAIMS.put(transaction, &[contact.id, claimant.id], &())?;
         // The claimant may have moved on.
         UNREVIEWED_MAILBOXES.put(transaction, &target_id, &())?;
         contact.claimant_ids.push(claimant.id);

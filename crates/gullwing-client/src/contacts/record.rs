@@ -33,8 +33,6 @@ pub(crate) struct ContactRecord {
     pub is_blocked: bool,
     /// The second parties that have claimed to succeed a mailbox of this contact.
     pub claimant_ids: Vec<ContactId>,
-    /// Whether this is such a second party, and has been reported.
-    pub is_reported_claimant: bool,
     #[borsh(deserialize_with = "deserialize_stored_link")]
     pub link: ContactLink,
     /// The link before the moves that the contact has made while it was blocked.
@@ -70,7 +68,6 @@ impl ContactRecord {
             is_stranger: true,
             is_blocked: false,
             claimant_ids: Vec::new(),
-            is_reported_claimant: false,
             link,
             last_reported_link: None,
             former_mailboxes: Vec::new(),

@@ -13,7 +13,8 @@ use crate::{Client, ClientError};
 /// The retired mailboxes that keep receiving, because a contact has not been told where else to write.
 pub(crate) const PENDING_RETIREMENTS: Table<MailboxId, Retirement> = Table::new("pending_retirements");
 
-/// The latest successor of each retired mailbox that has one, for the contacts that were blocked at the retirement.
+/// The latest successor of each retired mailbox that has one, for the contacts that were blocked or strangers at the
+/// retirement. It outlasts the mailbox while a blocked contact has a retained key of it.
 pub(crate) const SUCCESSORS: Table<MailboxId, MailboxId> = Table::new("mailbox_successors");
 
 /// When a retired mailbox stops receiving, counted from when the last notice to its contacts is saved.
@@ -101,7 +102,7 @@ impl Client {
                     SUCCESSORS.put(transaction, &id, &successor_id)?;
                 }
                 let mut contacts = CONTACTS.list_values(transaction)?;
-                self.move_contacts(transaction, &mut contacts, &mailbox, successor_id)?;
+                self.move_contacts(transaction, &mut contacts, mailbox.id, mailbox.is_published, successor_id)?;
             }
             Ok(PENDING_RETIREMENTS.put(transaction, &mailbox.id, &retirement)?)
         })
@@ -116,17 +117,19 @@ impl Client {
             .write(|transaction| complete_retirements(transaction, &self.parameters().calendar, self.router().now()))
     }
 
-    /// Makes the moves from retired mailboxes that the block of `contact` has prevented.
+    /// Makes the moves from retired mailboxes that omitted `contact`, because it was blocked or a stranger.
     pub(crate) fn move_unblocked_contact(
         &self,
         transaction: &mut dyn Transaction,
         contact: &mut ContactRecord,
     ) -> Result<(), StoreError> {
         for (id, successor_id) in SUCCESSORS.list(transaction)? {
-            if let Some(mailbox) = MAILBOXES.get(transaction, &id)?
+            let is_published = MAILBOXES.get(transaction, &id)?.is_none_or(|mailbox| mailbox.is_published);
+            if let Some(endpoint) = contact.endpoints.iter().find(|endpoint| endpoint.get_mailbox() == id)
+                && endpoint.find_sender_key(transaction, id, &contact.link.keys)?.is_some()
                 && MAILBOXES.get(transaction, &successor_id)?.is_some_and(|successor| successor.last_epoch.is_none())
             {
-                self.move_contacts(transaction, std::slice::from_mut(contact), &mailbox, successor_id)?;
+                self.move_contacts(transaction, std::slice::from_mut(contact), id, is_published, successor_id)?;
             }
         }
         Ok(())
@@ -136,15 +139,16 @@ impl Client {
         &self,
         transaction: &mut dyn Transaction,
         contacts: &mut [ContactRecord],
-        mailbox: &MailboxRecord,
+        mailbox_id: MailboxId,
+        is_published: bool,
         successor_id: MailboxId,
     ) -> Result<(), StoreError> {
         for contact in contacts.iter_mut().filter(|contact| !contact.is_stranger && !contact.is_blocked) {
             for index in 0..contact.endpoints.len() {
                 let endpoint = &contact.endpoints[index];
                 // A notice from a public mailbox that never answered would show that its owner knows the contact.
-                if endpoint.get_mailbox() == mailbox.id
-                    && (endpoint.is_accepted || !mailbox.is_published || index == contact.get_reply_index())
+                if endpoint.get_mailbox() == mailbox_id
+                    && (endpoint.is_accepted || !is_published || index == contact.get_reply_index())
                 {
                     self.announce_move(transaction, contact, index, successor_id)?;
                 }

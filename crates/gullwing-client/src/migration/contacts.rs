@@ -11,8 +11,8 @@ use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use itertools::Itertools as _;
 
 use crate::contacts::{
-    CONTACTS, ContactId, ContactRecord, Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, UNREVIEWED_MAILBOXES,
-    deserialize_stored_link, store_proof,
+    CONTACTS, ContactId, ContactRecord, Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, REPORTED_CLAIMS,
+    UNREVIEWED_MAILBOXES, deserialize_stored_link, store_proof,
 };
 use crate::conversation::{Conversation, ConversationId};
 use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder, StreamId};
@@ -81,7 +81,12 @@ impl DepartureV2 {
 pub(super) fn migrate_contact_tables(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
     let mut histories = HISTORY.list(transaction)?.into_iter().into_group_map_by(|(_, record)| record.contact_id);
     let mailboxes = MAILBOXES.list_values(transaction)?;
-    for record in CONTACTS_V2.list_values(transaction)? {
+    let records = CONTACTS_V2.list_values(transaction)?;
+    // Version 2 does not record whom a claimant has claimed to be.
+    for claimant in records.iter().filter(|record| record.is_reported_claimant) {
+        records.iter().try_for_each(|contact| REPORTED_CLAIMS.put(transaction, &[contact.id, claimant.id], &()))?;
+    }
+    for record in records {
         // The other mailboxes of a contact with a fixed one may be those that it was moved from.
         let history = histories.remove(&record.id).filter(|_| !record.is_local_mailbox_fixed);
         let (reply_mailbox, mut contact) = (record.local_mailbox, convert_contact(record));
@@ -111,7 +116,6 @@ fn convert_contact(record: ContactV2) -> ContactRecord {
         is_blocked: record.is_blocked,
         // The claimant is unknown, so only the user resolves the conflict.
         claimant_ids: record.has_conflict.then_some(record.id).into_iter().collect(),
-        is_reported_claimant: record.is_reported_claimant,
         ..ContactRecord::new(record.id, record.link, mailboxes[0])
     };
     let endpoint = contact.get_reply_endpoint_mut();

@@ -9,6 +9,7 @@ use futures::StreamExt as _;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::backoff::Backoff;
 use parking_lot::Mutex;
 use rand::RngExt as _;
@@ -16,7 +17,7 @@ use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::automatic::draw_reaction_delay;
-use super::{OUTBOX, OutboxRecord, PENDING_REASONS, SendReport, SendStatus, read_saved_report};
+use super::{OUTBOX, OutboxRecord, PENDING_REASONS, Payload, SendReport, SendStatus, read_saved_report};
 use crate::client::compute_deadline;
 use crate::send::read_progress;
 use crate::store::StoreError;
@@ -28,7 +29,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How often [`Client::follow`] lists the outbox, and how long it leaves a new message to the process that queued it.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The longest time for which a follower's outbox waits for a poll after an outage.
+/// The longest time for which a follower's outbox waits for one poll.
 const NOTICE_POLL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most attempts at once that no send is waiting for.
@@ -49,8 +50,8 @@ pub(super) enum RetryPolicy {
 pub(crate) struct ActiveSends {
     sends: Mutex<BTreeMap<MessageId, Weak<ActiveSend>>>,
     background_permits: Semaphore,
-    /// When the outbox of a disconnected follower last polled.
-    notice_poll_time: tokio::sync::Mutex<Option<Instant>>,
+    /// When the outbox of a follower last ended a poll.
+    notice_poll_time: tokio::sync::Mutex<Option<Timestamp>>,
     pub(super) interruption: Notify,
 }
 
@@ -120,6 +121,14 @@ impl Client {
     /// state of every one. Confirmations and automatic repeats are left to polls.
     pub async fn retry_outbox(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
         let select_delay = |record: &OutboxRecord| record.due_at.is_none().then_some(Duration::ZERO);
+        Ok(self.attempt_messages(select_delay, compute_deadline(timeout)).await?)
+    }
+
+    /// Like [`Client::retry_outbox`], for the notices of moves only. Other messages wait for a poll, which may redirect them.
+    pub async fn send_move_notices(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
+        let select_delay = |record: &OutboxRecord| {
+            (record.due_at.is_none() && matches!(record.payload, Payload::Control { .. })).then_some(Duration::ZERO)
+        };
         Ok(self.attempt_messages(select_delay, compute_deadline(timeout)).await?)
     }
 
@@ -212,11 +221,26 @@ impl Client {
         let mut backoff = Backoff::new(min_delay, MAX_RETRY_DELAY);
         let idle_timeout = if policy == RetryPolicy::Send { deadline - Instant::now() } else { Duration::ZERO };
         let attempts = async {
+            // A poll at the time of each confirmation would relate the two.
+            let mut needs_poll = policy == RetryPolicy::Follow
+                && self
+                    .store()
+                    .read(|transaction| OUTBOX.get(transaction, &id))?
+                    .is_some_and(|record| record.due_at.is_none() || matches!(record.payload, Payload::Content { .. }));
             loop {
                 if !delay.is_zero() {
                     sleep(delay).await;
                 }
-                match (self.run_exclusive_attempt(id, &send, policy).await, policy) {
+                let attempt = async {
+                    if policy == RetryPolicy::Follow {
+                        Box::pin(self.receive_waiting_notices(needs_poll)).await?;
+                    }
+                    self.run_exclusive_attempt(id, &send, policy).await
+                };
+                let result = attempt.await;
+                needs_poll =
+                    result.as_ref().is_err_and(|error| matches!(error.kind(), ErrorKind::Network | ErrorKind::Storage));
+                match (result, policy) {
                     (Err(ClientError::Send(error)), RetryPolicy::Send) if error.is_retriable() => {
                         last_error = Some(error.into());
                     }
@@ -242,9 +266,6 @@ impl Client {
         send: &ActiveSend,
         policy: RetryPolicy,
     ) -> Result<SendReport, ClientError> {
-        if policy == RetryPolicy::Follow {
-            Box::pin(self.receive_waiting_notices()).await?;
-        }
         let _permit = match policy {
             RetryPolicy::Send => None,
             _ => self.active_sends().background_permits.acquire().await.ok(),
@@ -272,14 +293,25 @@ impl Client {
         Ok(report)
     }
 
-    /// Polls once a guard answers, unless the follower is connected: a contact may have moved during the outage.
-    async fn receive_waiting_notices(&self) -> Result<(), ClientError> {
-        let mut poll_time = self.active_sends().notice_poll_time.lock().await;
-        if self.is_connected() != Some(true) && poll_time.is_none_or(|time| time.elapsed() > MAX_RETRY_DELAY) {
-            self.wallet().synchronize_router().await?;
-            self.receive_messages(PollMode::Routine, NOTICE_POLL_TIMEOUT).await?;
-            *poll_time = Some(Instant::now());
+    /// Polls once a guard answers, if `needs_poll` or the follower is disconnected. A contact may have moved during an
+    /// outage that no round has noticed, or in a mailbox that has had no round yet. Concurrent attempts share a poll.
+    async fn receive_waiting_notices(&self, needs_poll: bool) -> Result<(), ClientError> {
+        if !needs_poll && self.is_connected() == Some(true) {
+            return Ok(());
         }
+        let min_time = self.router().now() - if needs_poll { SCAN_INTERVAL } else { MAX_RETRY_DELAY };
+        let mut poll_time = self.active_sends().notice_poll_time.lock().await;
+        if poll_time.is_some_and(|time| (min_time..=self.router().now()).contains(&time)) {
+            return Ok(());
+        }
+        // An outage can begin during the first poll. Receive guards that keep failing must not stop the outbox.
+        for _ in 0..2 {
+            self.wallet().synchronize_router().await?;
+            if self.receive_messages(PollMode::Routine, NOTICE_POLL_TIMEOUT).await?.answer_count > 0 {
+                break;
+            }
+        }
+        *poll_time = Some(self.router().now());
         Ok(())
     }
 

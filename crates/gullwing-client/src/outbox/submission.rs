@@ -138,8 +138,10 @@ impl Client {
     ) -> Result<SendReport, ClientError> {
         let result = self.run_attempts_in_group(id, RetryPolicy::Send, Duration::ZERO, deadline, group_progress).await;
         let Err(error) = result else { return result };
-        // After a failure of the store, the relays may have the message.
+        // After a failure of the store, the relays may have the message. One that waits for the end of a conflict would
+        // count as new if it were withdrawn and sent again.
         if error.kind() != ErrorKind::Storage
+            && !matches!(error, ClientError::ConflictingContact(_))
             && let Ok(saved_report) = self.store().write(|transaction| match read_saved_report(transaction, id)? {
                 None => withdraw_message(transaction, id).map(|_| None),
                 report => Ok(report),

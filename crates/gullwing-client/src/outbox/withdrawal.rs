@@ -10,7 +10,7 @@ use crate::history::OUTGOING_STATES;
 use crate::send::read_progress;
 use crate::store::{StoreError, Table, Transaction};
 
-/// The notices of withdrawals to blocked contacts, which get them after the block.
+/// The notices of moves and withdrawals to blocked contacts, which get them after the block.
 pub(crate) const SUSPENDED_NOTICES: Table<ContactId, Vec<OutboxRecord>> = Table::new("suspended_notices");
 
 /// Stops sending the message `id`, and returns whether it was in the outbox. If it was never saved, it has failed.
@@ -43,13 +43,23 @@ pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId)
     dequeue_message(transaction, id)
 }
 
-/// Withdraws the messages to a contact that is blocked or removed, and suspends the notices of withdrawals.
+/// Withdraws the messages to a contact that is blocked or removed, and suspends the notices of moves and withdrawals.
 pub(crate) fn withdraw_contact_messages(
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
 ) -> Result<(), StoreError> {
     for (id, record) in OUTBOX.list(transaction)?.into_iter().rev() {
-        if record.contact_id() == contact_id && !matches!(record.payload, Payload::Withdrawal { .. }) {
+        if record.contact_id() != contact_id {
+            continue;
+        }
+        let is_notice = match record.payload {
+            Payload::Control { previous_sender: Some(_), .. } => {
+                let log = Conversation::load(transaction, record.position.conversation_id)?.sent;
+                ![log.confirmation_id, log.overdue_confirmation_id].contains(&Some(id))
+            }
+            payload => matches!(payload, Payload::Withdrawal { .. } | Payload::Answer { .. }),
+        };
+        if !is_notice {
             withdraw_message(transaction, id)?;
         }
     }
@@ -76,7 +86,9 @@ pub(crate) fn detach_pending_messages(
     let mut notices = SUSPENDED_NOTICES.get(transaction, &conversation.id.contact_id)?.unwrap_or_default();
     let mut records = OUTBOX.list_values(transaction)?;
     if !notices.is_empty() {
-        records.extend(notices.extract_if(.., |notice| notice.position.conversation_id == conversation.id));
+        records.extend(notices.extract_if(.., |notice| {
+            notice.position.conversation_id == conversation.id && matches!(notice.payload, Payload::Withdrawal { .. })
+        }));
         SUSPENDED_NOTICES.put(transaction, &conversation.id.contact_id, &notices)?;
     }
     records.retain(|record| record.position.conversation_id == conversation.id);

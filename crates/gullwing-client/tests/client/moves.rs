@@ -953,3 +953,152 @@ async fn the_lost_phone_procedure_withholds_the_link_from_a_contact_that_is_bloc
         assert_eq!(get_contact(&abuser, "bob").link, if repeats_block { old_link } else { link });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_followers_outbox_waits_for_a_notice_after_a_brief_outage_and_in_a_later_mailbox() {
+    for (has_outage, seed) in iproduct!([false, true], 10..14) {
+        let network = TestNetwork::new();
+        let (alice, bob) = (User::new(&network, seed), User::new(&network, 2));
+        let mailbox = if has_outage { "default" } else { alice.create_mailbox("work").map(|_| "work").unwrap() };
+        alice.add_contact_to_mailbox("bob", &bob.get_link(None).unwrap(), Some(mailbox)).unwrap();
+        bob.add_contact("alice", &alice.get_link(Some(mailbox)).unwrap()).unwrap();
+        alice.mint_tokens(2);
+        move_alice(&bob, "new").await;
+        let notice = take_envelopes(&network).remove(0);
+        let queue_message = async {
+            if has_outage {
+                sleep(TIMEOUT / 12).await;
+                network.lock().faults.is_device_offline = true;
+            }
+            alice.enqueue_message("bob", b"secret").unwrap();
+            network.lock().nodes.fragments = notice;
+            sleep(TIMEOUT / 12).await;
+            network.lock().faults.is_device_offline = false;
+        };
+        tokio::join!(biased; queue_message, tokio::time::timeout(2 * TIMEOUT, alice.follow())).1.unwrap_err();
+        assert_eq!(receive_message(&bob).await.mailbox, "new", "has_outage={has_outage}, seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_notice_outlasts_a_block() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let link = bob.create_mailbox("new").unwrap();
+    bob.retire_mailbox("default", Some("new"), Retirement::Immediate).unwrap();
+    bob.block_contact("alice").unwrap();
+    assert!(bob.list_outbox().unwrap().is_empty());
+    bob.unblock_contact("alice").unwrap();
+    flush_outbox(&bob).await;
+    alice.run_poll(Full).await;
+    assert_eq!(get_contact(&alice, "bob").link, link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_is_moved_when_it_is_added_after_a_retirement() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    bob.remove_contact("alice").unwrap();
+    alice.save_text("bob", "hello").await;
+    let name = receive_message(&bob).await.contact;
+    let link = retire_mailbox(&bob, "default", "new").await;
+    bob.rename_contact(&name, "alice").unwrap();
+    assert!(bob.list_outbox().unwrap().is_empty() && get_contact(&bob, "alice").has_unacknowledged_move);
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    flush_outbox(&bob).await;
+    alice.run_poll(Full).await;
+    assert_eq!(get_contact(&alice, "bob").link, link);
+}
+
+/// Lets the retention pass and `user` erase what has expired. Gives it a token of the new epoch.
+async fn skip_retention(network: &TestNetwork, user: &User) {
+    sleep(10 * DAY).await;
+    let key = include_bytes!("../../../gullwing-protocol/tests/message_path/test-issuer-key.der");
+    let signer = TokenSigner::from_pkcs8(FIRST_EPOCH + 10, key).unwrap();
+    network.publish_version(|directory| {
+        directory.issuers[0].keys = vec![signer.public_key().clone()];
+        directory.issuers[0].updated_at = directory.timestamp;
+    });
+    user.run_poll(Full).await;
+    user.import_tokens(vec![signer.mint_token(&mut rand::rng())]).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_is_moved_at_an_unblock_after_the_erasure_of_the_retired_mailbox() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.block_contact("alice").unwrap();
+    let link = retire_mailbox(&bob, "default", "new").await;
+    bob.run_poll(Full).await;
+    skip_retention(&network, &bob).await;
+    assert_eq!(bob.list_mailboxes().unwrap().len(), 1);
+    bob.unblock_contact("alice").unwrap();
+    bob.retry_outbox(TIMEOUT).await.unwrap();
+    alice.run_poll(Full).await;
+    assert_eq!(get_contact(&alice, "bob").link, link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_is_reported_after_a_block_that_outlasts_the_retention() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.block_contact("bob").unwrap();
+    for sender in [&bob.copy_identity(3), &bob] {
+        move_alice(sender, "new").await;
+        alice.run_poll(Full).await;
+    }
+    skip_retention(&network, &alice).await;
+    let events = alice.record_events();
+    alice.unblock_contact("bob").unwrap();
+    assert_eq!(list_changes(&events), [Moved, Conflict]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_resend_leaves_a_message_waiting_for_the_end_of_a_conflict() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    let (thief, id) = (bob.copy_identity(3), alice.enqueue_message("bob", b"secret").unwrap());
+    move_alice(&thief, "stolen").await;
+    let link = move_alice(&bob, "new").await;
+    alice.mint_tokens(1);
+    alice.run_poll(Full).await;
+    for _ in 0..2 {
+        alice.resend_message(id, TIMEOUT).await.ok();
+    }
+    assert_eq!(thief.receive_texts(Full).await, [""; 0]);
+    alice.add_contact("bob", &link).unwrap();
+    flush_outbox(&alice).await;
+    assert_eq!(bob.receive_texts(Full).await, ["secret"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_claimant_is_reported_once_for_each_of_two_contacts() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    bob.save_text("tip-line", "tip").await;
+    alice.run_poll(Full).await;
+    let (thief, events) = (alice.copy_identity(3), bob.record_events());
+    retire_mailbox(&thief, "default", "first").await;
+    retire_mailbox(&thief, "tips", "second").await;
+    bob.run_poll(Full).await;
+    retire_mailbox(&alice, "default", "new").await;
+    alice.retire_mailbox("tips", Some("new"), Retirement::Immediate).unwrap();
+    flush_outbox(&alice).await;
+    bob.run_poll(Full).await;
+    alice.save_text("bob", "repeats a proof").await;
+    bob.run_poll(Full).await;
+    assert_eq!(list_changes(&events), [Moved, Moved, Conflict, Conflict]);
+    assert!(get_contact(&bob, "alice").has_conflict && get_contact(&bob, "tip-line").has_conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lost_phone_procedure_reaches_a_contact_whose_later_move_it_repeats() {
+    let (_network, alice, phone) = create_mutual_contacts();
+    phone.create_mailbox("work").unwrap();
+    let bob = phone.copy_identity(3);
+    for sender in [&phone, &bob] {
+        sender.move_contact("alice", "work").unwrap();
+        flush_outbox(sender).await;
+        alice.run_poll(Full).await;
+    }
+    retire_mailbox(&bob, "default", "new").await;
+    let link = retire_mailbox(&bob, "work", "new-work").await;
+    alice.run_poll(Full).await;
+    let contact = get_contact(&alice, "bob");
+    assert!(contact.link == link && !contact.has_conflict);
+}

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, show_progress};
+use super::output::{Output, escape_text, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::records::{build_mailbox_record, build_send_record};
 
@@ -61,6 +61,10 @@ pub(super) async fn run_mailbox_command(
         let link = link.encode(&client.network_id());
         context.output.print_record(&json!({"link": link}), &link)
     };
+    let find_default_name = || {
+        anyhow::Ok(client.list_mailboxes()?.into_iter().find(|mailbox| mailbox.is_default).map(|mailbox| mailbox.name))
+    };
+    let previous_default = find_default_name()?;
     match command.unwrap_or(MailboxCommand::List) {
         MailboxCommand::List => {
             client.list_mailboxes()?.iter().try_for_each(|mailbox| print_mailbox(context.output, mailbox))?
@@ -81,6 +85,12 @@ pub(super) async fn run_mailbox_command(
             }
         }
     }
+    if let Some(name) = find_default_name()?.filter(|name| Some(name) != previous_default.as_ref()) {
+        eprintln!(
+            "warning: `invite` and `contact add` now use the mailbox {} unless you pass --mailbox",
+            escape_text(&name)
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 
@@ -97,7 +107,7 @@ fn print_mailbox(output: Output, mailbox: &Mailbox) -> io::Result<()> {
 
 async fn send_notices(output: Output, client: &Client) -> anyhow::Result<ExitCode> {
     let progress = show_progress("Notifying contacts");
-    let reports = client.retry_outbox(NOTICE_TIMEOUT).await?;
+    let reports = client.send_move_notices(NOTICE_TIMEOUT).await?;
     drop(progress);
     reports.iter().try_for_each(|report| output.print_record(&build_send_record(report), describe_report(report)))?;
     if !reports.is_empty() {

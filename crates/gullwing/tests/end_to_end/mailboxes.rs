@@ -66,3 +66,24 @@ fn receives_and_sends_after_restoring_an_old_backup() {
     restored.send_text("alice", "from the restored identity");
     assert_eq!(alice.receive_texts(), ["from the restored identity"]);
 }
+
+#[test]
+fn mailbox_commands_leave_pending_messages_to_a_poll_and_report_a_new_default() {
+    let network = TestNetwork::start(&[]);
+    let ((alice, bob), carol) = (network.create_contacts(), network.create_client("carol"));
+    bob.add_contact(&carol);
+    let silent_proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent_proxy.local_addr().unwrap().to_string();
+    assert_eq!(
+        bob.get_output(&["--socks5", &address, "send", "alice", "secret", "--timeout", "1"]).status.code(),
+        Some(3)
+    );
+    for (client, contact) in [(&alice, "bob"), (&bob, "carol")] {
+        client.run_command(&["mailbox", "create", "new"]);
+        client.run_command(&["mailbox", "move", contact, "new"]);
+    }
+    bob.run_command(&["receive"]);
+    assert_eq!(alice.run_command(&["receive"])[0]["mailbox"], "new");
+    let output = bob.get_output(&["mailbox", "publish", "default"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("now use the mailbox new"), "{output:?}");
+}
