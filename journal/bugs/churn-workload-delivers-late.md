@@ -32,6 +32,13 @@
 | Relay CPU, s | 986, 909, 945 | 1,073, 1,002, 1,024 |
 | kB per device | 340, 343, 343 | 416, 407, 415 |
 
-- Still open: Two of three runs fail, against one of 5404910. Their late messages are not traced one by one. A new message still waits for k silent members of an older epoch
-  while they are listed as active, and `silent_members_of_an_old_epoch_do_not_delay_a_new_message` is expected to fail. Without that wait, a lost phone's message would overtake a notice at
-  slow relays. By reading, withheld deletions also wait for both rounds of a poll before their deferred visit. Starting that visit beside the round was not tried.
+## The second fix
+
+- Cause, from a log of every visit with 1,000 devices: Each round waits 5 s or more for silent members, and most polls have two. A deferred visit that was due after at most 2.3 s
+  waited for both, and with it the messages that it finds and the deletions that it withholds. A new message also waited 5 s for any k silent members of an older epoch.
+- Fix: A deferred visit starts at its own random time, also during the rounds, as under `follow`. A routine one waits for a running visit to its address instead of duplicating it.
+  If fewer than n members of an older epoch are unlisted, and no fragment was seen, newer epochs wait only 2 s after the last response.
+- Cost: A poll with two rounds can make an address's deferred visit twice. A move's notice is opened after newer envelopes, and reverts their effects, if none of its prompt holders
+  serves a fragment and the others need 2 to 5 s.
+- Tests: `silent_members_of_an_old_epoch_do_not_delay_a_new_message`, `silent_members_of_another_epoch_do_not_delay_a_deferred_visit`.
+  `a_new_message_waits_for_silent_members_that_can_be_all_holders_of_an_old_one` bounds the cost.

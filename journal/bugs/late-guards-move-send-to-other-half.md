@@ -11,3 +11,6 @@
 overload tests. A half can have one or two operators, so faults that a send must tolerate would block it. No rule can have both: a sender does not know which guards
 its correspondent can reach, so any guard outside a fixed half may be the correspondent's only one. The same half of another phase is no substitute, because it stores
 the neighbouring epoch, and would see both a client and its address.
+
+A second attempt kept to a half only if it has three active operators, so that two failures stay tolerated. It passed that test and broke the same kinds of tests: a send
+stayed pending while the three refused it, and one past five silent relays took 61 s.

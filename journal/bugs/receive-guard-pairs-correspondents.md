@@ -12,6 +12,10 @@ Model reviews found both. Apart from one attempt, these are arguments.
 | More cover | Any finite random cover leaves a correlation that grows with observation |
 | A constant rate | It must cap deliveries per poll and abolish pushes. A complete poll must return every saved message, so a burst above the cap shows |
 
+No other option exists. If a client's guard is independent of its contacts, two clients with the same rule share one of G guards with probability at least 1/G. If it depends on them, a hostile
+contact learns something about it, and among G + 1 mutual contacts two still share one. That guard counts each client's bytes. A poll must return every saved message, and senders can save
+any number, so no bounded padding makes the count independent of a conversation. Only a further hop before the guard, such as Tor, hides whose bytes they are.
+
 **Cover.** An attempt requested cover again if fewer than k of its relays had responded. In `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message`,
 cover then caused 18 fetches and a message 16, because a message's fragments are stored between polls. Storing incomplete cover too would pass that test, but not stop an active guard.
 

@@ -1,20 +1,27 @@
 //! The visits that ask deferred relays.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt as _, TryStreamExt as _};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use super::address::AddressId;
 use super::assignment::sort_plans;
 use super::deferral::{DEFERRALS, Deferral, draw_delay};
 use super::plan::{EXPIRY_MARGIN_EPOCHS, Purpose, list_addresses, load_plans};
 use super::report::{PollMode, PollReport};
+use super::retry_schedule::RetrySchedule;
 use super::round::Round;
 use super::time_limit::TimeLimit;
+use super::withheld_parts::list_released_acknowledgements;
 use crate::Client;
 use crate::event::{Event, OverlapWait};
 use crate::mailboxes::MAILBOXES;
@@ -22,6 +29,9 @@ use crate::store::StoreError;
 
 /// A timer that fires later than this was suspended with the process, and has fired together with all others.
 const MAX_TIMER_LATENESS: Duration = Duration::from_secs(5);
+
+/// How often a poll whose rounds are still running looks for deferrals that need a visit.
+const DEFERRAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Sleeps until `time`. After a suspension of the process, it sleeps again for `draw_delay()`, so that visits which
 /// were due at unrelated times do not start together.
@@ -42,7 +52,99 @@ pub(super) struct DeferredVisit {
     pub may_hide_messages: bool,
 }
 
+/// What the rounds of one pass share with its deferred visits.
+#[derive(Default)]
+pub(super) struct VisitSchedule {
+    /// The addresses that the rounds have left to a deferred visit, each with whether a message may be hidden. A
+    /// concurrent visit deletes the stored deferral, even if it has failed or began before the round.
+    required_visits: Mutex<BTreeMap<AddressId, bool>>,
+    /// The addresses whose visits have started during the rounds.
+    early_visits: Mutex<BTreeSet<AddressId>>,
+    rounds_end: CancellationToken,
+}
+
+impl VisitSchedule {
+    /// Replaces the earlier rounds with `round`, which omits an address that awaits one of `stored_visits`.
+    pub(super) fn start_round(&self, round: &Round<'_>, stored_visits: Vec<DeferredVisit>) {
+        let visits = stored_visits.into_iter().filter(|visit| !round.has_address(visit.address));
+        *self.required_visits.lock() = visits.map(|visit| (visit.address, visit.may_hide_messages)).collect();
+        self.early_visits.lock().clear();
+    }
+
+    pub(super) fn record_round(&self, round: &Round<'_>) {
+        for (address, deferral) in round.list_deferrals() {
+            *self.required_visits.lock().entry(address).or_default() |= deferral.may_hide_messages;
+        }
+    }
+}
+
 impl Client {
+    /// Returns the visits that `schedule` requires and the store lacks, each with a new delay.
+    pub(super) fn list_unstored_visits(&self, schedule: &VisitSchedule) -> Result<Vec<DeferredVisit>, StoreError> {
+        let mut visits = schedule.required_visits.lock().clone();
+        if !visits.is_empty() {
+            for visit in self.list_deferred_visits()? {
+                visits.remove(&visit.address);
+            }
+        }
+        let build_visit = |(address, may_hide_messages): (AddressId, _)| DeferredVisit {
+            address,
+            delay: draw_delay(self, address.epoch),
+            is_overdue: false,
+            may_hide_messages,
+        };
+        Ok(visits.into_iter().map(build_visit).collect())
+    }
+
+    fn list_addresses_with_unsent_acknowledgements(&self) -> Result<BTreeSet<AddressId>, StoreError> {
+        let entries = self.store().read(list_released_acknowledgements)?.into_iter();
+        Ok(entries.filter(|entry| entry.retry == RetrySchedule::default()).map(|entry| entry.address).collect())
+    }
+
+    /// Runs the visits that become due while the rounds of `schedule` still wait for other relays, each once.
+    pub(super) async fn run_early_visits(
+        &self,
+        mode: PollMode,
+        limit: TimeLimit,
+        schedule: &VisitSchedule,
+    ) -> Result<PollReport, StoreError> {
+        let run_visit = async |visit: DeferredVisit| {
+            let start = wait_for_start(Instant::now() + visit.delay, || draw_delay(self, visit.address.epoch));
+            let (is_due, mut limit) = (schedule.rounds_end.run_until_cancelled(start).await.is_some(), limit);
+            limit.record_progress();
+            if !is_due || limit.get_remaining_time() < DEFERRAL_CHECK_INTERVAL {
+                return Ok(PollReport::new_complete());
+            }
+            schedule.early_visits.lock().extend(visit.may_hide_messages.then_some(visit.address));
+            let visit = DeferredVisit { delay: Duration::ZERO, ..visit };
+            self.run_deferred_visit(&visit, mode, limit.get_remaining_time()).await
+        };
+        let (mut visits, mut scheduled_deferrals, mut report) =
+            (FuturesUnordered::new(), BTreeSet::new(), PollReport::new_complete());
+        let (start_time, mut check_time) = (self.router().now(), Instant::now() + DEFERRAL_CHECK_INTERVAL);
+        loop {
+            tokio::select! {
+                biased;
+                () = schedule.rounds_end.cancelled() => break,
+                Some(result) = visits.next() => report = report.merge(result?),
+                () = sleep_until(check_time) => {
+                    check_time = Instant::now() + DEFERRAL_CHECK_INTERVAL;
+                    for visit in self.list_deferred_visits()? {
+                        // The first round itself makes a visit that was due before it.
+                        let deferral = self.store().read(|transaction| DEFERRALS.get(transaction, &visit.address))?;
+                        if let Some(deferral) = deferral
+                            && deferral.due_time > start_time
+                            && scheduled_deferrals.insert((visit.address, deferral.due_time))
+                        {
+                            visits.push(run_visit(visit));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(visits.try_collect::<Vec<_>>().await?.into_iter().fold(report, PollReport::merge))
+    }
+
     pub(super) fn list_deferred_visits(&self) -> Result<Vec<DeferredVisit>, StoreError> {
         let mut deferrals = self.store().read(|transaction| DEFERRALS.list(transaction))?;
         deferrals.retain(|(_, deferral)| deferral.needs_visit());
@@ -122,9 +224,24 @@ impl Client {
         mode: PollMode,
         max_delay: Duration,
         timeout: Duration,
+        schedule: &VisitSchedule,
     ) -> Result<PollReport, StoreError> {
+        schedule.rounds_end.cancel();
+        let is_unlisted = |address: &AddressId| {
+            mode != PollMode::Routine
+                && schedule.required_visits.lock().get(address) == Some(&true)
+                && !schedule.early_visits.lock().contains(address)
+        };
+        let mut visits = self.list_unstored_visits(schedule)?;
+        if !visits.is_empty() {
+            let addresses = self.list_addresses_with_unsent_acknowledgements()?;
+            visits.retain(|visit| is_unlisted(&visit.address) || addresses.contains(&visit.address));
+            visits.iter_mut().for_each(|visit| visit.may_hide_messages = false);
+        }
+        visits.extend(self.list_deferred_visits()?);
+        visits.iter_mut().for_each(|visit| visit.may_hide_messages |= is_unlisted(&visit.address));
         let (mut visits, later_visits): (Vec<_>, Vec<_>) =
-            self.list_deferred_visits()?.into_iter().partition(|visit| visit.delay < max_delay);
+            visits.into_iter().partition(|visit| visit.delay < max_delay);
         if mode == PollMode::Immediate {
             visits.iter_mut().for_each(|visit| visit.delay = Duration::ZERO);
         } else if let Some(duration) = visits.iter().map(|visit| visit.delay).max() {
@@ -156,13 +273,27 @@ impl Client {
     ) -> Result<PollReport, StoreError> {
         let address = visit.address;
         wait_for_start(Instant::now() + visit.delay, || draw_delay(self, address.epoch)).await;
+        let is_routine = mode == PollMode::Routine;
+        let limit = TimeLimit::new(timeout, !is_routine);
+        let running_visits = self.receive_state().running_visits.lock().get(&address).cloned();
+        if let Some(visits) = running_visits.filter(|_| is_routine)
+            && timeout_at(limit.deadline, visits.closed()).await.is_err()
+        {
+            return Ok(PollReport { is_complete: !visit.may_hide_messages, ..PollReport::default() });
+        }
         let deferral = self.store().read(|transaction| DEFERRALS.get(transaction, &address))?;
         // A concurrent poll may have made the visit. An explicit poll cannot know whether that succeeded.
-        let is_routine = mode == PollMode::Routine;
-        if !deferral.as_ref().is_some_and(Deferral::needs_visit) && (is_routine || !visit.may_hide_messages) {
+        if !deferral.as_ref().is_some_and(Deferral::needs_visit)
+            && (is_routine || !visit.may_hide_messages)
+            && !self.list_addresses_with_unsent_acknowledgements()?.contains(&address)
+        {
             return Ok(PollReport::new_complete());
         }
-        let limit = TimeLimit::new(timeout, mode != PollMode::Routine);
+        let _registration = {
+            let mut visits = self.receive_state().running_visits.lock();
+            visits.retain(|_, sender| !sender.is_closed());
+            visits.entry(address).or_default().subscribe()
+        };
         let mut report = Round::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
         report.is_complete |= is_routine && !visit.may_hide_messages;
         timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use futures::future::maybe_done;
+use futures::future::{maybe_done, try_join};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::cover::draw_exponential_delay;
 use super::deferral::redraw_due_times;
+use super::deferred_visits::VisitSchedule;
 use super::plan::{Plan, Purpose, list_addresses, load_plans};
 use super::progress::PROGRESS;
 use super::report::{PollMode, PollReport};
@@ -197,24 +198,30 @@ impl Client {
         pass: Pass,
     ) -> Result<(PollReport, Instant), StoreError> {
         let (mut start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
-        let (mut report, is_narrow) = self.poll_through_gate(mode, limit).await?;
-        // The search precedes the deferred visits, so that one delay serves both rounds.
-        if mode != PollMode::Routine && pass == Pass::First && report.is_complete && self.has_new_gap(start_time)? {
-            redraw_due_times(self)?;
-            start_time = Instant::now();
-            let limit = TimeLimit::new(timeout.min(GAP_POLL_TIMEOUT), true);
-            report = report.merge(Box::pin(self.poll_through_gate(mode, limit)).await?.0);
-        }
-        let (max_delay, visit_timeout) = match mode {
-            _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
-            PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
-            PollMode::Full => (pass.get_max_delay(), timeout),
-            PollMode::Immediate => (Duration::MAX, timeout),
+        let schedule = &VisitSchedule::default();
+        let run_rounds = async {
+            let (mut report, is_narrow) = self.poll_through_gate(mode, limit, schedule).await?;
+            // The search precedes the deferred visits, so that one delay serves both rounds.
+            if mode != PollMode::Routine && pass == Pass::First && report.is_complete && self.has_new_gap(start_time)? {
+                redraw_due_times(self)?;
+                start_time = Instant::now();
+                let limit = TimeLimit::new(timeout.min(GAP_POLL_TIMEOUT), true);
+                report = report.merge(Box::pin(self.poll_through_gate(mode, limit, schedule)).await?.0);
+            }
+            let (max_delay, visit_timeout) = match mode {
+                _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
+                PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
+                PollMode::Full => (pass.get_max_delay(), timeout),
+                PollMode::Immediate => (Duration::MAX, timeout),
+            };
+            if report.answer_count > 0 {
+                self.repeat_future_saves()?;
+            }
+            Ok((report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout, schedule).await?), is_narrow))
         };
-        if report.answer_count > 0 {
-            self.repeat_future_saves()?;
-        }
-        report = report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout).await?);
+        let ((report, is_narrow), early_report) =
+            try_join(run_rounds, self.run_early_visits(mode, limit, schedule)).await?;
+        let mut report = report.merge(early_report);
         report.pending = self.list_pending_messages()?;
         if report.is_complete {
             // No backlog is left, even if a follower's visit still waits for a relay.
@@ -236,7 +243,12 @@ impl Client {
 
     /// Asks the relays that are not deferred, unless a concurrent poll does. Also returns whether it may have been
     /// [narrow](Round::is_narrow).
-    async fn poll_through_gate(&self, mode: PollMode, mut limit: TimeLimit) -> Result<(PollReport, bool), StoreError> {
+    async fn poll_through_gate(
+        &self,
+        mode: PollMode,
+        mut limit: TimeLimit,
+        schedule: &VisitSchedule,
+    ) -> Result<(PollReport, bool), StoreError> {
         let is_routine = mode == PollMode::Routine;
         let permit = match timeout_at(limit.deadline, self.receive_state().poll_gate.acquire_permit(mode)).await {
             Ok(Some(permit)) => permit,
@@ -258,7 +270,9 @@ impl Client {
             limit.record_download_progress(self.router());
             report.is_complete = is_synchronized || is_routine;
             report.is_directory_overdue = self.may_have_unknown_holders(started_at)?;
+            let stored_visits = self.list_deferred_visits()?;
             let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
+            schedule.start_round(&round, stored_visits);
             report = report.merge(round.fetch_messages(limit).await?);
             if report.answer_count > 0 {
                 limit.record_progress();
@@ -266,6 +280,7 @@ impl Client {
                 Box::pin(limit.wait_for_download(self.router())).await;
             }
             is_narrow = round.is_narrow();
+            schedule.record_round(&round);
             if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {
                 // A directory that arrived during the round has added no relay to ask.
                 report.is_directory_overdue &= self.may_have_unknown_holders(started_at)?;
@@ -276,7 +291,11 @@ impl Client {
             report = report.merge(self.run_urgent_visits(|_| is_polling_rarely, limit.get_remaining_time()).await?);
         }
         report.is_complete &= is_routine || !self.has_skipped_address()?;
-        if report.is_complete && (is_routine || !report.is_directory_overdue) {
+        // A merged poll knows only the stored deferrals.
+        if report.is_complete
+            && (is_routine || !report.is_directory_overdue)
+            && self.list_unstored_visits(schedule)?.is_empty()
+        {
             permit.record_completion();
         }
         Ok((report, is_narrow))

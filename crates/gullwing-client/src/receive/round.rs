@@ -167,6 +167,17 @@ impl<'a> Round<'a> {
         omits_epoch || self.visits.iter().any(|visit| matches!(visit.plan.scope, Scope::Top(1..)))
     }
 
+    pub(super) fn has_address(&self, address: AddressId) -> bool {
+        self.visits.iter().any(|visit| visit.plan.address == address)
+    }
+
+    /// Returns the deferrals that need a visit.
+    pub(super) fn list_deferrals(&self) -> impl Iterator<Item = (AddressId, &Deferral)> {
+        let deferrals =
+            self.visits.iter().filter_map(|visit| Some((visit.plan.address, visit.plan.deferral.as_ref()?)));
+        deferrals.filter(|(_, deferral)| deferral.needs_visit())
+    }
+
     /// Returns whether the client has installed a directory since the round was planned.
     pub(super) fn has_old_directory(&self) -> bool {
         self.client.router().get_directory().version() != self.directory.version()

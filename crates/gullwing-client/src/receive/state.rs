@@ -1,8 +1,12 @@
 //! What the polls and subscriptions of one client share in memory.
 
+use std::collections::BTreeMap;
+
 use gullwing_protocol::time::Timestamp;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
+use super::address::AddressId;
 use super::delivery_queue::DeliveryQueue;
 use super::key_cache::KeyCache;
 use super::poll_gate::PollGate;
@@ -14,4 +18,6 @@ pub(crate) struct ReceiveState {
     /// When a round last asked other guards for a newer directory.
     pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
     pub(super) deliveries: DeliveryQueue,
+    /// Each has a receiver for every deferred visit that is running for its address.
+    pub(super) running_visits: Mutex<BTreeMap<AddressId, watch::Sender<()>>>,
 }

@@ -51,6 +51,10 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time without a response after which a visit leaves its acknowledgements to a poll that it blocks.
 const ACKNOWLEDGEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The time after the last response for which newer epochs wait for late relays that are too few to be all the holders
+/// of an unseen envelope.
+const LATE_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 256;
 
@@ -215,6 +219,9 @@ impl<'a> Visit<'a> {
     }
 
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
+        let mut saved_deferral = None;
+        let mut deferral_time =
+            self.plan.deferral.as_ref().map(|deferral| Instant::now() + deferral.get_remaining_delay(self.client));
         loop {
             self.verify_compact_fragments().await?;
             let is_commit_delayed =
@@ -232,7 +239,11 @@ impl<'a> Visit<'a> {
             if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
                 self.end_listing();
             }
-            if !is_commit_delayed && !self.is_awaiting_envelopes() && !self.is_resuming() {
+            let order_deadline = self.get_order_deadline();
+            if !is_commit_delayed
+                && !self.is_awaiting_envelopes(order_deadline.is_some_and(|time| time <= now))
+                && !self.is_resuming()
+            {
                 self.order.end_listing();
             }
             let next_search =
@@ -254,7 +265,24 @@ impl<'a> Visit<'a> {
             }
             let batch_time = self.acknowledgements.get_batch_time(now);
             let gate_check_time = stall_time.map(|time| time.max(now + MAX_SERIAL_WAIT));
-            let timers = [next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
+            // The deferred visit must not wait for the late relays of this one.
+            if !is_commit_delayed
+                && !self.sources.iter().any(Source::is_responsive)
+                && deferral_time.take_if(|time| *time <= now).is_some()
+            {
+                self.save_deferral()?;
+                saved_deferral = self.plan.deferral.clone().filter(|deferral| !deferral.withholds_acknowledgements);
+            }
+            let [order_deadline, deferral_time] =
+                [order_deadline, deferral_time].map(|time| time.filter(|time| *time > now));
+            let timers = [
+                order_deadline,
+                deferral_time,
+                next_search,
+                batch_time,
+                gate_check_time,
+                self.get_fallback_time(now, deadline),
+            ];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
             let older_listings = is_commit_delayed.then(|| self.order.wait_for_older_listings());
             let event = async {
@@ -284,7 +312,9 @@ impl<'a> Visit<'a> {
         self.end_listing();
         self.order.end_listing();
         self.backlog_registration = None;
-        self.save_deferral()?;
+        if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
+            self.save_deferral()?;
+        }
         self.save_progress()
     }
 
@@ -438,16 +468,24 @@ impl<'a> Visit<'a> {
         })
     }
 
+    /// Returns when newer epochs stop waiting for an unseen envelope, if one of its n holders would have listed it.
+    fn get_order_deadline(&self) -> Option<Instant> {
+        let unlisted_count = self.plan.departures.recent_count
+            + self.count_sources(|source| source.is_candidate && !source.is_finished());
+        let has_listed_holder = unlisted_count < self.plan.coding().fragment_count.into();
+        self.last_response_at.filter(|_| has_listed_holder).map(|time| time + LATE_HOLDER_TIMEOUT)
+    }
+
     /// Returns whether the awaited pages may open an envelope, and not only decide whether the poll is complete. An
     /// inactive member that is late has most likely left, and counts only for an envelope that was seen.
-    fn is_awaiting_envelopes(&self) -> bool {
+    fn is_awaiting_envelopes(&self, is_past_order_deadline: bool) -> bool {
         let possible_holder_count = self.count_sources(|source| {
             let is_unqueried = source.state == SourceState::Unqueried && !source.is_postponed;
             source.is_candidate && (source.is_late() || is_unqueried)
         });
         self.is_awaiting_pages()
             && (self.sources.iter().any(Source::is_responsive)
-                || possible_holder_count >= self.plan.coding().required_count.into()
+                || (!is_past_order_deadline && possible_holder_count >= self.plan.coding().required_count.into())
                 || self.can_late_sources_complete_envelope())
     }
 

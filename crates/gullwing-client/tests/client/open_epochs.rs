@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Immediate, Routine};
+use gullwing_client::RoutingOptions;
 use gullwing_protocol::directory::RelayIndex;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::{DAY, FIRST_EPOCH, TestNetwork};
 use crate::possible_holders::{get_placement, move_fragments};
+use crate::storage::StorageFault;
 use crate::user::{User, create_conversation};
 
 /// After `day_count` days, stops four members of [`FIRST_EPOCH`] and unlists three of them. Returns the four.
@@ -112,7 +114,6 @@ async fn no_rapid_sequence_of_polls_outages_and_repairs_hides_a_message() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "silent members of an old epoch delayed a new message")]
 async fn silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
     let (network, alice, bob) = create_conversation();
     sleep(DAY).await;
@@ -121,4 +122,75 @@ async fn silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
     network.set_silent_relays(&get_placement(&network, &bob).preference_list[..3]);
     timeout(Duration::from_secs(3), bob.run_poll(Full)).await.ok();
     assert_eq!(bob.list_received_texts(), ["hello"], "silent members of an old epoch delayed a new message");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_message_waits_for_silent_members_that_can_be_all_holders_of_an_old_one() {
+    let (network, alice, bob) = create_conversation();
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    alice.save_text("bob", "hello").await;
+    network.set_silent_relays(&get_placement(&network, &bob).preference_list[..5]);
+    timeout(Duration::from_secs(4), bob.run_poll(Full)).await.ok();
+    assert_eq!(bob.list_received_texts(), [""; 0]);
+}
+
+/// Returns a recipient whose deferrals last at most 1 s, three days after a message of [`FIRST_EPOCH`] was saved.
+async fn create_recipient_with_short_deferrals(seed: u64) -> (TestNetwork, User) {
+    let network = TestNetwork::new();
+    let (alice, bob) = (User::new(&network, 100), User::new(&network, seed));
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    alice.save_text("bob", "hello").await;
+    sleep(3 * DAY).await;
+    let options = RoutingOptions {
+        max_deferral_delay: Duration::from_secs(1),
+        mean_cover_interval: None,
+        ..RoutingOptions::default()
+    };
+    let bob = User::with_options(&network, bob.store.clone(), seed, options);
+    bob.import_directory(&network.publish_directory(&[]).encode_file()).unwrap();
+    (network, bob)
+}
+
+/// Returns the relays of the phase that neither stores [`FIRST_EPOCH`] nor forwards three days later.
+fn list_unrelated_relays(network: &TestNetwork) -> Vec<RelayIndex> {
+    let relays = network.genesis.directory.relays.iter().filter(|relay| relay.class.phase == (FIRST_EPOCH + 2).phase());
+    relays.map(|relay| relay.index).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_members_of_another_epoch_do_not_delay_a_deferred_visit() {
+    for seed in 0..40 {
+        let (network, bob) = create_recipient_with_short_deferrals(seed).await;
+        network.set_silent_relays(&list_unrelated_relays(&network));
+        timeout(Duration::from_secs(5), bob.run_poll(Full)).await.ok();
+        assert_eq!((bob.list_received_texts().len(), network.lock().nodes.count_fragments()), (1, 0), "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_is_not_complete_because_a_concurrent_poll_has_failed_its_deferred_visit() {
+    for seed in 0..40 {
+        let (network, bob) = create_recipient_with_short_deferrals(seed).await;
+        let [bob, other_process] = [seed, seed + 40].map(|seed| User::open(&network, bob.store.clone(), seed));
+        // The first poll's round waits for the unrelated relays, which answer its retries.
+        network.set_silent_relays(&list_unrelated_relays(&network));
+        let fragments = std::mem::take(&mut network.lock().nodes.fragments).into_values();
+        let fail_visit = async {
+            sleep(Duration::from_millis(1200)).await;
+            let mut members = get_placement(&network, &bob).members;
+            let epochs = network.lock().nodes.storage.fetched_epochs.clone();
+            members.retain(|relay| epochs.get(relay).is_none_or(|epochs| !epochs.contains(&FIRST_EPOCH)));
+            // No poll has asked the deferred members yet, so they may have been the holders from the start.
+            network.lock().nodes.fragments = members.iter().copied().zip(fragments).collect();
+            network.set_storage_fault(&members, StorageFault::RefusesFetches);
+            timeout(Duration::from_millis(1500), other_process.run_poll(Immediate)).await.ok();
+            network.lock().nodes.storage.faults.clear();
+            network.set_silent_relays(&[]);
+            members.len()
+        };
+        let (report, holder_count) = tokio::join!(bob.run_poll(Full), fail_visit);
+        let is_seen = !report.pending.is_empty() || bob.list_received_texts() == ["hello"];
+        assert!(is_seen || !report.is_complete || holder_count < 3, "seed={seed}: {report:?}");
+    }
 }
