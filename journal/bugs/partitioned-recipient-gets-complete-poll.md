@@ -15,8 +15,14 @@ that are not members. Reports of missing messages continue, so that an outage of
 
 **First attempt.** The threshold was that of a stale directory, 60 intervals, which left a gap of an hour.
 
-**Open.** The first 105 s, of which the validators need 45 s to unlist a relay, and relays that join on the other side of a small network. Every directory is somewhat old, so no threshold closes the gap.
-Not tried: `FetchEnd` could state that the relay's heartbeats have failed for long enough to unlist it. That changes the wire format.
+**Second fix.** Every directory is somewhat old, so no threshold at the recipient closes the first 105 s. The sender now recomputes each
+version that is not yet overdue, prefers relays that all of them lead to, and otherwise reports the save only once they are overdue.
 
-**Tests.** `possible_holders::a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list` and
-`a_poll_is_incomplete_just_after_a_partition_from_the_validators`. `a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval` is expected to fail.
+**Its cost.** A send that needs three relays which joined the list in the last 105 s is `pending` for the rest of that time, although the
+message can be received. The wait ends at the put cutoff, which matters only with epochs of minutes.
+
+**Open.** Relays that join on the validators' side of a small network.
+
+**Tests.** `possible_holders::a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list`,
+`a_poll_is_incomplete_just_after_a_partition_from_the_validators`, `a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval`
+and `a_send_after_growth_is_prompt_and_visible_with_the_previous_directory`.

@@ -20,6 +20,17 @@ twice per epoch.
 **Tests.** `a_poll_after_staggered_departures_is_complete_only_if_they_were_repaired` and
 `reports_a_stranded_envelope_only_if_its_holders_left_apart_without_a_repair`.
 
-**Still open.** There is no report if each remaining holder restarts at the deciding departure or has used its two reports, and a later
-change replaces the time. `possible_holders::a_poll_is_incomplete_after_staggered_departures_without_repair` has no report, and is expected to fail.
-Not tried: a limit and a directory field of their own for reports, which would remove the last two causes.
+**Second fix.** There was no report if each remaining holder restarted or had used its two reports, and a later change replaced the time.
+A departure now counts as repaired only once the members confirm it, in every `FetchEnd`: see [repair times](../../docs/replication.md#repair-times).
+
+**Its cost.** A file of about 4 kB, a round in each empty group after a departure, and up to 40 ms of CPU per changed directory.
+A group's polls are incomplete from its k-th departure on while any of its envelopes cannot be repaired, and until expiry if those members stay away.
+
+A whole timestamp in `FetchEnd` exceeded the shortest layer and raised a follower's bytes by a third, so it has 15 bits.
+
+**Its tests.** `a_poll_is_incomplete_after_staggered_departures_without_repair`,
+`the_first_poll_receives_from_running_holders_that_were_unlisted_apart_without_repair`, and the module `repair_times`.
+
+**Still open.** If repair is blocked and a listed holder has lost its disk, n − k departures leave what looks like an abandoned seal, and are
+confirmed. Forged digests have the same effect. Only the report covers that. Refusing to confirm beside any such seal would stop every busy
+group, and no relay knows whether a seal was saved. `confirms_no_departure_after_an_unrepaired_loss_of_a_disk` is expected to fail.

@@ -28,6 +28,7 @@ mod starvation;
 pub(crate) mod state;
 mod superseded;
 mod time_limit;
+pub(crate) mod visibility;
 mod withheld_parts;
 
 // Planning.

@@ -89,11 +89,25 @@ pub fn compute_masked_term(
     coding: Coding,
     holder: &NodeId,
     fragment: &Fragment,
+    get_key: impl FnMut(&NodeId) -> Result<PairwiseKey, RepairError>,
+) -> Result<Vec<u8>, RepairError> {
+    if session.helpers.iter().any(|&(_, index)| index == session.missing_index) {
+        return Err(RepairError::InvalidSession);
+    }
+    compute_hand_over_term(session, coding, holder, fragment, get_key)
+}
+
+/// Like [`compute_masked_term`], but one helper may have `session.missing_index`, because the requester succeeds it. The
+/// other helpers' coefficients are then zero, so the requester learns that shard alone.
+pub fn compute_hand_over_term(
+    session: &RepairSession,
+    coding: Coding,
+    holder: &NodeId,
+    fragment: &Fragment,
     mut get_key: impl FnMut(&NodeId) -> Result<PairwiseKey, RepairError>,
 ) -> Result<Vec<u8>, RepairError> {
     let (ids, indexes): (Vec<NodeId>, Vec<u8>) = session.helpers.iter().copied().unzip();
-    let is_valid = are_distinct(ids.iter().chain([&session.requester]))
-        && are_distinct(indexes.iter().chain([&session.missing_index]));
+    let is_valid = are_distinct(ids.iter().chain([&session.requester])) && are_distinct(indexes.iter());
     let position = session.helpers.iter().position(|helper| *helper == (*holder, fragment.index));
     let position = position.filter(|_| is_valid).ok_or(RepairError::InvalidSession)?;
     let coefficients = compute_repair_coefficients(coding, &indexes, session.missing_index)?;

@@ -10,7 +10,7 @@ use crate::genesis::Coding;
 use crate::mailbox::MailboxAddress;
 use crate::receipt::{Receipt, ReceiptRecord};
 use crate::signature::Signature;
-use crate::time::Epoch;
+use crate::time::{Calendar, Epoch, Timestamp};
 use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, VoucherSecret};
 use crate::tombstone::Tombstone;
 
@@ -151,8 +151,8 @@ pub enum Response {
         fragment_count: u16,
         /// The `start` of the next page, if there is one.
         next_start: Option<TokenPrefix>,
-        /// Whether the relay had durably stopped accepting puts for the epoch before it read the page.
-        is_final: bool,
+        /// What the relay knew of the mailbox's group before it read the page.
+        status: GroupStatus,
         /// The seconds since a relay outside the first n of the preference list last reported a fragment of the
         /// mailbox, or since this relay started. It saturates, and is zero if this relay is not among the first n.
         hint_age_s: u16,
@@ -176,6 +176,37 @@ impl Response {
     /// Returns whether this is sent during a lease, and not as part of a request's response.
     pub fn is_push(&self) -> bool {
         matches!(self, Self::Push(_) | Self::Hint)
+    }
+}
+
+/// Two values in 16 bits, so that [`Response::FetchEnd`] fits the shortest layer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupStatus(u16);
+
+impl GroupStatus {
+    const MAX_STEP_COUNT: u64 = (u16::MAX >> 1) as u64;
+
+    /// Rounds `repair_time` down, by at most 22 s with the default calendar.
+    pub fn new(is_final: bool, repair_time: Timestamp, calendar: Calendar, epoch: Epoch) -> Self {
+        let (start_ms, step_ms) = Self::compute_scale(calendar, epoch);
+        let step_count = (repair_time.0.saturating_sub(start_ms) / step_ms).min(Self::MAX_STEP_COUNT);
+        Self((step_count as u16) << 1 | u16::from(is_final))
+    }
+
+    /// Returns whether the relay had durably stopped accepting puts for the epoch.
+    pub fn is_final(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// Returns the directory time up to which the relay knows the departures of the group's members to be repaired.
+    pub fn get_repair_time(self, calendar: Calendar, epoch: Epoch) -> Timestamp {
+        let (start_ms, step_ms) = Self::compute_scale(calendar, epoch);
+        Timestamp(start_ms.saturating_add(u64::from(self.0 >> 1) * step_ms))
+    }
+
+    fn compute_scale(calendar: Calendar, epoch: Epoch) -> (u64, u64) {
+        let start_ms = calendar.get_put_opening(epoch).0.saturating_sub(1);
+        (start_ms, (calendar.get_expiry(epoch).0.saturating_sub(start_ms) / Self::MAX_STEP_COUNT) + 1)
     }
 }
 

@@ -18,6 +18,7 @@ mod metrics;
 mod node;
 mod probe;
 mod repair;
+mod repair_time;
 mod reservations;
 mod round;
 mod rpc;
@@ -41,6 +42,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::catch_up::CatchUpStatus;
 pub use self::hint_table::{AddressTag, HintTable};
 pub use self::metrics::ReplicationMetrics;
+pub(crate) use self::repair_time::extend_repair_time;
 use crate::store::Store;
 
 /// The inputs of [`run_replication`].
@@ -75,6 +77,7 @@ pub struct ReplicationContext {
 /// relays hold everything that this one must hand over, and it has erased its fragments.
 pub async fn run_replication(mut context: ReplicationContext) {
     let node = node::Node::new(&mut context);
+    node.replica().initialize_repair_times(node.get_directory().timestamp());
     let catch_up = catch_up::CatchUp::new(&node, context.catch_up);
     let scheduler = scheduler::Scheduler::new(&node, context.genesis.directory.timestamp, catch_up);
     tokio::select! {

@@ -16,6 +16,7 @@ mod metadata;
 mod quarantine;
 pub(crate) mod record_log;
 mod recovery;
+mod repair_times;
 mod replica;
 mod reservations;
 mod retry_schedule;

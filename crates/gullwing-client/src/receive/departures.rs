@@ -1,7 +1,7 @@
 //! Inactive relays whose fragments have not been repaired.
 //!
-//! If a relay left alone, its peers have rebuilt its fragments elsewhere. Relays that left together may have taken a
-//! whole message with them, so a poll asks them, since they may still run, and is not complete without them. The
+//! Relays that left together, or since the last repair that their peers confirm, may have taken a whole message with
+//! them. So a poll asks them, since they may still run, and is not complete without them. The
 //! same holds if a member has reported that a departure was not repaired, and has then left too.
 
 use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
@@ -16,16 +16,20 @@ pub(super) struct Departures {
     pub recent_count: usize,
     /// Whether so many left without a repair that a saved message may be invisible, whatever the other relays answer.
     pub may_hide_messages: bool,
+    /// When the last one left, if that was after the first use of the address.
+    pub last_time: Option<Timestamp>,
 }
 
 /// Examines the members of `placement` that are not `is_listed`, for an address that nobody used before `first_use`.
-/// An active member that `is_silent` just after its return may have left again.
+/// An active member that `is_silent` just after its return may have left again. Without a `repair_time`, a departure
+/// counts as repaired after [`REPAIR_DURATION`].
 pub(super) fn find_departures<'a>(
     directory: &'a DirectoryView,
     placement: &Placement,
     is_listed: impl Fn(RelayIndex) -> bool,
     is_silent: impl Fn(RelayIndex) -> bool,
     first_use: Timestamp,
+    repair_time: Option<Timestamp>,
 ) -> Departures {
     let members = placement.members.iter().filter(|&&relay| !is_listed(relay));
     let entries = members.filter_map(|&relay| directory.get_relay(relay));
@@ -58,8 +62,13 @@ pub(super) fn find_departures<'a>(
             && (end >= first_use || all_entries.filter(was_partitioned).count() >= coding.fragment_count.into())
     });
     let max_count = usize::from(coding.required_count) - 1;
-    let mut departures =
-        Departures { recent_count: count_until(directory.timestamp()).min(max_count), may_hide_messages };
+    let is_unconfirmed = |time: Timestamp| time >= first_use && repair_time.is_some_and(|end| time > end);
+    let unconfirmed_count = times.iter().filter(|&&time| is_unconfirmed(time)).count();
+    let mut departures = Departures {
+        recent_count: count_until(directory.timestamp()).max(unconfirmed_count).min(max_count),
+        may_hide_messages: may_hide_messages || unconfirmed_count > max_count,
+        last_time: times.iter().copied().max().filter(|&time| time >= first_use),
+    };
     for entry in entries {
         // A report names no group. It concerns this one if another member had just left.
         let Some(time) = entry.get_report_time().filter(|&time| time >= first_use) else { continue };

@@ -17,6 +17,7 @@ use super::departures::{Departures, find_departures};
 use super::progress::{PROGRESS, Progress, Query, QueryResult};
 use super::report::PollMode;
 use super::retry_schedule::RetrySchedule;
+use super::visibility::get_max_unknown_count;
 use super::withheld_parts::{list_released_acknowledgements, release_parts};
 use crate::Client;
 use crate::contacts::CONTACTS;
@@ -231,10 +232,8 @@ impl Plan {
         let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase == self.address.epoch.phase());
         let relays = classes.flat_map(|class| self.directory.get_active_relays(class));
         let mut other_relays = relays.filter(|relay| !self.placement.members.contains(relay));
-        let Coding { required_count, fragment_count } = self.coding();
-        // With n - k + 1 other holders, only k - 1 are members, whose silence a poll tolerates.
-        let min_count = required_count.min(fragment_count - required_count + 1);
-        self.directory.timestamp() < self.get_put_cutoff() && other_relays.nth(usize::from(min_count) - 1).is_some()
+        self.directory.timestamp() < self.get_put_cutoff()
+            && other_relays.nth(get_max_unknown_count(self.coding())).is_some()
     }
 
     /// Examines the inactive members that have no final response, and are not `is_listed`.
@@ -242,14 +241,17 @@ impl Plan {
         &self,
         is_listed: impl Fn(RelayIndex) -> bool,
         is_silent: impl Fn(RelayIndex) -> bool,
+        repair_time: Option<Timestamp>,
     ) -> Departures {
         if self.progress.is_closed {
             return Departures::default();
         }
         let is_listed = |relay| self.has_final_response(relay) || is_listed(relay);
+        // A final listing has seen every saved envelope, whatever became of it later.
+        let repair_time = repair_time.filter(|_| !self.is_listed());
         // The creation time of the mailbox is from an uncorrected clock, and so excludes no departure.
         let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
-        find_departures(&self.directory, &self.placement, is_listed, is_silent, put_opening)
+        find_departures(&self.directory, &self.placement, is_listed, is_silent, put_opening, repair_time)
     }
 
     /// Returns whether there is nothing to send.
@@ -335,7 +337,7 @@ impl Plan {
         if plan.list_former_members().any(|relay| !plan.progress.final_relays.contains(&relay)) {
             plan.progress.clear_final_responses(plan.get_put_cutoff());
         }
-        plan.departures = plan.find_departures(|_| false, |_| false);
+        plan.departures = plan.find_departures(|_| false, |_| false, plan.progress.repair_time);
         Ok(Some(plan))
     }
 

@@ -15,6 +15,7 @@ use super::progress::PROGRESS;
 use super::report::{PollMode, PollReport};
 use super::round::Round;
 use super::time_limit::TimeLimit;
+use super::visibility::get_max_directory_age;
 use super::{absence, inbox};
 use crate::client::compute_deadline;
 use crate::delivery_reports::GAP_POLL_TIMEOUT;
@@ -22,10 +23,6 @@ use crate::event::{Event, PendingMessage};
 use crate::mailboxes::MAILBOXES;
 use crate::store::StoreError;
 use crate::{Client, ClientError, incoming};
-
-/// The time from when a directory version is due until guards have it. It covers a block's delay, a view change and the
-/// clock tolerance.
-const PUBLICATION_MARGIN: Duration = Duration::from_secs(45);
 
 /// The most that slow connections add to the timeout of an explicit poll, as a multiple of that timeout.
 const MAX_CONNECTION_ALLOWANCE_FACTOR: u32 = 3;
@@ -330,8 +327,8 @@ impl Client {
     }
 
     pub(super) fn was_directory_overdue(&self, started_at: Instant) -> bool {
-        let due_time = self.router().get_directory().timestamp() + self.parameters().directory_interval();
-        self.router().now() - started_at.elapsed() > due_time + PUBLICATION_MARGIN
+        let due_time = self.router().get_directory().timestamp() + get_max_directory_age(self.parameters());
+        self.router().now() - started_at.elapsed() > due_time
     }
 
     fn compute_retry_deadline(&self) -> Result<Timestamp, StoreError> {

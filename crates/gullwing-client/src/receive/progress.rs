@@ -66,6 +66,9 @@ pub(crate) struct Progress {
     /// that an envelope is absent. Empty once one visit has had enough final responses.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub last_queries: BTreeMap<RelayIndex, Query>,
+    /// The repair time that the relays last reported, if inactive members may hide a message by it.
+    #[borsh(deserialize_with = "deserialize_trailing_field")]
+    pub repair_time: Option<Timestamp>,
 }
 
 /// A fetch from one relay.

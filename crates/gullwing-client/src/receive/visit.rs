@@ -22,7 +22,7 @@ use gullwing_protocol::cover::CoverFragment;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{Response, ServedFragment};
-use gullwing_protocol::time::Phase;
+use gullwing_protocol::time::{Phase, Timestamp};
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -62,6 +62,8 @@ pub(crate) struct Visit<'a> {
     client: &'a Client,
     pub plan: Plan,
     opened_at: Instant,
+    /// The repair time from which the departures of `plan` are.
+    planned_repair_time: Option<Timestamp>,
     exchange: Exchange,
     sources: Vec<Source>,
     pager: Pager,
@@ -118,6 +120,7 @@ impl<'a> Visit<'a> {
         Self {
             client,
             renewal_time: plan.push_duration.map(|duration| Instant::now() + duration + 5 * PUSH_TIMEOUT),
+            planned_repair_time: plan.progress.repair_time,
             plan,
             opened_at: Instant::now(),
             exchange,
@@ -167,7 +170,7 @@ impl<'a> Visit<'a> {
         Ok(PollReport { is_complete, answer_count, ..mem::take(&mut self.report) })
     }
 
-    /// Returns whether a visit with the current directory may find more than this one did.
+    /// Returns whether a visit with the current directory and progress may find more than this one did.
     pub(crate) fn is_stale(&self) -> bool {
         let placement = self.client.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
         let unknown_count = placement
@@ -185,6 +188,7 @@ impl<'a> Visit<'a> {
         // A visit without a relay to ask has met no guard, and so has not heard of a newer directory.
         self.sources.is_empty()
             || self.needs_newer_directory
+            || (self.plan.progress.repair_time.is_some() && !self.plan.departures.may_hide_messages)
             || self.has_unknown_key()
             || unknown_count > tolerated_count.into()
     }
@@ -517,13 +521,31 @@ impl<'a> Visit<'a> {
             !(source.state == SourceState::Unqueried || source.is_deferred() || source.is_finished())
                 && directory.get_relay(source.relay).is_some_and(|entry| has_just_returned(directory, entry))
         });
-        if sources.clone().chain(silent_sources.clone()).next().is_none() {
+        let repair_time = self.find_repair_time();
+        if sources.clone().chain(silent_sources.clone()).next().is_none()
+            && self.planned_repair_time.is_none()
+            && repair_time.is_none_or(|time| Some(time) >= self.plan.departures.last_time)
+        {
             return self.plan.departures;
         }
         self.plan.find_departures(
             |relay| sources.clone().any(|source| source.relay == relay),
             |relay| silent_sources.clone().any(|source| source.relay == relay),
+            repair_time,
         )
+    }
+
+    /// Returns the greatest repair time that two operators have reported, or that of the only one.
+    fn find_repair_time(&self) -> Option<Timestamp> {
+        self.plan.departures.last_time?;
+        let get_operator = |source: &Source| self.plan.directory.get_relay(source.relay).map(|entry| entry.operator);
+        let (calendar, epoch) = (self.plan.directory.parameters().calendar, self.plan.address.epoch);
+        let reports = self
+            .sources
+            .iter()
+            .filter_map(|source| Some((source.group_status?.get_repair_time(calendar, epoch), get_operator(source))));
+        let Some((greatest_time, operator)) = reports.clone().max() else { return self.planned_repair_time };
+        reports.filter(|report| report.1 != operator).map(|(time, _)| time).max().or(Some(greatest_time))
     }
 
     /// Returns whether inactive members may hide a message, whatever the deferred ones answer.

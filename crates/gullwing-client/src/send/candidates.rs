@@ -3,6 +3,7 @@
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 
+use crate::receive::visibility::get_max_unknown_count;
 use crate::routing::Exchange;
 
 #[derive(Debug, Clone, Copy)]
@@ -15,10 +16,13 @@ pub(super) struct Candidate {
 ///
 /// A report leaves one of the top n-k+1 in its position, so a false one cannot move every fragment out of the relays
 /// that a routine poll asks. Of the rest it moves n-k, or on a long list all but n.
+///
+/// Of the relays for which `is_unknown` holds, those that would delay the save come last too, before the reported ones.
 pub(super) fn rank_candidates(
     exchange: &Exchange,
     directory: &DirectoryView,
     preference_list: &[RelayIndex],
+    is_unknown: impl Fn(RelayIndex) -> bool,
 ) -> Vec<Candidate> {
     let (reported_relays, coding) = (exchange.list_reported_relays(preference_list), directory.parameters().coding);
     let limit = usize::from(coding.fragment_count - coding.required_count);
@@ -29,6 +33,10 @@ pub(super) fn rank_candidates(
         parts.iter().flat_map(|&(part, limit)| part.iter().filter(is_reported).take(limit)).collect();
     let build_candidate = |&index| Some(Candidate { index, id: directory.get_relay(index)?.node.id });
     let mut candidates: Vec<_> = preference_list.iter().filter_map(build_candidate).collect();
-    candidates.sort_by_cached_key(|relay| (exchange.is_silent(relay.index), moved_relays.contains(&&relay.index)));
+    let excess_relays: Vec<_> =
+        preference_list.iter().filter(|&&relay| is_unknown(relay)).skip(get_max_unknown_count(coding)).collect();
+    candidates.sort_by_cached_key(|Candidate { index, .. }| {
+        (exchange.is_silent(*index), moved_relays.contains(&index), excess_relays.contains(&index))
+    });
     candidates
 }

@@ -9,11 +9,13 @@ use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_transport::cell::Destination;
-use tokio::time::{Instant, timeout_at};
+use itertools::Itertools as _;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::candidates::{Candidate, rank_candidates};
-use super::progress::{PROGRESS, Progress, delete_progress};
+use super::progress::{EnvelopeProgress, PROGRESS, Progress, delete_progress};
 use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
+use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
 use crate::routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
 use crate::store::{Store, StoreError};
 
@@ -54,6 +56,8 @@ pub(super) struct Upload<'a> {
     exchange: Exchange,
     directory: Arc<DirectoryView>,
     placement: Arc<Placement>,
+    /// See [`list_unknown_relays`].
+    unknown_relays: BTreeMap<RelayIndex, Instant>,
     puts: BTreeMap<RequestId, Put>,
     /// The envelope indexes and relays of the puts that failed in this attempt.
     failures: BTreeSet<(usize, RelayIndex)>,
@@ -79,8 +83,13 @@ impl<'a> Upload<'a> {
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
         let exchange = router.open_exchange_in_half(key, message.guard_half);
         let placement = directory.get_placement(epoch, manifest.public.group);
-        progress.remove_departed_holders(&directory);
         let (now, coding) = (router.now(), directory.parameters().coding);
+        let genesis_time = router.genesis().directory.timestamp;
+        let unknown_relays = list_unknown_relays(&directory, epoch, manifest.public.group, genesis_time, now)
+            .into_iter()
+            .map(|(relay, time)| (relay, Instant::now() + time.saturating_duration_since(now)))
+            .collect();
+        progress.remove_departed_holders(&directory);
         // A time in the future is from a clock that has been corrected since.
         let first_put_time = progress.first_put_time.unwrap_or(now).min(now);
         progress.first_put_time = Some(first_put_time);
@@ -99,6 +108,7 @@ impl<'a> Upload<'a> {
             exchange,
             directory,
             placement,
+            unknown_relays,
             puts: BTreeMap::new(),
             failures: BTreeSet::new(),
             unstored_puts: BTreeSet::new(),
@@ -130,6 +140,10 @@ impl<'a> Upload<'a> {
             }
         }
         if self.is_saved() {
+            if let Some(time) = self.find_visibility_time() {
+                self.save_progress()?;
+                sleep_until(time).await;
+            }
             if has_earlier_holders || self.router.now() >= staleness_time {
                 self.save_progress()?;
                 self.update_directory().await?;
@@ -143,6 +157,16 @@ impl<'a> Upload<'a> {
             fragment_count: self.coding.fragment_count,
             cause: self.last_error.clone(),
         })
+    }
+
+    /// Returns until when a complete poll could miss an envelope, because it omits too many of the holders.
+    fn find_visibility_time(&self) -> Option<Instant> {
+        let find_time = |envelope: &EnvelopeProgress| {
+            let holders = envelope.holders.iter().flatten().filter_map(|id| self.directory.find_relay(id));
+            let times = holders.filter_map(|entry| self.unknown_relays.get(&entry.index).copied());
+            times.sorted().nth_back(get_max_unknown_count(self.coding))
+        };
+        self.progress.envelopes.iter().filter_map(find_time).max()
     }
 
     /// Waits until the directory is current or is the guard's, so that it shows which earlier holders have left.
@@ -282,7 +306,8 @@ impl<'a> Upload<'a> {
     }
 
     fn rank_candidates(&self) -> Vec<Candidate> {
-        rank_candidates(&self.exchange, &self.directory, &self.placement.preference_list)
+        let is_unknown = |relay| self.unknown_relays.contains_key(&relay);
+        rank_candidates(&self.exchange, &self.directory, &self.placement.preference_list, is_unknown)
     }
 
     /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a

@@ -195,10 +195,60 @@ async fn a_poll_is_incomplete_just_after_a_partition_from_the_validators() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed a message before the next directory was due")]
 async fn a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval() {
     let report = poll_in_partition(Duration::from_secs(50)).await;
     assert!(!report.is_complete, "a complete poll missed a message before the next directory was due");
+}
+
+/// Saves a text just after `new_count` relays have joined at the top of the list. The recipient's guards get no newer
+/// directory, and it polls after `delay`. Returns the duration of the send, and the report.
+async fn poll_after_growth(new_count: usize, is_small: bool, delay: Duration) -> (Duration, PollReport) {
+    let (network, alice, bob) = create_conversation();
+    let new_relays = get_placement(&network, &bob).preference_list[..new_count].to_vec();
+    network.publish_changes(|relay, _| relay.activity_changes.retain(|_| !new_relays.contains(&relay.index)));
+    let members = get_placement(&network, &bob).members;
+    let old_directory = network.publish_changes(|relay, _| {
+        if is_small && relay.class.phase == FIRST_EPOCH.phase() && !members.contains(&relay.index) {
+            relay.activity_changes.clear();
+        }
+    });
+    bob.import_directory(&old_directory.encode_file()).unwrap();
+    sleep(Duration::from_secs(15)).await;
+    let directory = network.publish_directory(&new_relays);
+    alice.import_directory(&directory.encode_file()).unwrap();
+    let started_at = tokio::time::Instant::now();
+    alice.save_text("bob", "hello").await;
+    let send_duration = started_at.elapsed();
+    network.lock().nodes.directory = old_directory;
+    sleep(delay).await;
+    (send_duration, bob.run_poll(Full).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_after_growth_is_prompt_and_visible_with_the_previous_directory() {
+    for new_count in 1..=7 {
+        let (send_duration, report) = poll_after_growth(new_count, false, Duration::ZERO).await;
+        assert!(send_duration < Duration::from_secs(2), "new_count={new_count}: {send_duration:?}");
+        assert_eq!(report.delivered.len(), 1, "new_count={new_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll missed a message at new relays")]
+async fn a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown() {
+    let (_, report) = poll_after_growth(10, true, HOUR).await;
+    assert!(!report.is_complete || !report.delivered.is_empty(), "a complete poll missed a message at new relays");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_is_prompt_after_the_return_of_relays_that_had_left_together() {
+    let (network, alice, bob) = create_conversation();
+    let relays = get_placement(&network, &bob).preference_list;
+    network.publish_directory(&relays);
+    sleep(HOUR).await;
+    alice.import_directory(&network.publish_directory(&relays).encode_file()).unwrap();
+    let holders = tokio::time::timeout(Duration::from_secs(2), alice.save_text("bob", "hello")).await.unwrap();
+    assert_eq!(holders, relays[..5]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -477,7 +527,6 @@ async fn false_hints_do_not_widen_every_routine_poll() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed a message whose repair was blocked")]
 async fn a_poll_is_incomplete_after_staggered_departures_without_repair() {
     let (network, alice, bob) = create_conversation();
     for holder in alice.save_text("bob", "hello").await {
@@ -486,6 +535,21 @@ async fn a_poll_is_incomplete_after_staggered_departures_without_repair() {
         network.publish_directory(&[holder]);
     }
     assert!(!bob.run_poll(Full).await.is_complete, "a complete poll missed a message whose repair was blocked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_poll_receives_from_running_holders_that_were_unlisted_apart_without_repair() {
+    for (mode, delay) in itertools::iproduct!([Routine, Full], [HOUR, DAY]) {
+        let (network, alice, bob) = create_conversation();
+        for holder in alice.save_text("bob", "hello").await {
+            sleep(HOUR / 4).await;
+            network.publish_directory(&[holder]);
+        }
+        sleep(delay).await;
+        network.publish_directory(&[]);
+        let report = bob.run_poll(mode).await;
+        assert_eq!((report.delivered.len(), report.retry_deadline), (1, None), "{mode:?}, delay={delay:?}");
+    }
 }
 
 /// The network has eight relays per phase.

@@ -7,8 +7,9 @@ use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
-use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::request::{FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
@@ -213,8 +214,25 @@ impl Nodes {
         {
             return page.into_iter().chain([Response::Refused(Refusal::CatchingUp)]).collect();
         }
-        let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, is_final, hint_age_s };
+        let calendar = self.directory.parameters().calendar;
+        let status = GroupStatus::new(is_final, self.compute_repair_time(&mailbox.address), calendar, mailbox.epoch);
+        let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, status, hint_age_s };
         // The summary precedes its page, as it can after reordering.
         [summary].into_iter().chain(page).collect()
+    }
+
+    /// Returns the time before the first departure of a relay with a fragment for `address` that no active relay has.
+    fn compute_repair_time(&self, address: &MailboxAddress) -> Timestamp {
+        let is_repaired = |fragment: &Fragment| {
+            let mut relays = self.fragments.iter();
+            relays.any(|(&relay, fragments)| self.directory.is_relay_active(relay) && fragments.contains(fragment))
+                || self.storage.receipts.iter().any(|(token_id, ..)| *token_id == compute_token_id(fragment))
+        };
+        let departure_times = self.fragments.iter().filter_map(|(&relay, fragments)| {
+            let time = self.directory.get_relay(relay)?.get_departure_time()?;
+            let mut fragments = fragments.iter().filter(|fragment| fragment.manifest.private.address == *address);
+            (!fragments.all(is_repaired)).then(|| Timestamp(time.0 - 1))
+        });
+        departure_times.min().unwrap_or(self.directory.timestamp())
     }
 }

@@ -58,7 +58,7 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
         build_sample(&Response::FetchEnd {
             fragment_count: 1,
             next_start: Some(token_id.into()),
-            is_final: true,
+            status: Default::default(),
             hint_age_s: 9,
         }),
         build_sample(&Response::Tokens { signatures: vec![BlindSignature([1; 256])], remaining_count: 2 }),

@@ -5,12 +5,13 @@ use std::time::Duration;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
-use gullwing_protocol::request::{Refusal, Response};
+use gullwing_protocol::request::{GroupStatus, Refusal, Response};
 
 use super::cover_pushes::CoverPush;
 use super::operation::PageBounds;
 use super::{FragmentRoute, MailboxService, compute_group};
 use crate::context::RelayContext;
+use crate::replication::extend_repair_time;
 use crate::store::GroupId;
 
 /// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
@@ -34,6 +35,7 @@ impl MailboxService {
         }
         let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
         let max_length = (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH);
+        let repair_time = extend_repair_time(&context.directory, group, self.store.replica().get_repair_time(group));
         let page = self.store.read_page(
             mailbox.epoch,
             &mailbox.address,
@@ -66,7 +68,8 @@ impl MailboxService {
             true => self.catch_up.hints().get_age_s(group, &mailbox.address, context.now),
             false => 0,
         };
-        let summary = Response::FetchEnd { fragment_count, next_start, is_final: page.is_final, hint_age_s };
+        let status = GroupStatus::new(page.is_final, repair_time, context.directory.parameters().calendar, group.epoch);
+        let summary = Response::FetchEnd { fragment_count, next_start, status, hint_age_s };
         self.send_response(context, id, summary);
         Ok(())
     }

@@ -1,12 +1,12 @@
 //! The members of a group that take part in one round.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use gullwing_protocol::directory::{RelayEntry, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::signature::AccountId;
-use gullwing_protocol::time::Timestamp;
 
 use super::node::Node;
 use super::server::answer_query;
@@ -22,15 +22,24 @@ pub(super) struct Member {
     pub is_counted: bool,
     /// Whether it is counted and on the preference list, and so may take a repair.
     pub is_candidate: bool,
+    /// Whether it is counted, has left the list, and is the best-ranked such member of an unlisted operator. It takes a repair after
+    /// the candidates.
+    pub is_fallback: bool,
     pub summary: Summary,
+}
+
+impl Member {
+    pub(crate) fn may_repair(&self) -> bool {
+        self.is_candidate || self.is_fallback
+    }
 }
 
 pub(super) struct GroupView<'a> {
     pub node: &'a Node,
     pub group: GroupId,
     pub placement: Arc<Placement>,
-    /// The timestamp of the directory version from which `placement` is.
-    pub directory_timestamp: Timestamp,
+    /// The version from which `placement` is.
+    pub directory: Arc<DirectoryView>,
     /// In rank order.
     pub members: Vec<Member>,
     /// The number of active members that gave no summary.
@@ -57,7 +66,7 @@ impl<'a> GroupView<'a> {
             node,
             group,
             placement: directory.get_placement(group.epoch, group.group),
-            directory_timestamp: directory.timestamp(),
+            directory: Arc::clone(&directory),
             members: Vec::new(),
             absent_count: 0,
             undecided_members: Vec::new(),
@@ -82,15 +91,19 @@ impl<'a> GroupView<'a> {
             reports,
             usize::from(node.fragment_count()) - node.required_count(),
         );
+        let listed_relays = group_view.placement.preference_list.iter().filter_map(|&index| directory.get_relay(index));
+        let mut repairing_operators: BTreeSet<_> = listed_relays.map(|relay| relay.operator).collect();
         for (relay, summary) in summaries {
             let is_counted = node.is_counted(group, relay);
             let is_candidate = is_counted && group_view.placement.preference_list.contains(&relay.index);
+            let is_fallback = is_counted && repairing_operators.insert(relay.operator);
             group_view.members.push(Member {
                 index: relay.index,
                 operator: relay.operator,
                 is_local: is_local(relay),
                 is_counted,
                 is_candidate,
+                is_fallback,
                 summary,
             });
         }

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Manifest;
-use gullwing_protocol::repair::{PairwiseKey, RepairError, RepairSession, compute_masked_term};
+use gullwing_protocol::repair::{PairwiseKey, RepairError, RepairSession, compute_hand_over_term, compute_masked_term};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -115,10 +115,12 @@ pub(super) async fn compute_term(
     let grants = probe.merge_grants(stored_grants.iter().copied().chain(is_new_grant.then_some(grant)).collect())?;
     let are_helpers_confirmed =
         helpers.iter().all(|&(relay, index)| relay.node.id == node.id || probe.get_index(relay.index) == Some(index));
+    let is_hand_over = helpers.iter().any(|&(relay, index)| index == missing_index && !node.is_counted(group, relay));
     // A member can claim whichever index is requested, but only one at a time. So it cannot hide that two are missing.
     let is_needed = probe
         .list_missing_indexes(Some(requester.index))
-        .any(|index| index == missing_index || request.overrides_claims);
+        .any(|index| index == missing_index || request.overrides_claims)
+        || (is_hand_over && !probe.is_index_held(missing_index, Some(requester.index)));
     if !are_helpers_confirmed
         || !is_needed
         || (is_new_grant && probe.is_in_minority)
@@ -136,7 +138,8 @@ pub(super) async fn compute_term(
     let helpers = helpers.iter().map(|(relay, index)| (relay.node.id, *index)).collect();
     let session = RepairSession { requester: requester.node.id, missing_index, helpers, nonce };
     let get_key = |peer: &NodeId| node.helper.get_pairwise_key(peer);
-    let term = compute_masked_term(&session, node.parameters.coding, &node.id, &fragment, get_key).ok()?;
+    let compute = if is_hand_over { compute_hand_over_term } else { compute_masked_term };
+    let term = compute(&session, node.parameters.coding, &node.id, &fragment, get_key).ok()?;
     if grants != stored_grants {
         node.replica().set_grants(group, prefix, &grants).ok()?;
     }

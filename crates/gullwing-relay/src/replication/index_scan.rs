@@ -231,7 +231,7 @@ impl Search<'_> {
             let is_free = |position: &usize| {
                 let member = &members[*position];
                 // A relay may succeed its operator's uncounted relay, at the same index.
-                member.is_candidate
+                member.may_repair()
                     && holders.iter().all(|(holder, _)| holder != position)
                     && counted_holders().all(|(holder, _)| members[*holder].operator != member.operator)
             };

@@ -71,7 +71,7 @@ pub(super) fn is_takeover(group_view: &GroupView<'_>, probe: &Probe, grants: &[G
 }
 
 fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl Iterator<Item = &'a Member> {
-    group_view.members.iter().filter(|member| member.is_candidate && !probe.has_token(member.index))
+    group_view.members.iter().filter(|member| member.may_repair() && !probe.has_token(member.index))
 }
 
 /// Returns whether `member` has probably had `index` before, and lost it with its disk.

@@ -169,6 +169,7 @@ impl Node {
             suspects,
             gaps: gaps.list_reported(group),
             has_unreadable_fragments: self.replica().may_have_unreadable_fragments(group.epoch),
+            repair_time: Some(self.replica().get_repair_time(group)).filter(|time| time.0 > 0),
         }
     }
 

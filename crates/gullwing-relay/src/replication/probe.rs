@@ -16,7 +16,7 @@ use crate::store::{Grant, GroupId, MAX_GRANT_COUNT, TokenPrefix};
 
 /// The number of operators that must report a grant or a suspect before a relay believes it. One is too few, because
 /// a single dishonest member could then bar every honest relay from repairs.
-const CORROBORATION_COUNT: usize = 2;
+pub(super) const CORROBORATION_COUNT: usize = 2;
 
 /// Returns, in ascending order, the values that enough distinct operators report.
 pub(super) fn find_corroborated<'a, T: Copy + Ord + 'a>(

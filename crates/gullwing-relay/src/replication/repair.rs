@@ -156,17 +156,19 @@ impl RepairBatch<'_> {
         }
         // If the helpers caused the earlier failure, each takeover would bind one more candidate to `index` in vain.
         let needs_dry_run = is_takeover(self.group_view, &probe, &grants, index);
-        // Every helper refuses a set that has a relay of this operator, a holder of `index`, or a barred operator.
+        // Every helper refuses a set that has a relay of this operator, a counted holder of `index`, or a barred operator.
         let local_member = self.group_view.members.iter().find(|member| member.is_local);
         let mut holders = std::mem::take(&mut probe.holders);
         holders.retain(|holder| {
             local_member.is_none_or(|member| member.operator != holder.operator)
-                && holder.index != index
+                && (holder.index != index || !holder.is_counted)
                 && probe.is_allowed(&grants, &holder.operator, holder.index)
         });
         probe.holders = holders;
         let successful_helpers = self.successful_helpers.lock().clone();
-        probe.holders.sort_by_key(|holder| (!successful_helpers.contains(&holder.relay), !holder.is_counted));
+        probe.holders.sort_by_key(|holder| {
+            (holder.index == index, !successful_helpers.contains(&holder.relay), !holder.is_counted)
+        });
         // With a grant of one index and a fragment of another, this relay could never be a helper.
         node.replica().reserve_index(group, prefix, index).await;
         if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims, needs_dry_run).await

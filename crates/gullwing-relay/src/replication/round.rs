@@ -15,6 +15,7 @@ use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_token;
 use super::repair::{DefectTimes, repair_defects};
+use super::repair_time::{confirm_repairs, inherit_repair_time, list_lagging_successors};
 use super::stranding::StrandedTokens;
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::wire::{Gap, Request};
@@ -98,6 +99,7 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     let initial_damage =
         is_retiring.then(|| (node.replica().may_have_unreadable_fragments(group.epoch), count_damaged_records()));
     let mut group_view = GroupView::collect(node, group).await;
+    inherit_repair_time(&group_view);
     if history.has_newly_silent_holder(&group_view) {
         notify_candidates(&group_view).await;
     }
@@ -259,10 +261,11 @@ async fn restore_redundancy(
     history.stranded_tokens.update_tokens(group_view, &stranded_prefixes).await;
     let erased_prefixes: BTreeSet<_> =
         scan.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
-    scan.defects
-        .retain(|defect| defect.missing_count > undecided_holder_count && !erased_prefixes.contains(&defect.prefix));
+    scan.defects.retain(|defect| !erased_prefixes.contains(&defect.prefix));
+    confirm_repairs(group_view, &scan);
+    scan.defects.retain(|defect| defect.missing_count > undecided_holder_count);
 
-    let are_tombstones_replicated = request_rounds(group_view, &scan, is_exhaustive).await;
+    let is_replicated = request_rounds(group_view, &scan, is_exhaustive, history.unfinished_round_count > 0).await;
     // An undecided member only suspends a defect. Otherwise it could restart the takeover timeouts at will.
     // So does a scan that stops before it reaches the defect.
     let is_partial = scan.next_start_key.is_some() && history.defect_times.len() < MAX_DEFECT_TIME_COUNT;
@@ -276,10 +279,10 @@ async fn restore_redundancy(
         // A token that looks unrecoverable may have holders that did not answer.
         let may_abandon_tokens = scan.incomplete_prefixes.is_empty() || (is_overdue && group_view.absent_count == 0);
         return group_view.has_majority()
-            && node.is_recent_at_retirement(group_view.directory_timestamp)
+            && node.is_recent_at_retirement(group_view.directory.timestamp())
             && !scan.has_sole_copy
             && may_abandon_tokens
-            && (are_tombstones_replicated || is_overdue);
+            && (is_replicated || is_overdue);
     }
     let incomplete_token = run_due_audit(group_view, history, &scan, is_overdue).await;
     let overdue_gap = is_overdue.then(|| find_first_gap(group_view, &scan)).flatten();
@@ -339,8 +342,9 @@ fn list_possibly_deleted(scan: &IndexScan, is_overdue: bool) -> Vec<TokenPrefix>
 }
 
 /// Asks for a round at the peers that have something to rebuild or to fetch, since a relay without fragments of a group
-/// runs few or none by itself. Returns whether every tombstone replica has at least as many tombstones as this relay.
-async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaustive: bool) -> bool {
+/// runs few or none by itself. Returns whether every tombstone replica has at least as many tombstones as this relay,
+/// and the successors of a retiring relay have its repair time.
+async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaustive: bool, is_retry: bool) -> bool {
     let tombstone_count =
         group_view.members.iter().find(|member| member.is_local).map_or(0, |member| member.summary.tombstones.count);
     let lagging_replicas: Vec<_> = group_view
@@ -350,12 +354,15 @@ async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaust
     let is_retiring = group_view.node.retirement.is_cancelled();
     let idle_replicas = lagging_replicas.iter().filter(|member| is_retiring || member.summary.fragments.count == 0);
     let mut requests: BTreeMap<_, _> = idle_replicas.map(|member| (member.index, false)).collect();
+    let lagging_successors = is_retiring.then(|| list_lagging_successors(group_view)).flatten();
+    requests.extend(lagging_successors.iter().flatten().map(|member| (member.index, false)));
     if !scan.defects.is_empty() {
         let candidates = scan.candidate_positions.iter().map(|&position| &group_view.members[position]);
+        let candidates = candidates.filter(|member| member.is_candidate || is_retry);
         requests.extend(candidates.filter(|member| !member.is_local).map(|member| (member.index, is_exhaustive)));
     }
     send_round_requests(group_view, requests).await;
-    lagging_replicas.is_empty()
+    lagging_replicas.is_empty() && lagging_successors.is_none()
 }
 
 /// Asks for a round at the candidates that lack most of the group, as soon as a holder is silent. Each relay measures

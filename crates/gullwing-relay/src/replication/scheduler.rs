@@ -1,7 +1,7 @@
 //! The decision when each group has a round.
 //!
 //! The periodic rounds of all groups start together, so that their requests to one peer share packets. A relay that
-//! stores nothing sends nothing.
+//! stores nothing sends nothing, except after a member's departure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::catch_up::CatchUp;
 use super::node::Node;
+use super::repair_time::{has_confirmed_departure, has_unconfirmed_departure};
 use super::round::{GroupHistory, RoundOutcome, run_round};
 use crate::store::GroupId;
 
@@ -113,21 +114,32 @@ impl<'a> Scheduler<'a> {
         self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
         self.node.gaps.lock().remove_epochs_before(Epoch(*epochs.start()));
         let directory = self.node.get_directory();
-        if self.catch_up.is_complete() {
-            // Finding all of a relay's groups takes 10 ms per epoch. If a group has anything for a relay that stores
-            // nothing of it, the holders ask for a round.
-            return self.list_stored_groups().into_iter().for_each(|group| self.update_group(&directory, group));
-        }
-        let Some(entry) = directory.find_relay(&self.node.id) else { return };
-        let (calendar, genesis_time) = (self.node.parameters.calendar, self.genesis_time);
-        for epoch in epochs.map(Epoch).filter(|&epoch| calendar.get_put_cutoff(epoch) > genesis_time) {
-            for &group in directory.get_relay_groups(epoch, entry.index).iter() {
-                self.update_group(&directory, GroupId { epoch, group });
-            }
+        let stored_groups = if self.catch_up.is_complete() { self.list_stored_groups() } else { BTreeSet::new() };
+        for &group in stored_groups.union(&self.list_member_groups(&directory)) {
+            // If a group has anything for a relay that stores nothing of it, the holders ask for a round.
+            let needs_round = !self.catch_up.is_complete() || stored_groups.contains(&group);
+            self.update_group(&directory, group, needs_round);
         }
     }
 
-    fn update_group(&mut self, directory: &DirectoryView, group: GroupId) {
+    /// Takes 10 ms per epoch after each change of a relay's entry.
+    fn list_member_groups(&self, directory: &DirectoryView) -> BTreeSet<GroupId> {
+        let mut groups = BTreeSet::new();
+        let Some(entry) = directory.find_relay(&self.node.id) else { return groups };
+        let (calendar, epochs) = (self.node.parameters.calendar, self.node.get_live_epochs().map(Epoch));
+        for epoch in epochs.filter(|&epoch| calendar.get_put_cutoff(epoch) > self.genesis_time) {
+            groups.extend(directory.get_relay_groups(epoch, entry.index).iter().map(|&group| GroupId { epoch, group }));
+        }
+        groups
+    }
+
+    /// Returns whether a round of this relay could advance the repair time of `group`.
+    fn can_confirm_repairs(&self, directory: &DirectoryView, group: GroupId) -> bool {
+        directory.find_relay(&self.node.id).is_some_and(|entry| self.node.is_counted(group, entry))
+            && has_unconfirmed_departure(self.node, directory, group)
+    }
+
+    fn update_group(&mut self, directory: &DirectoryView, group: GroupId, needs_round: bool) {
         let mut members = directory.get_placement(group.epoch, group.group).members.clone();
         members.retain(|&index| directory.is_relay_active(index));
         let schedule = self.groups.entry(group).or_default();
@@ -135,11 +147,10 @@ impl<'a> Scheduler<'a> {
             return;
         }
         let is_new = std::mem::replace(&mut schedule.active_members, members).is_empty();
-        if is_new && self.catch_up.is_complete() {
-            return;
-        }
-        if is_new {
+        if is_new && !self.catch_up.is_complete() {
             self.catch_up.add_group(group);
+        } else if (is_new || !needs_round) && !self.can_confirm_repairs(directory, group) {
+            return;
         }
         self.schedule_round(group, Duration::ZERO);
     }
@@ -153,6 +164,12 @@ impl<'a> Scheduler<'a> {
         self.update_groups();
         for group in self.list_stored_groups() {
             if includes_tombstone_groups || self.node.build_summary(group).fragments.count > 0 {
+                self.schedule_round(group, Duration::ZERO);
+            }
+        }
+        let directory = self.node.get_directory();
+        for group in self.list_member_groups(&directory) {
+            if self.can_confirm_repairs(&directory, group) {
                 self.schedule_round(group, Duration::ZERO);
             }
         }
@@ -172,6 +189,9 @@ impl<'a> Scheduler<'a> {
     fn start_hand_over(&mut self) {
         self.node.retirement_started_at.get_or_init(Instant::now);
         let mut groups = self.list_stored_groups();
+        let directory = self.node.get_directory();
+        let member_groups = self.list_member_groups(&directory).into_iter();
+        groups.extend(member_groups.filter(|&group| has_confirmed_departure(self.node, &directory, group)));
         // A running round may still store a repaired fragment.
         groups.extend(self.groups.iter().filter(|(_, schedule)| schedule.is_running).map(|(group, _)| *group));
         groups.iter().for_each(|&group| self.schedule_round(group, Duration::ZERO));

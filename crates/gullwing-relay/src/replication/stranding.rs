@@ -1,8 +1,8 @@
 //! The detection of envelopes that departures have left with fewer than k indexes.
 //!
-//! A client assumes that a departure is repaired within [`REPAIR_DURATION`], and sees for itself when k members leave
-//! within that time. If they leave further apart and repair fails, only the remaining holders know. They report it
-//! through the directory, because a poll cannot learn it from anyone else once they have left too.
+//! A client sees for itself when k members leave within [`REPAIR_DURATION`], or after the last confirmed repair. If
+//! fewer leave, and another has lost its disk, only the remaining holders know. They report it through the directory,
+//! because a poll cannot learn it from anyone else once they have left too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

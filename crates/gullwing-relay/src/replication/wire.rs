@@ -7,6 +7,7 @@ use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 
@@ -121,6 +122,8 @@ pub struct Summary {
     pub gaps: Vec<Gap>,
     /// Whether the relay may have further fragments, which its disk cannot read now.
     pub has_unreadable_fragments: bool,
+    /// The directory time up to which it knows the members' departures to be repaired.
+    pub repair_time: Option<Timestamp>,
 }
 
 /// The result of a [`Request`].

@@ -96,13 +96,13 @@ impl RecordFile {
         Ok(self.file.write_all_at(&record, 0)?)
     }
 
-    /// Rewrites an intact header of an earlier format version.
-    pub(super) fn upgrade_header(&self) -> Result<(), StoreError> {
+    /// Rewrites an intact header of an earlier format version. Returns whether there was one.
+    pub(super) fn upgrade_header(&self) -> Result<bool, StoreError> {
         let mut record = [0; HEADER_LENGTH];
         read_with_retry(&*self.file, &mut record, 0)?;
         match decode_record::<Header>(&record) {
-            Some(header) if header.version < FORMAT_VERSION => self.write_header(),
-            _ => Ok(()),
+            Some(header) if header.version < FORMAT_VERSION => self.write_header().map(|()| true),
+            _ => Ok(false),
         }
     }
 

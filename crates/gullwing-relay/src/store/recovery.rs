@@ -14,6 +14,7 @@ use super::metadata::Metadata;
 use super::record_log::{
     LogName, RESERVATION_RECORD_LENGTH, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length,
 };
+use super::repair_times::RepairTimes;
 use super::slot_file::{JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord};
 use super::slot_scan::{REGION_LENGTH, SlotSummary};
 use super::state::State;
@@ -59,16 +60,16 @@ fn repair_headers(disk: &dyn Disk, parameters: &Parameters) -> Result<(), StoreE
     Ok(())
 }
 
-/// Opens or creates the slot file, and returns it with its slot count.
-async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError> {
+/// Opens or creates the slot file, and returns it with its slot count and whether an earlier release wrote it.
+async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32, bool), StoreError> {
     let file = RecordFile::open(disk, SLOT_FILE_NAME, SLOT_LENGTH)?;
     let existing_count =
         u32::try_from(file.count_records()?).map_err(|_| io::Error::from(io::ErrorKind::FileTooLarge))?;
-    if existing_count > 0
-        && let Err(error) = file.upgrade_header()
-    {
-        tracing::warn!(%error, "cannot raise the format version of {SLOT_FILE_NAME}");
-    }
+    let is_upgrade = existing_count > 0
+        && file.upgrade_header().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot raise the format version of {SLOT_FILE_NAME}");
+            false
+        });
     let slot_count = existing_count.max(METADATA_SLOT_COUNT);
     if existing_count < slot_count {
         file.write_header()?;
@@ -77,7 +78,7 @@ async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError
     // An incomplete last slot may hold part of a fragment, which no deletion would erase.
     file.truncate(slot_count.into())?;
 
-    Ok((file, slot_count))
+    Ok((file, slot_count, is_upgrade))
 }
 
 pub(super) async fn recover_state(
@@ -86,7 +87,7 @@ pub(super) async fn recover_state(
     limits: StoreLimits,
 ) -> Result<State, StoreError> {
     repair_headers(disk, parameters)?;
-    let (file, slot_count) = open_slot_file(disk).await?;
+    let (file, slot_count, is_upgrade) = open_slot_file(disk).await?;
     let slots = SlotFile::new(file.clone(), slot_count, limits.capacity_bytes);
     let index_file = IndexFile::open(disk, |marker| slots.has_marker(marker))?;
     let mut state = State {
@@ -101,6 +102,7 @@ pub(super) async fn recover_state(
         open_journal_slots: HashMap::new(),
         admission: Admission::new(limits.capacity_bytes),
         reservations: Default::default(),
+        repair_times: RepairTimes::load(disk, is_upgrade)?,
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,

@@ -130,6 +130,15 @@ pub trait Replica: Send + Sync {
     /// `start_time`. The greatest value applies. Before the first call, such a slot may have one of any epoch.
     fn update_start_time(&self, start_time: Timestamp);
 
+    /// Returns the directory time up to which the departures of the members of `group` are known to be repaired.
+    fn get_repair_time(&self, group: GroupId) -> Timestamp;
+
+    /// Raises the result of [`Replica::get_repair_time`]. It is durable after the next [`Replica::run_maintenance`].
+    fn advance_repair_time(&self, group: GroupId, time: Timestamp);
+
+    /// Raises the repair time of every group to `time`, if an earlier release was the last to open the store.
+    fn initialize_repair_times(&self, time: Timestamp);
+
     /// Divides the capacity of a busy store among `issuers`, by escrow.
     fn set_issuers(&self, issuers: &[IssuerEntry]);
 
@@ -286,6 +295,18 @@ impl Replica for SlotStore {
         state.quarantine.start_epoch = state.quarantine.start_epoch.max(Some(epoch));
     }
 
+    fn get_repair_time(&self, group: GroupId) -> Timestamp {
+        self.state.lock().repair_times.get_time(group)
+    }
+
+    fn advance_repair_time(&self, group: GroupId, time: Timestamp) {
+        self.state.lock().repair_times.advance_time(group, time);
+    }
+
+    fn initialize_repair_times(&self, time: Timestamp) {
+        self.state.lock().repair_times.initialize_upgrade_time(time);
+    }
+
     fn set_issuers(&self, issuers: &[IssuerEntry]) {
         self.state.lock().admission.set_issuers(issuers);
     }
@@ -299,6 +320,10 @@ impl Replica for SlotStore {
         let result = result.and(self.summarize_regions(ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT).await);
         let result = result.and(self.commit().await);
         self.state.lock().maintenance_error = result.as_ref().err().map(ToString::to_string);
+        let oldest_epoch = self.state.lock().parameters.calendar.get_oldest_retained_epoch(now);
+        if let Err(error) = self.save_repair_times(oldest_epoch).await {
+            tracing::debug!(%error, "cannot save the repair times");
+        }
         result.and(checkpoint_result)
     }
 

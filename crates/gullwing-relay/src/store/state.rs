@@ -19,6 +19,7 @@ use super::index_file::IndexFile;
 use super::metadata::Metadata;
 use super::quarantine::Quarantine;
 use super::record_log::{RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length};
+use super::repair_times::RepairTimes;
 use super::reservations::Reservations;
 use super::slot_file::{SLOT_LENGTH, Slot, SlotFile, SlotRecord};
 use super::tombstone_table::TombstoneTable;
@@ -60,6 +61,7 @@ pub(super) struct State {
     pub erased_manifests: ErasedManifests,
     pub admission: Admission,
     pub reservations: Reservations,
+    pub repair_times: RepairTimes,
     /// Decides which puts are refused.
     pub metadata: Metadata,
     /// Decides which answers are final.

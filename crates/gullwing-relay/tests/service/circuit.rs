@@ -180,7 +180,8 @@ impl Circuit {
             loop {
                 match self.receive_response().await.unwrap() {
                     Response::Fragment(ServedFragment::Full(fragment)) => fragments.push(*fragment),
-                    Response::FetchEnd { fragment_count, next_start, is_final, .. } => {
+                    Response::FetchEnd { fragment_count, next_start, status, .. } => {
+                        let is_final = status.is_final();
                         assert_eq!(fragments.len(), usize::from(fragment_count));
                         return Some(Page { fragments, next_start, is_final });
                     }

@@ -71,15 +71,16 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
         .await;
     let mut expected_responses = vec![
         Response::Fragment(form.convert_fragment(&fragment, coding)),
-        Response::FetchEnd { fragment_count: 2, next_start: None, is_final: false, hint_age_s: 0 },
+        Response::FetchEnd { fragment_count: 2, next_start: None, status: Default::default(), hint_age_s: 0 },
     ];
     expected_responses
         .extend(cover.list_page_padding(1).map(|index| Response::Fragment(form.build_cover(index, coding))));
     expected_responses.extend(cover.list_pushes().map(|(_, index)| Response::Push(form.build_cover(index, coding))));
     for _ in 0..4 {
         let mut response = circuit.receive_response().await.unwrap();
-        if let Response::FetchEnd { hint_age_s, .. } = &mut response {
-            *hint_age_s = 0;
+        if let Response::FetchEnd { status, hint_age_s, .. } = &mut response {
+            assert!(!status.is_final());
+            (*status, *hint_age_s) = Default::default();
         }
         expected_responses.retain(|expected| *expected != response);
     }

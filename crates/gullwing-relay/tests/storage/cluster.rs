@@ -204,6 +204,10 @@ impl Cluster {
             .await;
     }
 
+    pub fn get_directory(&self) -> Arc<DirectoryView> {
+        Arc::clone(&self.directory.borrow())
+    }
+
     /// Leaves a network of the first `relay_count` ranks.
     pub async fn truncate_ranking(&mut self, relay_count: usize) {
         self.relays.retain(|&rank, _| rank < relay_count);

@@ -10,6 +10,7 @@ mod fixture;
 mod hints;
 mod recovery;
 mod repair;
+mod repair_times;
 mod retirement;
 mod store;
 mod survival;

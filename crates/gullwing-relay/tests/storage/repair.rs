@@ -639,6 +639,23 @@ async fn repairs_after_five_successive_holders_of_one_index_have_returned() {
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "outages have bound every candidate to one index");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_member_beyond_the_list_repairs_after_five_successive_holders_have_been_listed_again() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    let mut disks = Vec::new();
+    for rank in [0, 5, 6, 7, 8] {
+        disks.push((rank, cluster.remove_relay(rank).await));
+    }
+    for (rank, disk) in disks {
+        cluster.start_relay(rank, disk).await;
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(120).await;
+    cluster.stop_relay(1);
+    sleep_seconds(120).await;
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}
+
 async fn is_stranding_detected(cluster: &Cluster) -> bool {
     tokio::time::timeout(Duration::from_secs(600), cluster.stranding_detected.notified()).await.is_ok()
 }

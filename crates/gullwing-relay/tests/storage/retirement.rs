@@ -256,3 +256,22 @@ async fn a_restart_does_not_renew_the_wait_for_unreadable_slots_indefinitely() {
     cluster.relays[&0].retirement.cancel();
     assert_eq!(collect_retired_disks(&mut cluster, 180).await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn hands_over_although_two_other_holders_withhold_their_terms() {
+    use gullwing_relay::replication::wire::{Message, Response};
+
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.set_filter(|sender, _, message| {
+        if let (3 | 4, Message::Response { response: response @ Response::Term(_), .. }) = (sender, message) {
+            *response = Response::Refused;
+        }
+        true
+    });
+    let relay = cluster.relays.remove(&0).unwrap();
+    relay.retirement.cancel();
+    cluster.toggle_activity(0).await;
+    sleep_seconds(90).await;
+    assert!(relay.task.is_finished());
+    assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
+}

@@ -5,7 +5,9 @@ use std::time::Duration;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::request::{
+    FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response,
+};
 use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
 
@@ -92,6 +94,8 @@ pub(crate) struct Source {
     pub has_responded: bool,
     /// The age of its newest hint that a relay outside the first n has a fragment.
     pub hint_age: Option<Duration>,
+    /// That of its first page.
+    pub group_status: Option<GroupStatus>,
     /// The cover that its first page asks for.
     pub cover: CoverRequest,
     /// The form in which it is asked to serve fragments.
@@ -133,6 +137,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && is_active(relay) && !exchange.is_silent(relay),
         has_responded: false,
         hint_age: None,
+        group_status: None,
         cover: CoverRequest::default(),
         form: FragmentForm::Compact,
         is_renewal: plan.is_renewal && rank < fragment_count && origin == TokenPrefix::MIN,
@@ -233,9 +238,10 @@ impl Source {
         }
         self.has_responded |= matches!(kind, EventKind::Completed(_));
         match *kind {
-            EventKind::Completed(Response::FetchEnd { next_start, is_final, hint_age_s, .. }) => {
+            EventKind::Completed(Response::FetchEnd { next_start, status, hint_age_s, .. }) => {
+                self.group_status.get_or_insert(status);
                 self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
-                self.is_final &= is_final;
+                self.is_final &= status.is_final();
                 self.page_count += 1;
                 let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
                     self.end_range(index);

@@ -44,6 +44,8 @@ impl Visit<'_> {
         }
         let mut progress = plan.progress.clone();
         progress.pending = self.assembler.list_pending_envelopes();
+        let may_hide_messages = |time| plan.find_departures(|_| false, |_| false, Some(time)).may_hide_messages;
+        progress.repair_time = self.find_repair_time().filter(|&time| may_hide_messages(time));
         let is_truncated = self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT;
         let is_listing_final = self.record_final_responses(&mut progress, is_truncated);
         match is_listing_final || is_truncated {
