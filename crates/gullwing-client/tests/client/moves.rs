@@ -1102,3 +1102,35 @@ async fn the_lost_phone_procedure_reaches_a_contact_whose_later_move_it_repeats(
     let contact = get_contact(&alice, "bob");
     assert!(contact.link == link && !contact.has_conflict);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the contact kept the erased link")]
+async fn a_blocked_contact_whose_link_changes_after_the_erasure_is_moved_at_its_unblock() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.block_contact("alice").unwrap();
+    let link = retire_mailbox(&bob, "default", "new").await;
+    bob.run_poll(Full).await;
+    skip_retention(&network, &bob).await;
+    bob.add_contact("alice", &alice.create_mailbox("other").unwrap()).unwrap();
+    alice.add_contact_to_mailbox("bob", &get_contact(&alice, "bob").link, Some("other")).unwrap();
+    bob.unblock_contact("alice").unwrap();
+    bob.retry_outbox(TIMEOUT).await.unwrap();
+    alice.run_poll(Full).await;
+    assert!(get_contact(&bob, "alice").has_unacknowledged_move);
+    assert!(get_contact(&alice, "bob").link == link, "the contact kept the erased link");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the outbox overtook the notice")]
+async fn the_outbox_waits_for_a_notice_whose_holders_refuse_fetches() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.mint_tokens(1);
+    alice.enqueue_message("bob", b"secret").unwrap();
+    move_alice(&bob, "new").await;
+    let holders = Vec::from_iter(network.lock().nodes.fragments.keys().copied());
+    for relays in [&holders[..], &[]] {
+        network.set_storage_fault(relays, StorageFault::RefusesFetches);
+        alice.run_poll(Full).await;
+    }
+    assert!(receive_message(&bob).await.mailbox == "new", "the outbox overtook the notice");
+}
