@@ -50,3 +50,7 @@ queue has drained, it stays at 0.5 to 2 s, which each request crosses six times.
 Longer timers together raised the first minute from 11 to 95% of the calls: at least 2 s for any timeout, 15 s for a fetch's retries, 4 s for reported queues, and
 replication that slows from a round trip of 0.3 s. After a full queue, the best of eight minutes fell from 22 to 7%. They would also slow every failover, so they
 were not kept. Pacing new calls by the measured delay, with repairs last, was not tried.
+
+## The fourth attempt
+
+A client paced its dials after any handshake of over 0.5 s, with a burst of four, and its circuits backed off from a round trip of 0.4 s. The first minute then had 18% of the calls, so this was not kept.
