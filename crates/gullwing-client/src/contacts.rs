@@ -41,6 +41,7 @@ use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, find_mailbox_in_us
 use crate::names::parse_name;
 use crate::outbox::{SUSPENDED_NOTICES, resume_notices, withdraw_contact_messages};
 use crate::store::{StoreError, Table, Transaction};
+use crate::tokens::delete_unused_link_tokens;
 use crate::{Client, ClientError, ContactChangeReason};
 
 /// The mailboxes of contacts that were removed while they were blocked.
@@ -105,7 +106,8 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;
     CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
-    CONTACTS.delete(transaction, &contact.id).map(drop)
+    CONTACTS.delete(transaction, &contact.id)?;
+    delete_unused_link_tokens(transaction)
 }
 
 impl Client {

@@ -123,7 +123,7 @@ pub(crate) fn accept_envelope(
             ContactRecord::insert_stranger(transaction, envelope.sender, mailbox.id)?
         }
         None => {
-            if is_blocked || !is_new_content {
+            if is_content && (is_blocked || !is_new_content) {
                 record_untracked_sequence(transaction, part.header.as_ref().map_or(0, |header| header.sequence))?;
             }
             return conclude_envelope(client, transaction, events);

@@ -22,6 +22,7 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::SpendableToken;
+use gullwing_protocol::voucher::Voucher;
 
 use self::progress::{PROGRESS, Progress};
 pub use self::progress::{Saved, SavedEnvelope, delete_progress, read_progress};
@@ -153,6 +154,11 @@ impl Sender {
         Self { router, wallet, store }
     }
 
+    /// Returns a sender that also spends the tokens from `link_voucher`.
+    pub(crate) fn with_link_voucher(&self, link_voucher: Option<Voucher>) -> Self {
+        Self::new(self.router.clone(), self.wallet.with_link_voucher(link_voucher), self.store.clone())
+    }
+
     /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
     /// fragments of every envelope. The caller then calls [`delete_progress`]. Cancel-safe.
     pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
@@ -190,7 +196,6 @@ impl Sender {
         let (mut reseal_count, mut allows_reseal) = (0, true);
         loop {
             let progress = self.seal_message(message).await?;
-            self.wallet.unlock_stock(message.id);
             match Upload::new(&self.router, &*self.store, message, progress).run(allows_reseal).await? {
                 UploadOutcome::Saved(saved) => return Ok(saved),
                 UploadOutcome::HolderDeparted => {}
@@ -236,7 +241,6 @@ impl Sender {
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
             self.router.connect_for_send(message.guard_half, message.envelope_count == 1).await?;
-            self.wallet.wait_for_stock(message.id).await;
             if is_accepting_puts(&self.router, epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {

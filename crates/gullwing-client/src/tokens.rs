@@ -4,26 +4,28 @@ mod redemption;
 mod refill;
 mod reservation;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use gullwing_protocol::directory::{Direction, DirectoryView};
-use gullwing_protocol::message::MessageId;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::{Notify, OnceCell, watch};
+use tokio::sync::{Notify, OnceCell};
 
-use self::redemption::retry_during_overload;
+use self::redemption::{BATCHES, retry_during_overload};
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
 use self::refill::{MAX_BURST_PREFETCH_COUNT, Refill};
+use crate::contacts::CONTACTS;
 use crate::routing::{Router, RoutingError};
 use crate::store::{Store, StoreError, Table, Transaction};
 
 const TOKENS: Table<TokenId, SpendableToken> = Table::new("tokens");
+/// The tokens from the voucher in a contact's link. They pay only for messages to a link with that voucher.
+const LINK_TOKENS: Table<TokenId, (Voucher, SpendableToken)> = Table::new("link_tokens");
 /// Each voucher's quota at its issuer's last response. Other holders of the voucher may have lowered it since.
 const VOUCHERS: Table<Voucher, Option<u64>> = Table::new("vouchers");
 
@@ -106,17 +108,19 @@ pub struct TokenWallet {
     router: Router,
     store: Arc<dyn Store>,
     shared: Arc<SharedState>,
+    /// The voucher whose [`LINK_TOKENS`] this handle counts, and spends first.
+    link_voucher: Option<Voucher>,
 }
 
 #[derive(Default)]
 struct SharedState {
     redemption_lock: tokio::sync::Mutex<()>,
+    /// One per link voucher, so that its silent issuer delays no other redemption.
+    link_redemption_locks: Mutex<BTreeMap<Voucher, Arc<tokio::sync::Mutex<()>>>>,
     /// Signals that a redemption has stored tokens.
     token_arrivals: Notify,
     reserved_ids: Mutex<BTreeSet<TokenId>>,
     reservation_ends: Condvar,
-    /// The message that has a [`reservation::StockLock`], and whether its tokens have begun to arrive.
-    lock_owner: watch::Sender<Option<(MessageId, bool)>>,
     last_refill: Mutex<Option<Refill>>,
     /// The sum of all [`Demand`]s.
     demanded_count: AtomicUsize,
@@ -146,7 +150,12 @@ impl Drop for Demand<'_> {
 impl TokenWallet {
     /// Returns the wallet whose records are in `store`.
     pub fn open(router: Router, store: Arc<dyn Store>) -> Self {
-        Self { router, store, shared: Arc::default() }
+        Self { router, store, shared: Arc::default(), link_voucher: None }
+    }
+
+    /// Returns a handle of this wallet for a message to a link with `link_voucher`.
+    pub(crate) fn with_link_voucher(&self, link_voucher: Option<Voucher>) -> Self {
+        Self { link_voucher, ..self.clone() }
     }
 
     /// Stores a voucher. Vouchers are redeemed in the order in which they were added.
@@ -182,7 +191,7 @@ impl TokenWallet {
             let max_count = quota.min(MAX_BURST_PREFETCH_COUNT) as usize;
             demand.total_count.load(Ordering::Relaxed).min(max_count).max(token_count)
         };
-        self.redeem_vouchers(&vouchers, token_count, get_target_count).await
+        self.redeem_vouchers(&self.shared.redemption_lock, &vouchers, token_count, get_target_count).await
     }
 
     /// Redeems `token_count` new tokens and then deletes the others, unless this process has done so before. One spent
@@ -190,17 +199,27 @@ impl TokenWallet {
     pub(crate) async fn replace_stock(&self, token_count: usize) -> Result<(), TokenError> {
         let replace_tokens = async || {
             let old_tokens = self.store.read(|transaction| TOKENS.list(transaction))?;
+            let old_link_tokens = self.store.read(|transaction| LINK_TOKENS.list(transaction))?;
             self.prefetch(self.get_token_count()? + token_count).await?;
             Ok(self.store.write(|transaction| {
+                old_link_tokens.iter().try_for_each(|(id, _)| LINK_TOKENS.delete(transaction, id).map(drop))?;
                 old_tokens.iter().try_for_each(|(id, _)| TOKENS.delete(transaction, id).map(drop))
             })?)
         };
         self.shared.stock_replacement.get_or_try_init(replace_tokens).await.copied()
     }
 
-    /// Redeems the `voucher` of a contact's link, without storing it, until `token_count` tokens are held.
+    /// Redeems the `voucher` of a contact's link, without storing it, until `token_count` tokens can pay for a message
+    /// to that link.
     pub async fn redeem_link_voucher(&self, voucher: &Voucher, token_count: usize) -> Result<(), TokenError> {
-        self.redeem_vouchers(&[(*voucher, None)], token_count, |_| token_count).await
+        let lock = {
+            let mut locks = self.shared.link_redemption_locks.lock();
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+            locks.entry(*voucher).or_default().clone()
+        };
+        self.with_link_voucher(Some(*voucher))
+            .redeem_vouchers(&lock, &[(*voucher, None)], token_count, |_| token_count)
+            .await
     }
 
     /// Stores `voucher` unless its issuer reports that it is unusable.
@@ -228,17 +247,21 @@ impl TokenWallet {
     /// Counts the tokens that are valid now, up to `limit`.
     fn count_tokens(&self, limit: usize) -> Result<usize, StoreError> {
         let (directory, epoch) = (self.router.get_directory(), self.router.get_current_epoch());
-        Ok(self.store.read(|transaction| list_valid_tokens(transaction, &directory, epoch, limit))?.len())
+        Ok(self
+            .store
+            .read(|transaction| list_valid_tokens(transaction, &directory, epoch, self.link_voucher, limit))?
+            .len())
     }
 
     /// Unless `sufficient_count` tokens are held, redeems `vouchers` up to `get_target_count` of their total quota.
     async fn redeem_vouchers(
         &self,
+        redemption_lock: &tokio::sync::Mutex<()>,
         vouchers: &[(Voucher, Option<u64>)],
         sufficient_count: usize,
         get_target_count: impl Fn(u64) -> usize,
     ) -> Result<(), TokenError> {
-        let mut lock_request = std::pin::pin!(self.shared.redemption_lock.lock());
+        let mut lock_request = std::pin::pin!(redemption_lock.lock());
         let _redemption_guard = loop {
             let token_arrival = self.shared.token_arrivals.notified();
             if self.count_tokens(sufficient_count)? == sufficient_count {
@@ -335,10 +358,12 @@ fn put_tokens(transaction: &mut dyn Transaction, tokens: &[SpendableToken]) -> R
 }
 
 /// Returns the oldest tokens that relays accept for `epoch`, at most `limit`, without reading a large stock whole.
+/// Those from `link_voucher` are first.
 fn list_valid_tokens(
     transaction: &mut dyn Transaction,
     directory: &DirectoryView,
     epoch: Epoch,
+    link_voucher: Option<Voucher>,
     limit: usize,
 ) -> Result<Vec<(TokenId, SpendableToken)>, StoreError> {
     let is_valid = |token: &SpendableToken| {
@@ -349,17 +374,36 @@ fn list_valid_tokens(
     if records.len() == limit && !records.iter().all(|(_, token)| is_valid(token)) {
         records = TOKENS.list(transaction)?;
     }
-    Ok(records.into_iter().filter(|(_, token)| is_valid(token)).take(limit).collect())
+    let link_records = if link_voucher.is_some() { LINK_TOKENS.list(transaction)? } else { Vec::new() };
+    let link_records = link_records.into_iter().filter(|(_, (voucher, _))| Some(*voucher) == link_voucher);
+    Ok(link_records
+        .map(|(id, (_, token))| (id, token))
+        .chain(records)
+        .filter(|(_, token)| is_valid(token))
+        .take(limit)
+        .collect())
 }
 
 /// Deletes the oldest tokens while they have expired by the certified time, which a wrong device clock cannot advance.
 fn delete_expired_tokens(transaction: &mut dyn Transaction, directory: &DirectoryView) -> Result<(), StoreError> {
     let parameters = directory.parameters();
     let certified_epoch = parameters.calendar.get_epoch(directory.timestamp());
+    let is_expired = |token: &SpendableToken| token.key_epoch() + parameters.token_lifetime_epochs <= certified_epoch;
     while let Some((id, token)) = TOKENS.list_first(transaction, 1)?.pop()
-        && token.key_epoch() + parameters.token_lifetime_epochs <= certified_epoch
+        && is_expired(&token)
     {
         TOKENS.delete(transaction, &id)?;
     }
-    Ok(())
+    LINK_TOKENS.delete_matching(transaction, |_, (_, token)| is_expired(token)).map(drop)
+}
+
+/// Deletes the tokens and batches of the vouchers that no contact's link has, which would identify a removed contact.
+pub(crate) fn delete_unused_link_tokens(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    if LINK_TOKENS.count(transaction)? + BATCHES.count(transaction)? == 0 {
+        return Ok(());
+    }
+    let mut vouchers = BTreeSet::from_iter(VOUCHERS.list(transaction)?.into_iter().map(|(voucher, _)| voucher));
+    vouchers.extend(CONTACTS.list_values(transaction)?.into_iter().filter_map(|contact| contact.link.voucher));
+    BATCHES.delete_matching(transaction, |_, batch| !vouchers.contains(&batch.voucher))?;
+    LINK_TOKENS.delete_matching(transaction, |_, (voucher, _)| !vouchers.contains(voucher)).map(drop)
 }

@@ -161,7 +161,7 @@ pub fn run_command_line() -> ExitCode {
     })
 }
 
-/// Parses a `contact add` whose pasted text starts with a hyphen, by prefixing a space to each such argument that lacks
+/// Parses a command whose link or voucher starts with a hyphen, by prefixing a space to each such argument that lacks
 /// the syntax of an option. With `allow_hyphen_values`, a `--mailbox` after the link would be ignored as pasted text.
 fn parse_with_pasted_text() -> Option<ArgMatches> {
     const MAX_OPTION_LENGTH: usize = 64;
@@ -176,10 +176,18 @@ fn parse_with_pasted_text() -> Option<ArgMatches> {
         _ => argument,
     });
     let matches = Arguments::command().try_get_matches_from(arguments).ok()?;
-    let command = matches.subcommand_matches("contact")?.subcommand_matches("add")?;
-    // Beside a separate link, such an argument may be a misquoted option, as in `"--mailbox work"`.
-    let is_unambiguous =
-        command.get_many::<String>("link")?.len() == 1 && !command.get_one::<String>("name")?.starts_with(" -");
+    let (name, command) = matches.subcommand()?;
+    let (id, command) = match (name, command.subcommand()) {
+        ("contact", Some(("add", command))) => ("link", command),
+        ("voucher", Some(("add", command))) | ("issuer", Some(("revoke", command))) => ("code", command),
+        ("mailbox", Some(("publish", command))) => ("voucher", command),
+        ("init", None) => ("voucher", command),
+        _ => return None,
+    };
+    // Beside a separate code, such an argument may be a misquoted option, as in `"--mailbox work"`.
+    let pasted_count = std::env::args_os().filter(|argument| argument.to_str().is_some_and(is_pasted_text)).count();
+    let mut values = command.get_many::<String>(id)?;
+    let is_unambiguous = pasted_count == 1 && values.len() == 1 && values.next()?.starts_with(" -");
     is_unambiguous.then_some(matches)
 }
 

@@ -1,5 +1,6 @@
 //! The durable queue of events that a consumer has yet to show, so that a failed consumer's successor shows them.
 
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::{Path, PathBuf};
@@ -41,8 +42,11 @@ impl Client {
         Ok(())
     }
 
-    /// Returns the retained events of all processes. The deliveries are last, in their senders' order.
-    pub fn list_retained_events(&self) -> Result<Vec<RetainedEvent>, ClientError> {
+    /// Returns the retained events of all processes. The deliveries are last, in their senders' order. Deletes the
+    /// files that failed consumers of other events have left in `marker_directory`.
+    pub fn list_retained_events(&self, marker_directory: &Path) -> Result<Vec<RetainedEvent>, ClientError> {
+        // An event is committed before its marker is created, so each of these whose event is not listed is obsolete.
+        let mut marker_paths = list_marker_paths(marker_directory);
         let (mut events, mut obsolete_keys) = (Vec::new(), Vec::new());
         self.store().read(|transaction| {
             RETAINED_ENTRIES.list(transaction)?.into_iter().try_for_each(|(key, entry)| {
@@ -57,6 +61,8 @@ impl Client {
                 obsolete_keys.iter().try_for_each(|key| RETAINED_ENTRIES.delete(transaction, key).map(drop))
             })?;
         }
+        events.iter().for_each(|event| _ = marker_paths.remove(&event.key));
+        marker_paths.values().for_each(|path| _ = std::fs::remove_file(path));
         let get_order = |retained: &RetainedEvent| match &retained.event {
             Event::Delivered(delivery) => Some(delivery.order),
             _ => None,
@@ -94,6 +100,14 @@ impl Client {
         };
         consume().map_err(ClientError::from)?
     }
+}
+
+/// Returns the path of each [`OutputMarker`] in `directory` by the key of its event.
+fn list_marker_paths(directory: &Path) -> BTreeMap<u64, PathBuf> {
+    let parse_key =
+        |name: &str| u64::from_str_radix(name.strip_prefix("output-").filter(|digits| digits.len() == 16)?, 16).ok();
+    let entries = directory.read_dir().into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((parse_key(entry.file_name().to_str()?)?, entry.path()))).collect()
 }
 
 /// A locked file whose length is 1 once the output of an event has started. It has no data block, so resetting it

@@ -364,27 +364,24 @@ impl Client {
             commit_seal: &commit_seal,
             record_progress,
         };
-        let mut stock_lock = None;
+        let sender = self.sender().with_link_voucher(message.contact.link.voucher);
         loop {
-            let mut error = match self.sender().send(&outgoing).await {
+            let mut error = match sender.send(&outgoing).await {
                 Err(SendError::Token(error)) => error,
                 result => return result,
             };
-            drop(stock_lock.take());
             if let Some(voucher) = &message.contact.link.voucher
                 && !matches!(&error, TokenError::Routing(error) if error.is_guard_failure())
-                && !self.sender().has_seal(&outgoing)?
+                && !sender.has_seal(&outgoing)?
             {
-                stock_lock = Some(self.wallet().lock_stock(message.id).await);
                 match self.wallet().redeem_link_voucher(voucher, outgoing.envelope_count).await {
                     Ok(()) => continue,
                     Err(link_error) if !error.is_retriable() => error = link_error,
                     Err(_) => {}
                 }
             }
-            drop(stock_lock.take());
             // Another process may have spent the last tokens on this message.
-            if !self.sender().has_seal(&outgoing)? {
+            if !sender.has_seal(&outgoing)? {
                 return Err(error.into());
             }
         }

@@ -21,12 +21,12 @@ use gullwing_transport::cell::{Destination, ForwardFailure};
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep};
 
-use super::{TokenError, TokenWallet, VOUCHERS, put_tokens};
+use super::{LINK_TOKENS, TokenError, TokenWallet, VOUCHERS, put_tokens};
 use crate::routing::{CircuitKey, EventKind, Router, RoutingError};
 use crate::store::{StoreError, Table, run_blocking};
 
 /// The unanswered batches, by a random id.
-const BATCHES: Table<BatchId, Batch> = Table::new("token_batches");
+pub(super) const BATCHES: Table<BatchId, Batch> = Table::new("token_batches");
 
 type BatchId = u128;
 
@@ -42,8 +42,8 @@ const OVERLOAD_RETRY_PERIOD: Duration = Duration::from_secs(60);
 const OVERLOAD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Batch {
-    voucher: Voucher,
+pub(super) struct Batch {
+    pub voucher: Voucher,
     issuer_key_id: IssuerKeyId,
     tokens: Vec<PendingToken>,
 }
@@ -221,10 +221,14 @@ impl TokenWallet {
         self.store.write(|transaction| {
             for BatchOutcome { batch_id, tokens, .. } in outcomes {
                 // Another process may have completed the batch, and spent its tokens.
-                if BATCHES.delete(transaction, batch_id)? {
+                if !BATCHES.delete(transaction, batch_id)? {
+                    continue;
+                }
+                if VOUCHERS.contains(transaction, &voucher)? {
                     put_tokens(transaction, tokens)?;
-                    if !tokens.is_empty() && !VOUCHERS.contains(transaction, &voucher)? {
-                        self.record_link_tokens();
+                } else {
+                    for token in tokens {
+                        LINK_TOKENS.put(transaction, &token.token().compute_id(), &(voucher, token.clone()))?;
                     }
                 }
             }

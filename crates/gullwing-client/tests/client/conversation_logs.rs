@@ -25,7 +25,7 @@ use crate::moves::{
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::outbox::silence_storage_relays;
 use crate::storage::StorageFault;
-use crate::user::{TIMEOUT, User, create_mutual_contacts};
+use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 const SCENARIO_COUNT: u64 = 16;
 const ACTION_COUNT: u64 = 12;
@@ -314,6 +314,28 @@ async fn a_withdrawn_message_is_neither_missing_nor_confirmed() {
         restored.run_poll(Full).await;
         assert_eq!(list_delivery_states(&restored), [Confirmed, Unconfirmed]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawal_from_an_unknown_sender_hides_no_missing_message() {
+    let (network, alice, bob) = create_conversation();
+    for _ in 0..2 {
+        lose_text(&network, &alice, "lost").await;
+    }
+    let id = alice.enqueue_message("bob", b"withdrawn").unwrap();
+    alice.save_text("bob", "last").await;
+    let envelopes = take_envelopes(&network);
+    alice.delete_message(id).unwrap();
+    flush_outbox(&alice).await;
+    bob.run_poll(Full).await;
+    network.lock().nodes.fragments = envelopes[0].clone();
+    alice.save_text("bob", "states that the gap is saved").await;
+    assert_eq!(list_missing_ids(&bob).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawal_that_overtakes_a_move_leaves_no_message_with_a_stranger() {
+    check_scenario(16).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -94,6 +94,23 @@ async fn tells_both_ends_of_a_message_that_expired_unread() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_output_markers_of_retained_events_are_kept() {
+    let ((_network, alice, bob), directory) = (create_mutual_contacts(), tempfile::tempdir().unwrap());
+    std::fs::write(directory.path().join("output-1"), "not a marker").unwrap();
+    bob.enable_event_retention();
+    for text in ["deleted", "retained"] {
+        alice.save_text("bob", text).await;
+    }
+    let id = bob.run_poll(Full).await.delivered[0].message.id;
+    for event in bob.list_retained_events(directory.path()).unwrap() {
+        bob.consume_event(&event, directory.path(), |_| Err(ClientError::UnknownMessage(id))).unwrap_err();
+    }
+    bob.delete_message(id).unwrap();
+    assert_eq!(bob.list_retained_events(directory.path()).unwrap().len(), 1);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_following_client_reports_a_gap() {
     let (network, alice, bob) = create_mutual_contacts();
     lose_text(&network, &alice, "lost").await;

@@ -84,6 +84,11 @@ fn generate_voucher(network: &TestNetwork) -> Voucher {
     Voucher::generate(&network.genesis.directory.issuers[0].node.id, &mut rand::rng())
 }
 
+fn count_stored_tokens(user: &User) -> usize {
+    let count_records = |table| user.store.read(|transaction| transaction.count_records(table)).unwrap();
+    count_records("tokens") + count_records("link_tokens")
+}
+
 async fn assert_saved(sender: &User, contact: &str) {
     let report = sender.send(contact, b"text", TIMEOUT).await.unwrap();
     assert_eq!(report.status, SendStatus::Saved, "{report:?}");
@@ -133,7 +138,6 @@ async fn the_voucher_of_a_link_pays_for_no_concurrent_message_to_another_contact
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the link's voucher paid for another message")]
 async fn the_voucher_of_a_link_pays_for_no_message_of_another_process() {
     let (network, alice, _bob) = create_conversation();
     let link = User::new(&network, 3).get_link(None).unwrap();
@@ -141,7 +145,7 @@ async fn the_voucher_of_a_link_pays_for_no_message_of_another_process() {
     network.lock().faults.byte_duration = Duration::from_secs(8) / 32_000;
     let (other_process, body) = (User::open(&network, alice.store.clone(), 4), vec![0; 60_000]);
     let wait_for_first_batch = async {
-        while other_process.count_tokens().unwrap() == 0 {
+        while count_stored_tokens(&other_process) == 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
@@ -154,6 +158,52 @@ async fn the_voucher_of_a_link_pays_for_no_message_of_another_process() {
         other_process.send("bob", b"unpaid", TIMEOUT).await.is_err(),
         "the link's voucher paid for another message"
     );
+    let (copy, token_count) = (alice.copy_identity(5), count_stored_tokens(&alice));
+    copy.remove_contact("bob").unwrap();
+    assert_eq!(count_stored_tokens(&copy), token_count);
+    copy.remove_contact("tips").unwrap();
+    assert_eq!(count_stored_tokens(&copy), 0, "a token identifies the removed contact");
+
+    other_process.retry_outbox(TIMEOUT).await.unwrap();
+    assert!(alice.list_outbox().unwrap().is_empty());
+    assert_eq!((network.lock().nodes.voucher_quota, count_stored_tokens(&alice)), (1000 - 57, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_redemption_of_a_link_voucher_delays_no_other_redemption() {
+    let (network, alice, _bob) = create_conversation();
+    let stalled_voucher = generate_voucher(&network);
+    network.lock().nodes.voucher_refusals.push((stalled_voucher, Refusal::Overloaded));
+    for (name, seed, voucher) in [("stalled", 3, stalled_voucher), ("tips", 4, generate_voucher(&network))] {
+        let link = User::new(&network, seed).get_link(None).unwrap();
+        alice.add_contact(name, &ContactLink { voucher: Some(voucher), ..link }).unwrap();
+    }
+    let send_later = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        for name in ["tips", "bob"] {
+            assert_eq!(alice.send(name, b"paid", Duration::from_secs(5)).await.unwrap().status, SendStatus::Saved);
+            alice.add_voucher(&generate_voucher(&network)).unwrap();
+        }
+    };
+    let (result, ()) = tokio::join!(alice.send("stalled", b"text", TIMEOUT / 4), send_later);
+    result.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_messages_take_exactly_their_tokens_from_one_link_voucher() {
+    for delay_ms in (0..600).step_by(50) {
+        let (network, alice, _bob) = create_conversation();
+        let link = User::new(&network, 3).get_link(None).unwrap();
+        alice.add_contact("tips", &ContactLink { voucher: Some(generate_voucher(&network)), ..link }).unwrap();
+        alice.mint_tokens(1);
+        let send_message = async |envelope_count: usize| {
+            tokio::time::sleep(Duration::from_millis(delay_ms * (4 - envelope_count as u64))).await;
+            let report = alice.send("tips", &vec![0; 1000 * envelope_count], TIMEOUT).await.unwrap();
+            assert_eq!(report.status, SendStatus::Saved);
+        };
+        futures::future::join_all((1..=4).map(send_message)).await;
+        assert_eq!((network.lock().nodes.voucher_quota, count_stored_tokens(&alice)), (991, 0), "delay_ms={delay_ms}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -189,7 +189,7 @@ impl MessagePrinter {
 
     /// Prints the results that no command has printed, except the messages that `is_released` rejects.
     fn print_retained_events(&self, is_released: impl Fn(&MessageId) -> bool) -> anyhow::Result<()> {
-        for retained in self.client.list_retained_events()? {
+        for retained in self.client.list_retained_events(&self.data_directory)? {
             if !matches!(&retained.event, Event::Delivered(delivery) if !is_released(&delivery.message.id)) {
                 self.client
                     .consume_event(&retained, &self.data_directory, |event| anyhow::Ok(self.print_result(event)?))?;

@@ -109,6 +109,22 @@ fn accepts_pasted_text_that_starts_with_a_hyphen_and_the_options_after_it() {
 }
 
 #[test]
+fn a_voucher_text_that_starts_with_a_hyphen_is_no_option() {
+    let directory = tempfile::tempdir().unwrap();
+    for arguments in
+        ["voucher add", "init --network /dev/null --voucher", "mailbox publish tips --voucher", "issuer revoke"]
+    {
+        for (text, expected_code) in [("- Your code: none", 1), ("-----Original Message-----\nnone", 1), ("--typo", 2)]
+        {
+            let mut command = build_command();
+            let output =
+                command.arg("--data-dir").arg(directory.path()).args(arguments.split(' ')).arg(text).output().unwrap();
+            assert_eq!(output.status.code(), Some(expected_code), "arguments={arguments}, text={text}");
+        }
+    }
+}
+
+#[test]
 fn an_option_that_the_command_would_ignore_is_a_usage_error() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, expected_code) in [
