@@ -11,7 +11,7 @@
 ## The order of the upgrade
 
 Until that block the chain still had the bug, so such a validator had to start last. When a model developer started it first, on real processes, it exited in
-one run and reverted another validator in the other.
+one run and reverted another validator in the other. A model tester saw all four continue the lost history.
 
 - **Fix:** On a chain that an earlier release may have run, engines connect only if their stored blocks have the same restart time. A validator learns its own by
   one replay without peers. It discards its blocks once f + 1 members report a later restart, or one does and its own `network.directory` confirms that. Without

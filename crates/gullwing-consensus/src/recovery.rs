@@ -60,8 +60,12 @@ impl Recovery {
         let mut views = CommitteeViews::default();
         self.query_quorum(&mut views).await;
         // A quorum that has lost the same blocks does not report them, so every peer is asked.
+        let mut previous_view = None;
         while application.has_lost_blocks().await {
-            if self.progress.get().applied.view >= views.finalized {
+            // Nobody may have the blocks of `views.finalized`, and a peer reports lower ones only after its replay.
+            let applied_view = self.progress.get().applied.view;
+            let is_stalled = previous_view.replace(applied_view) == Some(applied_view);
+            if is_stalled || applied_view >= views.finalized {
                 self.collect_reports().await.iter().for_each(|(_, report)| self.record_report(report, &mut views));
             }
             tokio::time::sleep(LOST_BLOCK_POLL_INTERVAL).await;

@@ -18,12 +18,12 @@ use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_runtime::{Handle, Supervisor as _};
-use commonware_storage::archive::prunable;
+use commonware_storage::archive::{Archive as _, prunable};
 use commonware_storage::journal::segmented::variable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU16, NZU64, NZUsize};
 
-use super::restored_files::remove_foreign_votes;
+use super::restored_files::{limit_processed_height, remove_foreign_votes};
 use crate::MAX_PROPOSAL_DELAY;
 use crate::block::Block;
 use crate::execution::ArchiveReporter;
@@ -137,6 +137,8 @@ impl Actors {
         let finalizations = finalizations.await.map_err(io::Error::other)?;
         let blocks = prunable::Archive::init(self.runtime.child("blocks"), self.build_archive_config("blocks"));
         let blocks = blocks.await.map_err(io::Error::other)?;
+        let result = limit_processed_height(self.runtime.child("height_check"), blocks.last_index().unwrap_or(0)).await;
+        result.map_err(io::Error::other)?;
         let config = marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),
             epocher: FixedEpocher::new(CONSENSUS_EPOCH_LENGTH),

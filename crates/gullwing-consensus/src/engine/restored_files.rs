@@ -4,12 +4,15 @@ use std::path::Path;
 use std::{fs, io};
 
 use commonware_codec::Read;
+use commonware_codec::varint::UInt;
 use commonware_consensus::simplex::types::{Artifact, Attributable as _, Certificate};
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::ReadOptions;
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::sequence::U64;
 
 use crate::recovery::EvidenceRecorder;
 use crate::scheme::GatedScheme;
@@ -27,6 +30,22 @@ pub(super) fn remove_archive_metadata(directory: &Path) -> io::Result<()> {
         if ["key", "keys"].iter().any(|suffix| directory.join(format!("{archive_name}-{suffix}")).exists()) {
             fs::remove_dir_all(path)?;
         }
+    }
+    Ok(())
+}
+
+/// Lowers marshal's processed height to `last_block_height`. In a copy of a running validator it can be higher, and
+/// marshal stores no block at or below it. Marshal has no call for that, so this uses the layout of the pinned version.
+pub(super) async fn limit_processed_height(runtime: Runtime, last_block_height: u64) -> Result<(), metadata::Error> {
+    const HEIGHT_KEY: U64 = U64::new(0xff);
+    let config = metadata::Config { partition: "marshal-application-metadata".to_owned(), codec_config: () };
+    let mut metadata = Metadata::<_, U64, UInt<u64>>::init(runtime, config).await?;
+    if let Some(&UInt(processed_height)) = metadata.get(&HEIGHT_KEY).filter(|height| height.0 > last_block_height) {
+        tracing::warn!(processed_height, last_block_height, "state/ lacks its newest blocks: fetching them again");
+        // Marshal derives the other entries, which hold the last processed view, from the height.
+        metadata.clear();
+        metadata.put(HEIGHT_KEY, UInt(last_block_height));
+        metadata.sync().await?;
     }
     Ok(())
 }

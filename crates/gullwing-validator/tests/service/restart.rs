@@ -493,3 +493,58 @@ async fn a_validator_that_misreports_its_history_stops_no_other_during_the_upgra
     }
     committee.stop_validators(&[1]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bare_quorum_restarts_from_a_copy_whose_blocks_are_older_than_its_other_files() {
+    let (mut committee, backups, quorum) = (TestCommittee::new().await, tempfile::tempdir().unwrap(), &ALL[..3]);
+    let (directory, partitions) = (committee.get_path(0, "state/consensus"), ["blocks-keys", "blocks-values"]);
+    committee.start_validators(quorum);
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(&ALL[..1]).await;
+    partitions.iter().for_each(|name| copy_directory(&directory.join(name), &backups.path().join(name)));
+    committee.start_validators(&ALL[..1]);
+    committee.wait_for_block(quorum).await;
+    committee.grant_unit(quorum, 0).await;
+    committee.stop_validators(&ALL[..1]).await;
+    committee.start_validators(&ALL[3..]);
+    committee.wait_for_block(&[3, 1, 2]).await;
+    committee.stop_validators(ALL).await;
+
+    committee.erase_states(&ALL[1..]);
+    for name in partitions {
+        fs::remove_dir_all(directory.join(name)).unwrap();
+        copy_directory(&backups.path().join(name), &directory.join(name));
+    }
+    committee.start_validators(quorum);
+    let height = committee.wait_for_common_height(quorum, 1).await;
+    committee.request_restart(quorum, height).await;
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(quorum).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn validators_follow_a_slowly_replayed_copy_whose_votes_are_newer_than_its_blocks() {
+    let (mut committee, backups, quorum) = (TestCommittee::new().await, tempfile::tempdir().unwrap(), &ALL[..3]);
+    let (state, backup) = (committee.get_path(0, "state"), backups.path().join("state"));
+    committee.start_validators(quorum);
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(&[0]).await;
+    copy_directory(&state, &backup);
+    committee.start_validators(&[0]);
+    committee.wait_for_block(quorum).await;
+    committee.grant_unit(quorum, 0).await;
+    committee.stop_validators(quorum).await;
+    fs::remove_dir_all(backup.join("consensus/votes")).unwrap();
+    copy_directory(&state.join("consensus/votes"), &backup.join("consensus/votes"));
+    committee.erase_states(quorum);
+    copy_directory(&backup, &state);
+
+    // The engine answers the first requests of its peers, and applies no block, until this FIFO is closed.
+    rustix::fs::mkfifoat(rustix::fs::CWD, state.join("snapshot"), rustix::fs::Mode::RWXU).unwrap();
+    committee.start_validators(quorum);
+    let fifo = fs::File::options().write(true).open(state.join("snapshot")).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    drop(fifo);
+    committee.wait_for_common_height(quorum, 1).await;
+    committee.stop_validators(quorum).await;
+}
