@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::NodeDescriptor;
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::AccountId;
 use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::config::NodeAddresses;
@@ -110,13 +110,14 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
     }
     let lock = lock_directory(data_directory)?;
     let identity = read_identity(data_directory)?;
-    let inputs = RelayInputs {
+    let mut inputs = RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
         network: Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_handshake_limit(max_handshake_count)),
         disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
         is_forwarding: Arc::new(|| true),
+        bootstrap_directory: None,
         wrap_store: Box::new(|store| store),
         run_replication: Box::new(|context| Box::pin(crate::replication::run_replication(context))),
         rng: rand::make_rng(),
@@ -127,7 +128,7 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
         identity,
         config,
     };
-    import_bootstrap_directory(data_directory, &inputs).await?;
+    inputs.bootstrap_directory = import_bootstrap_directory(data_directory, &inputs).await?;
     Ok(inputs)
 }
 
@@ -139,23 +140,22 @@ pub async fn run_relay(data_directory: &Path, host: Host, shutdown: Cancellation
     run_node(inputs, shutdown).await
 }
 
-/// Replaces the cached directory by the one beside the network file, if that is newer. A missing cache is created
-/// before the first record, because it binds `state/` to the network.
-async fn import_bootstrap_directory(data_directory: &Path, inputs: &RelayInputs) -> Result<(), RelayError> {
+/// Returns the directory beside the network file if it is newer than the cached one, which it replaces if the disk
+/// allows. A missing cache is created before the first record, because it binds `state/` to the network.
+async fn import_bootstrap_directory(
+    data_directory: &Path,
+    inputs: &RelayInputs,
+) -> Result<Option<Arc<DirectoryView>>, RelayError> {
     let cached_version = load_directory(&inputs.genesis, &*inputs.disk)?.version();
     let directory = read_bootstrap_directory(&data_directory.join(NETWORK_FILE_NAME), &inputs.genesis)?;
-    let write_cache = async || {
-        gullwing_runtime::disk::replace_file(&*inputs.disk, DIRECTORY_FILE_NAME, &encode_directory_cache(&directory))
-            .await
-    };
-    if directory.version() > cached_version {
-        write_cache().await?;
-    } else if !inputs.disk.list_files()?.iter().any(|name| name == DIRECTORY_FILE_NAME)
-        && let Err(error) = write_cache().await
-    {
-        tracing::warn!(%error, "cannot cache the directory");
+    let is_newer = directory.version() > cached_version;
+    if is_newer || !inputs.disk.list_files()?.iter().any(|name| name == DIRECTORY_FILE_NAME) {
+        let content = encode_directory_cache(&directory);
+        if let Err(error) = gullwing_runtime::disk::replace_file(&*inputs.disk, DIRECTORY_FILE_NAME, &content).await {
+            tracing::warn!(%error, "cannot cache the directory");
+        }
     }
-    Ok(())
+    Ok(is_newer.then_some(directory))
 }
 
 /// Orders the relay of `data_directory` to retire, now if it is running and otherwise when it next starts.

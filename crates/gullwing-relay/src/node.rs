@@ -71,6 +71,8 @@ pub struct RelayInputs {
     pub network: Arc<dyn Network>,
     /// The directory for everything that the relay writes.
     pub disk: Arc<dyn Disk>,
+    /// Used in place of the directory that is cached on `disk`.
+    pub bootstrap_directory: Option<Arc<DirectoryView>>,
     /// Applied to the store that is opened on `disk`.
     pub wrap_store: StoreWrapper,
     /// Exchanges messages with the other storage relays.
@@ -141,7 +143,8 @@ struct Node {
 impl Node {
     async fn open(mut inputs: RelayInputs) -> Result<Self, RelayError> {
         // The directory is read first, because opening the store may write.
-        let directory = load_directory(&inputs.genesis, &*inputs.disk)?;
+        let directory =
+            inputs.bootstrap_directory.take().map_or_else(|| load_directory(&inputs.genesis, &*inputs.disk), Ok)?;
         let limits = StoreLimits { capacity_bytes: inputs.config.disk_limit.as_u64() };
         let store = SlotStore::open(Arc::clone(&inputs.disk), &inputs.genesis.parameters, limits).await?;
         let store = VerifyingStore {

@@ -52,6 +52,7 @@ impl ServerEnvironment {
             network,
             disk: Arc::new(disk),
             is_forwarding: Arc::new(|| true),
+            bootstrap_directory: None,
             wrap_store: Box::new(|store| store),
             run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng,

@@ -106,6 +106,7 @@ impl TestNetwork {
             network: Arc::new(TlsNetwork::for_node(self.sockets.clone(), &identity)),
             disk: Arc::new(SystemDisk::open(&self.directory.path().join(address)).unwrap()),
             is_forwarding: Arc::new(|| true),
+            bootstrap_directory: None,
             wrap_store: Box::new(|store| store),
             run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng: rand::make_rng(),

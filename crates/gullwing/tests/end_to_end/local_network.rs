@@ -68,6 +68,27 @@ fn relay_claim_imports_the_network_directory_while_the_metrics_port_is_in_use() 
     assert!(cache_path.exists(), "network.directory was not imported");
 }
 
+#[test]
+fn a_relay_starts_with_a_network_directory_that_it_cannot_cache() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "5"]);
+    let id = network.list_ids(Role::Relay)[0];
+    let data_directory = network.get_node(id).node.data_directory.clone();
+    network.kill_nodes(&[id]);
+    let path = data_directory.join("network.directory");
+    wait_until("the directory is newer than the genesis", || {
+        std::fs::remove_file(&path).ok();
+        read_ledger(&network.get_network_file(), &["directory", "--output", path.to_str().unwrap()]);
+        DirectoryView::decode_file(&network.genesis, &std::fs::read(&path).unwrap()).unwrap().version() > 0
+    });
+    // A file system directory in place of the temporary file fails each write of the cache.
+    let temporary_path = data_directory.join("state/directory.new");
+    std::fs::remove_file(data_directory.join("state/directory")).ok();
+    std::fs::remove_file(&temporary_path).ok();
+    std::fs::create_dir(&temporary_path).unwrap();
+    parse_records(&run_node_command(&network, id, &["relay", "claim"]), 0);
+    network.restart_nodes(&[id]);
+}
+
 fn run_node_command(network: &TestNetwork, id: NodeId, arguments: &[&str]) -> std::process::Output {
     let data_directory = &network.get_node(id).node.data_directory;
     build_command().arg("--data-dir").arg(data_directory).arg("--json").args(arguments).output().unwrap()
