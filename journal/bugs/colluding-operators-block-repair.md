@@ -15,6 +15,9 @@ remain, and the two can withhold their terms. If they only claim fragments, gran
 For the outage no fix is possible either. The half that remains sees exactly what each side of an even partition sees, and a requester
 that reaches both sides would get one index from each. A tie-break by rank does not help: without the requester the sides have four and five
 members, so letting the four repair would stop the five, and with them some repairs after only four failures.
+Nor does it help to count only the silent members that had fragments at their last summary: a sender on their side can have put more since.
+
+A [hand-over](simulated-hand-overs-are-late.md) now succeeds although two holders withhold their terms, but not if they report false grants.
 
 **Tests.** `two_colluding_operators_cannot_block_a_repair` and
 `repairs_without_validators_after_half_of_the_members_leave_together`, both expected to fail.

@@ -26,7 +26,14 @@ The client's record of a seal has one more field.
 
 **Tests.** `failed_puts_leave_two_spare_relays_for_repairs` and `a_repeated_put_of_a_committed_fragment_waits_for_no_synchronization`.
 
-**Still open.** Puts that stall for over 25 s, and repeated outages of holders, can still bind every candidate. Simulator seeds 10041, 10085, 10133,
-10137 and 10231 ended so, with at least k indexes, and delivered. That was before [failed repairs](failed-repairs-bind-every-candidate.md) stopped doing it.
-An outage looks like a departure, so it must be repaired within 90 s, and rebinding the returned holder gives a relay two indexes.
+**Second fix.** An outage that the validators see adds a member, which leaves the list again at the return. Such members now repair after
+the listed ones. They cost one more scan each, if a defect outlasts a round. The test is
+`a_member_beyond_the_list_repairs_after_five_successive_holders_have_been_listed_again`.
+
+**Still open.** Outages that the directory does not show, lost disks and puts that stall for over 25 s can bind every active member. Simulator seeds 10041,
+10231, 10261 and 11545 end with `unrepaired`, with at least k indexes.
+
+No fix keeps both promises. An outage looks like a departure, so each must be repaired within 90 s, at a relay that has had no other index. Five
+in a row use all five spares of a list of ten. The next missing index then needs a relay that has had another, and that cannot prove an erasure, or
+a relay that is no member, which no poll asks. A longer list only raises the count.
 `repairs_after_five_successive_holders_of_one_index_have_returned` is expected to fail.

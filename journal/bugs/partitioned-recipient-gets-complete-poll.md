@@ -21,7 +21,10 @@ version that is not yet overdue, prefers relays that all of them lead to, and ot
 **Its cost.** A send that needs three relays which joined the list in the last 105 s is `pending` for the rest of that time, although the
 message can be received. The wait ends at the put cutoff, which matters only with epochs of minutes.
 
-**Open.** Relays that join on the validators' side of a small network.
+**Open.** Relays that join on the validators' side of a small network. A recipient whose whole list answers sees exactly what it sees
+in an outage of the validators, so a poll is complete in both or in neither. Making every overdue directory incomplete passed the test, but was not kept: `receive`
+would exit with 3 throughout every such outage on small networks too. A sender cannot wait either, since that directory can have any age.
+`a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown` is expected to fail.
 
 **Tests.** `possible_holders::a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list`,
 `a_poll_is_incomplete_just_after_a_partition_from_the_validators`, `a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval`

@@ -58,11 +58,14 @@ fn reservations_and_a_forgers_failed_flush_cause_no_violation() {
 }
 
 #[test]
-#[should_panic(expected = "unrepaired")]
 fn a_retiring_holder_is_replaced_within_90_seconds() {
-    for seed in [11479, 11545] {
-        assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
-    }
+    assert_eq!(supervise_seed(11479).violations, Vec::<String>::new());
+}
+
+#[test]
+#[should_panic(expected = "unrepaired")]
+fn a_retiring_holder_is_replaced_after_both_spare_relays_have_lost_other_indexes() {
+    assert_eq!(supervise_seed(11545).violations, Vec::<String>::new());
 }
 
 /// These seeds have 4-of-7 on eight or nine relays.
