@@ -75,7 +75,7 @@ impl Node {
             let has_no_block = self.service.ledger.read().await.height() == term.first_height;
             if report_count > members.len() - term.membership.count_quorum()
                 || time == self.bootstrap_directory.directory().settings.restarted_at
-                || (has_no_block && time.0 <= self.watermark.lock().get_record().height)
+                || (has_no_block && Some(time.0) <= self.watermark.lock().get_record().get_known_height())
             {
                 return Some(HistoryUpdate::Superseded(time));
             }

@@ -23,7 +23,8 @@ impl Node {
         } else if !status.has_replayed {
             Some("replaying the stored blocks".to_owned())
         } else if status.finalized_height < watermark.height {
-            let (height, watermark) = (status.applied_height, watermark.height);
+            let (height, watermark) = (status.applied_height, watermark.get_known_height());
+            let watermark = watermark.map_or("unknown".to_owned(), |height| height.to_string());
             Some(format!("waiting for blocks that this validator has lost: height={height}, watermark={watermark}"))
         } else {
             None
@@ -50,7 +51,7 @@ impl Monitor for Node {
     fn get_status_json(&self) -> String {
         let mut status = self.service.build_status();
         status["term"] = json!(self.get_term_number());
-        status["watermark"] = json!(self.watermark.lock().get_record().height);
+        status["watermark"] = json!(self.watermark.lock().get_record().get_known_height());
         status["resharing"] = json!(*self.resharing_status.lock());
         status.to_string()
     }

@@ -63,8 +63,8 @@ impl RestartCommitment {
 }
 
 /// Lets the stopped validator in `data_directory` continue the ledger from `height`, although it may have applied
-/// later blocks. Returns the difference between the heights.
-pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<u64, ValidatorError> {
+/// later blocks. Returns the difference between the heights, if it is known.
+pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<Option<u64>, ValidatorError> {
     let _lock = files::lock_directory(data_directory)?;
     read_key_share(data_directory)?;
     let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
@@ -86,7 +86,7 @@ pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<u64, Valida
         return Err(ValidatorError::RestartAlreadySigned { height, signed_height: commitment.height });
     }
     watermark.update_record(|record| record.restart_height = Some(height)).with_path(data_directory)?;
-    Ok(max_height - height)
+    Ok(record.get_known_height().map(|_| max_height - height))
 }
 
 impl Node {

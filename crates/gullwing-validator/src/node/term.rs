@@ -111,10 +111,12 @@ impl Term {
     }
 
     /// Makes `height` durable before anything at that height is signed. A chain that continues needs no restart.
-    fn raise_watermark(&self, height: u64) -> io::Result<()> {
+    fn raise_watermark(&self, height: u64, rules: Rules) -> io::Result<()> {
         let is_voting = self.get_status().is_voting;
         self.watermark.lock().update_record(|record| {
-            record.height = record.height.max(height);
+            // Blocks with these rules were finalized after the upgrade, by a quorum that knew its watermarks.
+            let is_resolved = record.get_known_height().is_none() && rules >= Rules::V3;
+            record.height = if is_resolved { height } else { record.height.max(height) };
             if let Some(restart_height) =
                 record.restart_height.take_if(|restart_height| is_voting || *restart_height < height)
             {
@@ -149,7 +151,8 @@ impl Application for Term {
             return;
         }
         let height = self.service.ledger.read().await.height() + 1;
-        if let Err(error) = self.raise_watermark(height) {
+        let rules = self.service.ledger.read().await.get_rules();
+        if let Err(error) = self.raise_watermark(height, rules) {
             let _ = self.watermark_error.set(error.to_string());
             return;
         }
@@ -183,7 +186,7 @@ impl Application for Term {
         self.service.restore_state(chain_height, state).await?;
         let height = self.service.ledger.read().await.height();
         *self.height_offset.lock() = height - chain_height;
-        self.raise_watermark(height)
+        self.raise_watermark(height, self.service.ledger.read().await.get_rules())
     }
 
     async fn has_lost_blocks(&self) -> bool {

@@ -13,6 +13,9 @@ const FILE_NAME: &str = "watermark";
 const PREFIX: &str = "gullwing-watermark-v2";
 /// Version 1 has no `restart_number`, which is then 0.
 const VERSION_1_PREFIX: &str = "gullwing-watermark-v1";
+/// The `restart-ledger` of release 0.2.0 overwrote the height. It stays unknown until a restart, or until a quorum
+/// has continued without this validator.
+pub(super) const UNKNOWN_HEIGHT: u64 = u64::MAX;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct WatermarkRecord {
@@ -22,6 +25,12 @@ pub(super) struct WatermarkRecord {
     pub(super) restart_height: Option<u64>,
     /// The validator votes on no chain with a lower restart number.
     pub(super) restart_number: u64,
+}
+
+impl WatermarkRecord {
+    pub(super) fn get_known_height(self) -> Option<u64> {
+        (self.height != UNKNOWN_HEIGHT).then_some(self.height)
+    }
 }
 
 pub(super) struct Watermark {
@@ -37,12 +46,13 @@ fn format_record(WatermarkRecord { height, restart_height, restart_number }: Wat
 
 fn parse_record(text: &str) -> Option<WatermarkRecord> {
     let (height, restart_height, restart_number) = match text.split_whitespace().collect::<Vec<_>>()[..] {
-        [PREFIX, height, restart_height, restart_number] => (height, restart_height, restart_number),
-        [VERSION_1_PREFIX, height, restart_height] => (height, restart_height, "0"),
+        [PREFIX, height, restart_height, restart_number] => (height.parse().ok()?, restart_height, restart_number),
+        [VERSION_1_PREFIX, height, "-"] => (height.parse().ok()?, "-", "0"),
+        [VERSION_1_PREFIX, _, restart_height] => (UNKNOWN_HEIGHT, restart_height, "0"),
         _ => return None,
     };
     let restart_height = if restart_height == "-" { None } else { Some(restart_height.parse().ok()?) };
-    Some(WatermarkRecord { height: height.parse().ok()?, restart_height, restart_number: restart_number.parse().ok()? })
+    Some(WatermarkRecord { height, restart_height, restart_number: restart_number.parse().ok()? })
 }
 
 impl Watermark {
@@ -87,7 +97,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join(FILE_NAME), format!("gullwing-watermark-v1 {:20} {:20}\n", 9, 7)).unwrap();
         Watermark::open(directory.path()).unwrap().update_record(|record| record.restart_number += 1).unwrap();
-        let expected = WatermarkRecord { height: 9, restart_height: Some(7), restart_number: 1 };
+        let expected = WatermarkRecord { height: UNKNOWN_HEIGHT, restart_height: Some(7), restart_number: 1 };
+        assert_eq!(Watermark::open(directory.path()).unwrap().get_record(), expected);
+        std::fs::write(directory.path().join(FILE_NAME), format!("gullwing-watermark-v1 {:20} {:>20}\n", 9, "-"))
+            .unwrap();
+        let expected = WatermarkRecord { height: 9, restart_height: None, restart_number: 0 };
         assert_eq!(Watermark::open(directory.path()).unwrap().get_record(), expected);
     }
 }

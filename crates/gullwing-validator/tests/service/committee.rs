@@ -124,12 +124,7 @@ impl TestCommittee {
     pub async fn fetch_page(&self, index: usize, path: &str) -> String {
         let validator = &self.validators[index];
         assert!(!validator.task.as_ref().unwrap().1.is_finished(), "validator {index} exited");
-        let mut response = String::new();
-        if let Ok(mut stream) = tokio::net::TcpStream::connect(&validator.metrics_address).await {
-            let _ = stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
-            let _ = stream.read_to_string(&mut response).await;
-        }
-        response.split_once("\r\n\r\n").unwrap_or_default().1.to_owned()
+        fetch_monitoring_page(&validator.metrics_address, path).await
     }
 
     /// Returns a number in `/status`.
@@ -159,4 +154,13 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
         assert!(Instant::now() < deadline, "timeout before {description}");
         sleep(Duration::from_millis(50)).await;
     }
+}
+
+pub async fn fetch_monitoring_page(address: &str, path: &str) -> String {
+    let mut response = String::new();
+    if let Ok(mut stream) = tokio::net::TcpStream::connect(address).await {
+        let _ = stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
+        let _ = stream.read_to_string(&mut response).await;
+    }
+    response.split_once("\r\n\r\n").unwrap_or_default().1.to_owned()
 }

@@ -18,11 +18,12 @@ use gullwing_transport::host::Host;
 use gullwing_transport::link::{LinkProtocol, Network as _};
 use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{
-    ValidatorAddresses, cast_vote, init_validator, read_group_key, run_key_generation, run_validator,
+    ValidatorAddresses, cast_vote, init_validator, prepare_restart, read_group_key, run_key_generation, run_validator,
 };
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
+use crate::committee::{fetch_monitoring_page, wait_until};
 use crate::{allocate_address, build_test_genesis};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
@@ -148,18 +149,25 @@ async fn writes_the_fixtures() {
 }
 
 /// The fixture is a committee of one that granted 10 units before its snapshot and 5 units after it.
-#[tokio::test]
-async fn resumes_from_a_version_1_data_directory() {
+/// Returns a copy of it, and its API address.
+fn copy_fixture(metrics_address: &str) -> (TempDir, String) {
     let directory = tempfile::tempdir().unwrap();
     copy_privately(FIXTURE_DIRECTORY.as_ref(), directory.path());
     let api_address = allocate_address();
-    let unused_addresses = ["advertised", "consensus_listen", "consensus_advertised", "metrics"]
+    let unused_addresses = ["advertised", "consensus_listen", "consensus_advertised"]
         .map(|name| format!("{name}_address = \"127.0.0.1:0\"\n"));
     fs::write(
         directory.path().join(CONFIG_FILE_NAME),
-        format!("listen_address = {api_address:?}\n{}", unused_addresses.concat()),
+        format!(
+            "listen_address = {api_address:?}\nmetrics_address = {metrics_address:?}\n{}",
+            unused_addresses.concat()
+        ),
     )
     .unwrap();
+    (directory, api_address)
+}
+
+async fn assert_fixture_resumes((directory, api_address): (TempDir, String)) {
     let genesis = read_genesis(&directory.path().join(NETWORK_FILE_NAME)).unwrap();
     let shutdown = CancellationToken::new();
     let wait_for_balances = async {
@@ -174,4 +182,31 @@ async fn resumes_from_a_version_1_data_directory() {
     let run = try_join(run_validator(directory.path(), Host::default(), shutdown.clone()), wait_for_balances);
     let ((), balances) = tokio::time::timeout(Duration::from_secs(180), run).await.unwrap().unwrap();
     assert_eq!(balances.iter().find(|entry| entry.account == "07".repeat(32)).unwrap().balance, 15);
+}
+
+#[tokio::test]
+async fn resumes_from_a_version_1_data_directory() {
+    assert_fixture_resumes(copy_fixture("127.0.0.1:0")).await;
+}
+
+/// Release 0.2.0 lowered the watermark to the requested height, so the stored blocks may be incomplete.
+#[tokio::test]
+async fn reports_lost_blocks_after_a_restart_request_of_an_earlier_release_lapses() {
+    let (metrics_address, shutdown) = (allocate_address(), CancellationToken::new());
+    let fixture = copy_fixture(&metrics_address);
+    fs::write(fixture.0.path().join("watermark"), "gullwing-watermark-v1 0 0").unwrap();
+    let fetch_health = async {
+        let (_stop_on_drop, mut health) = (shutdown.drop_guard_ref(), String::new());
+        wait_until("the replay ends", async || {
+            health = fetch_monitoring_page(&metrics_address, "/health").await;
+            health.starts_with("ok") || health.contains("has lost")
+        })
+        .await;
+        Ok(health)
+    };
+    let run = try_join(run_validator(fixture.0.path(), Host::default(), shutdown.clone()), fetch_health);
+    let ((), health) = run.await.unwrap();
+    assert!(health.contains("has lost"), "{health}");
+    prepare_restart(fixture.0.path(), health.split(['=', ',']).nth(1).unwrap().parse().unwrap()).unwrap();
+    assert_fixture_resumes(fixture).await;
 }

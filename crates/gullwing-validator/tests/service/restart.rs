@@ -548,3 +548,12 @@ async fn validators_follow_a_slowly_replayed_copy_whose_votes_are_newer_than_its
     committee.wait_for_common_height(quorum, 1).await;
     committee.stop_validators(quorum).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_with_an_abandoned_request_of_an_earlier_release_votes_once_the_others_continue() {
+    let mut committee = TestCommittee::new().await;
+    fs::write(committee.get_path(0, "watermark"), "gullwing-watermark-v1 0 0").unwrap();
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
+}

@@ -187,8 +187,9 @@ pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand
         ValidatorCommand::Reshare => block_on(reshare_key(context, data_directory)),
         ValidatorCommand::RestartLedger { height } => {
             let lost_block_count = prepare_restart(data_directory, height)?;
+            let quantity = lost_block_count.map_or("any later".to_owned(), |count| count.to_string());
             let text = format!(
-                "This validator will continue from height {height}, without {lost_block_count} blocks that it had applied.\n\
+                "This validator will continue from height {height}, without {quantity} blocks that it had applied.\n\
                  Start it. The ledger resumes once a quorum has done the same."
             );
             Ok(context.output.print_record(&json!({"height": height, "lost_block_count": lost_block_count}), text)?)
