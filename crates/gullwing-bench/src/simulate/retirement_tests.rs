@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::PollMode;
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, PlacementGroup};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Calendar;
 use gullwing_relay::replication::run_replication;
@@ -105,6 +105,34 @@ fn a_poll_after_staggered_departures_is_complete_only_if_they_were_repaired() {
         assert_eq!(run_simulation(seed, poll_after_departures(seed, group_sizes, true)), (false, 0), "seed={seed}");
     }
     assert_eq!(run_simulation(1, poll_after_departures(1, &[2, 2, 1], false)), (true, 1));
+}
+
+#[test]
+fn a_poll_is_complete_with_two_holders_down_after_six_repaired_departures() {
+    for seed in 0..2 {
+        run_simulation(seed, async {
+            let calendar = Calendar::new(ORIGIN, 86_400_000);
+            let parameters = Parameters { group_count: 1, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
+            let mut world = World::new(&WorldPlan::new(seed, parameters, 42, 2)).unwrap();
+            world.start_all_machines();
+            let [sender, recipient] = [0, 1].map(|device| world.get_client(device).unwrap());
+            sender.add_voucher(&world.create_voucher(1)).unwrap();
+            sender.add_contact("recipient", &world.get_link(1)).unwrap();
+            let directory = DirectoryView::from_genesis(&world.genesis);
+            let members = &directory.get_placement(calendar.get_epoch(ORIGIN), PlacementGroup(0)).members;
+            for (step, relays) in members[..8].chunks(2).enumerate() {
+                sleep(Duration::from_secs(420)).await;
+                // The group is empty during the first two departures.
+                if step == 1 {
+                    sender.send("recipient", b"text", TIMEOUT).await.unwrap();
+                }
+                relays.iter().for_each(|relay| world.crash_machine(Machine::Relay(relay.0)));
+            }
+            sleep(Duration::from_secs(70 * seed)).await;
+            let report = recipient.poll(PollMode::Full, TIMEOUT).await.unwrap();
+            assert_eq!((report.is_complete, report.delivered.len()), (true, 1), "seed={seed}");
+        });
+    }
 }
 
 #[test]
