@@ -176,6 +176,11 @@ impl Ledger {
         self.state.restarted_at
     }
 
+    /// Returns the number of relays that were ever removed after their retirement.
+    pub fn count_removed_relays(&self) -> usize {
+        self.state.registry.removed_ids.len()
+    }
+
     /// Returns the current committee.
     pub fn membership(&self) -> &Membership {
         &self.state.membership

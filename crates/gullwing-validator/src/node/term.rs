@@ -52,6 +52,8 @@ pub(super) struct Term {
     pub(super) committee: OnceLock<Arc<dyn Committee>>,
     /// The time of the last restart before the chain's start.
     pub(super) first_restart_time: Timestamp,
+    /// The number of removed relays at the chain's start.
+    first_removed_count: usize,
     service: Arc<Service>,
     watermark: Arc<Mutex<Watermark>>,
     /// The ledger's height minus the chain's.
@@ -82,6 +84,7 @@ impl Term {
             commitment,
             committee: OnceLock::new(),
             first_restart_time: ledger.get_restart_time(),
+            first_removed_count: ledger.count_removed_relays(),
             service: Arc::clone(&service),
             watermark,
             height_offset: Mutex::new(ledger.height()),
@@ -164,8 +167,10 @@ impl Application for Term {
         *self.height_offset.lock() = ledger.height() - chain_height;
         // A restart of release 0.2.0 continued the chain of the lost history, whose certificates are valid on it.
         let shares_lost_chain = self.number.restart_number == 0 && ledger.get_restart_time() > self.first_restart_time;
-        let restart_number =
-            self.number.restart_number + u64::from(shares_lost_chain && ledger.get_rules() >= Rules::V3);
+        // The credits omit a relay that an earlier release removed, so no restart may return to before its removal.
+        let has_unreported_removal = rules < Rules::V3 && ledger.count_removed_relays() > self.first_removed_count;
+        let must_end = shares_lost_chain || (self.predates_version_3 && has_unreported_removal);
+        let restart_number = self.number.restart_number + u64::from(must_end && ledger.get_rules() >= Rules::V3);
         let next_number = ChainNumber { restart_number, term: ledger.membership().term };
         if next_number > self.number {
             let state = Bytes::from(ledger.encode_snapshot());

@@ -7,19 +7,24 @@ use std::time::Duration;
 use futures::future::try_join;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_ledger::api::{Frame, Request, Response};
+use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::report::{BalanceReport, Query};
-use gullwing_ledger::transaction::{Decision, Proposal};
+use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
+use gullwing_ledger::{Ledger, Rules};
 use gullwing_protocol::genesis::{Genesis, GroupKey};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::AccountId;
 use gullwing_runtime::config::NodeAddresses;
-use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, create_file, read_genesis, write_toml};
+use gullwing_runtime::files::{
+    CONFIG_FILE_NAME, NETWORK_FILE_NAME, create_file, read_genesis, read_identity, write_toml,
+};
 use gullwing_transport::host::Host;
 use gullwing_transport::link::{LinkProtocol, Network as _};
 use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{
     ValidatorAddresses, cast_vote, init_validator, prepare_restart, read_group_key, run_key_generation, run_validator,
 };
+use sha2::{Digest as _, Sha256};
 use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 
@@ -167,13 +172,13 @@ fn copy_fixture(metrics_address: &str) -> (TempDir, String) {
     (directory, api_address)
 }
 
-async fn assert_fixture_resumes((directory, api_address): (TempDir, String)) {
+async fn assert_fixture_resumes((directory, api_address): &(TempDir, String)) {
     let genesis = read_genesis(&directory.path().join(NETWORK_FILE_NAME)).unwrap();
     let shutdown = CancellationToken::new();
     let wait_for_balances = async {
         let _stop_on_drop = shutdown.drop_guard_ref();
         loop {
-            if let Some(balances) = fetch_balances(&genesis, &api_address).await {
+            if let Some(balances) = fetch_balances(&genesis, api_address).await {
                 return Ok(balances);
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -186,7 +191,7 @@ async fn assert_fixture_resumes((directory, api_address): (TempDir, String)) {
 
 #[tokio::test]
 async fn resumes_from_a_version_1_data_directory() {
-    assert_fixture_resumes(copy_fixture("127.0.0.1:0")).await;
+    assert_fixture_resumes(&copy_fixture("127.0.0.1:0")).await;
 }
 
 /// Release 0.2.0 lowered the watermark to the requested height, so the stored blocks may be incomplete.
@@ -208,5 +213,32 @@ async fn reports_lost_blocks_after_a_restart_request_of_an_earlier_release_lapse
     let ((), health) = run.await.unwrap();
     assert!(health.contains("has lost"), "{health}");
     prepare_restart(fixture.0.path(), health.split(['=', ',']).nth(1).unwrap().parse().unwrap()).unwrap();
-    assert_fixture_resumes(fixture).await;
+    assert_fixture_resumes(&fixture).await;
+}
+
+#[tokio::test]
+async fn a_restart_cannot_precede_the_removal_of_a_relay_by_an_earlier_release() {
+    let fixture = copy_fixture("127.0.0.1:0");
+    let (path, snapshot_path) = (fixture.0.path(), fixture.0.path().join("state/snapshot"));
+    let (genesis, snapshot) = (read_genesis(&path.join(NETWORK_FILE_NAME)).unwrap(), fs::read(&snapshot_path).unwrap());
+    // The state lies between a position of 48 bytes and a checksum of 32.
+    let mut ledger = Ledger::decode_snapshot(&genesis, &snapshot[48..snapshot.len() - 32]).unwrap();
+    let vote = Action::Vote(Proposal { nonce: 0, decision: Decision::EjectRelay(genesis.directory.relays[0].node.id) });
+    let votes = [Transaction::sign(vote, &read_identity(path).unwrap(), &genesis.compute_network_id())];
+    for _ in 0..30 {
+        ledger.apply_block_with_rules(Rules::V2, ledger.timestamp() + Duration::from_mins(1), &votes, &SerialExecutor);
+    }
+    let content = [&snapshot[..48], &ledger.encode_snapshot()].concat();
+    let checksum = Sha256::new_with_prefix(b"gullwing/v1/snapshot").chain_update(&content).finalize();
+    fs::write(snapshot_path, [&content[..], &checksum[..]].concat()).unwrap();
+
+    let shutdown = CancellationToken::new();
+    let wait_for_handover = async {
+        let _stop_on_drop = shutdown.drop_guard_ref();
+        wait_until("the chain ends", async || path.join("handover").exists()).await;
+        Ok(())
+    };
+    try_join(run_validator(path, Host::default(), shutdown.clone()), wait_for_handover).await.unwrap();
+    assert_fixture_resumes(&fixture).await;
+    assert!(prepare_restart(path, ledger.height() - 1).is_err(), "a restart can undo the removal");
 }
