@@ -10,8 +10,8 @@ use itertools::Itertools as _;
 
 use super::attribution::attribute_outstanding_messages;
 use super::moves::{
-    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, PENDING_PROOFS, PROOF_SOURCES, apply_proofs,
-    find_former_owner, find_move_target, list_proofs, store_proof,
+    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, PENDING_PROOFS, PROOF_SOURCES, RECENT_PROOFS, apply_proofs,
+    find_former_owner, find_move_target, insert_proof, list_proofs, store_proof,
 };
 use super::recent_messages::{list_stranger_messages, reattribute_later_messages};
 use super::{CONTACTS, ContactId, ContactRecord, REPORTED_CLAIMS, list_contacts_at};
@@ -329,6 +329,8 @@ impl MovePath {
             if let Some(mut proofs) = PENDING_PROOFS.get(transaction, source_id)? {
                 proofs.retain(|other| other.keys != proof.keys || other.departure != proof.departure);
                 PENDING_PROOFS.put(transaction, source_id, &proofs)?;
+                // A follower orders these moves again until they are final.
+                insert_proof(transaction, &RECENT_PROOFS, *source_id, *proof)?;
             }
         }
         contact.save(transaction)?;

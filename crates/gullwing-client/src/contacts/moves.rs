@@ -114,7 +114,7 @@ pub(super) fn find_move_target(
     }
 }
 
-fn insert_proof(
+pub(super) fn insert_proof(
     transaction: &mut dyn Transaction,
     table: &Table<MailboxId, Vec<MoveProof>>,
     source_id: MailboxId,
