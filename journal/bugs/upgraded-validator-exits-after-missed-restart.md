@@ -14,10 +14,13 @@ Until that block the chain still had the bug, so such a validator had to start l
 one run and reverted another validator in the other. A model tester saw all four continue the lost history.
 
 - **Fix:** On a chain that an earlier release may have run, engines connect only if their stored blocks have the same restart time. A validator learns its own by
-  one replay without peers. It discards its blocks once f + 1 members report a later restart, or one does and its own `network.directory` confirms that. Without
-  blocks, its watermark suffices. A handover of the lost history is refused.
+  one replay without peers. It discards its blocks once f + 1 members report a later restart, or one does and its own `network.directory` or
+  watermark confirms that. A handover of the lost history is refused.
 - **Cost:** One more replay at the first start, a `restart-time` file among the blocks, and a request to each member every 2 s until the validator votes.
 - **Tests:** `a_validator_that_missed_a_restart_of_an_earlier_release_starts_in_any_order`, `a_handover_of_the_lost_history_does_not_undo_a_restart_of_an_earlier_release`.
+
+A model tester found two gaps in the first version. A validator with blocks of both histories asked its peers once and exited, and now waits. The watermark counted only
+without any block. Tests: `a_validator_with_blocks_of_both_histories_waits_for_the_others`, `validators_that_downloaded_the_lost_history_follow_one_complete_copy`.
 
 **Open.** A dishonest validator can name the later restart and send the lost history, as it could under 0.2.0, until the first block after the upgrade. Stored certificates
 do not name their history, and the others need them to agree on the block that ends the chain. A resharing under 0.2.0, before the upgrade, ends the chain too.

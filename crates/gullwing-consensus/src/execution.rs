@@ -121,7 +121,8 @@ impl Executor {
     fn apply_block(&self, block: &Digested<Block>) -> io::Result<Option<Snapshot>> {
         let (position, block) = (Position::from(block), block.inner());
         if block.parent.0 != self.progress.get().applied.digest {
-            return Err(io::Error::other(format!("block {} does not extend the applied chain", block.height)));
+            let reason = format!("block {} does not extend the applied chain", block.height);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
         block_on(self.application.apply_block(block.height, &block.payload));
         self.progress.update(|progress| progress.applied = position);

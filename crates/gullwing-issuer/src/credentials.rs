@@ -27,7 +27,7 @@ impl From<&VoucherSecret> for VoucherId {
 pub trait Credentials: Send + Sync + 'static {
     /// Returns the number of tokens that the voucher was created with, if it exists.
     fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError>;
-    /// Returns the revoked vouchers that may not be in the journal yet, each with its quota.
+    /// Returns the revoked vouchers that may not be in the journal yet, each with its quota, oldest first.
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
         Ok(Vec::new())
     }

@@ -28,6 +28,8 @@ const VOUCHER_FORMAT_VERSION: u32 = 1;
 struct VoucherFile {
     format_version: u32,
     token_count: u64,
+    /// Orders the pending revocations. A voucher has none.
+    sequence: Option<u64>,
 }
 
 fn get_key_path(data_directory: &Path, epoch: Epoch) -> PathBuf {
@@ -43,9 +45,26 @@ fn get_revocation_directory(data_directory: &Path) -> PathBuf {
 }
 
 fn read_quota(path: &Path) -> Result<Option<u64>, FileError> {
+    Ok(read_voucher_file(path)?.map(|file| file.token_count))
+}
+
+/// Returns the pending revocations, oldest first.
+fn read_revocations(data_directory: &Path) -> Result<Vec<(VoucherId, VoucherFile)>, FileError> {
+    let (directory, mut revocations) = (get_revocation_directory(data_directory), Vec::new());
+    for entry in ignore_error(directory.read_dir().with_path(&directory), ErrorKind::NotFound)?.into_iter().flatten() {
+        let entry = entry.with_path(&directory)?;
+        if let Ok(voucher_id) = entry.file_name().to_string_lossy().parse() {
+            revocations.extend(read_voucher_file(&entry.path())?.map(|file| (voucher_id, file)));
+        }
+    }
+    revocations.sort_by_key(|(_, file)| file.sequence);
+    Ok(revocations)
+}
+
+fn read_voucher_file(path: &Path) -> Result<Option<VoucherFile>, FileError> {
     match ignore_error(files::read_toml(path), ErrorKind::NotFound)? {
         None => Ok(None),
-        Some(VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count }) => Ok(Some(token_count)),
+        Some(file @ VoucherFile { format_version: VOUCHER_FORMAT_VERSION, .. }) => Ok(Some(file)),
         Some(VoucherFile { format_version, .. }) => {
             Err(FileError::invalid(path, format!("format_version={format_version}, expected {VOUCHER_FORMAT_VERSION}")))
         }
@@ -102,7 +121,7 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
         return Err(IssuerError::EmptyVoucher);
     }
     let voucher = Voucher::generate(&describe_issuer(data_directory)?.id, &mut rand::rng());
-    let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count };
+    let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count, sequence: None };
     files::write_toml(&get_voucher_path(data_directory, &(&voucher.secret).into()), &file)?;
     Ok(voucher)
 }
@@ -115,7 +134,10 @@ pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), Is
     let record_revocation = || {
         let Some(token_count) = read_quota(&path)? else { return Ok(()) };
         files::create_private_directory(&directory)?;
-        let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count };
+        let last_sequence =
+            read_revocations(data_directory).unwrap_or_default().pop().and_then(|(_, file)| file.sequence);
+        let sequence = Some(last_sequence.map_or(0, |sequence| sequence + 1));
+        let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count, sequence };
         files::write_toml(&directory.join(voucher_id.to_string()), &file)
     };
     if let Err(error) = record_revocation() {
@@ -163,16 +185,7 @@ impl Credentials for CredentialFiles {
     }
 
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
-        let (directory, mut revocations) = (get_revocation_directory(&self.data_directory), Vec::new());
-        for entry in
-            ignore_error(directory.read_dir().with_path(&directory), ErrorKind::NotFound)?.into_iter().flatten()
-        {
-            let entry = entry.with_path(&directory)?;
-            if let Ok(voucher_id) = entry.file_name().to_string_lossy().parse() {
-                revocations.extend(read_quota(&entry.path())?.map(|quota| (voucher_id, quota)));
-            }
-        }
-        Ok(revocations)
+        Ok(read_revocations(&self.data_directory)?.into_iter().map(|(id, file)| (id, file.token_count)).collect())
     }
 
     fn remove_revocation(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {

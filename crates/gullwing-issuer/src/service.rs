@@ -154,13 +154,14 @@ impl Service {
         let mut revocations = self.credentials.list_revocations().unwrap_or_default();
         let mut state = self.journal.lock_state();
         revocations.retain(|(voucher_id, _)| !state.accounts().is_revoked(voucher_id));
-        let revoked_ids = revocations.iter().map(|(voucher_id, _)| voucher_id).chain(state.accounts().revoked_ids());
-        // A revocation that the checkpoint does not include would hide lost debits.
-        if compute_revocation_checksum(revoked_ids) == checksum {
-            for (voucher_id, quota) in revocations {
-                let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
-                state.record_change(Change::PublishedRevocation { voucher_id, token_count });
-            }
+        // A revocation that the checkpoint does not include would hide lost debits. They are published oldest first.
+        let published_count = (0..=revocations.len()).find(|&count| {
+            let pending_ids = revocations[..count].iter().map(|(voucher_id, _)| voucher_id);
+            compute_revocation_checksum(pending_ids.chain(state.accounts().revoked_ids())) == checksum
+        });
+        for (voucher_id, quota) in revocations.into_iter().take(published_count.unwrap_or(0)) {
+            let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
+            state.record_change(Change::PublishedRevocation { voucher_id, token_count });
         }
         let known_count = state.accounts().count_debits_through(run_id);
         if debited_count > known_count {

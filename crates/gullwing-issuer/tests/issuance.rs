@@ -390,7 +390,7 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
 
 #[tokio::test]
 async fn a_restored_revocation_offsets_lost_debits_only_if_the_checkpoint_includes_it() {
-    let check_restore = async |is_published| {
+    let check_restore = async |revoked_indexes: &[usize], expected_count: u64| {
         let issuer = TestIssuer::new();
         let (_validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
         let (vouchers, tokens) = ([(); 3].map(|()| issuer.create_voucher(50)), issuer.blind_tokens(3));
@@ -405,13 +405,13 @@ async fn a_restored_revocation_offsets_lost_debits_only_if_the_checkpoint_includ
         assert!(node.await.unwrap_err().is_cancelled());
 
         copies.iter().for_each(|(content, path)| std::fs::write(path, content).unwrap());
-        revoke_voucher(path, &vouchers[if is_published { 0 } else { 1 }]).unwrap();
+        revoked_indexes.iter().for_each(|&index| revoke_voucher(path, &vouchers[index]).unwrap());
         let _node = issuer.start_node();
         issuer.wait_for_checkpoint().await;
-        let (status, expected_count) = (issuer.fetch_page("/status").await, if is_published { 3 } else { 53 });
+        let status = issuer.fetch_page("/status").await;
         assert!(status.contains(&format!(r#""lost_debit_count":{expected_count},"#)), "{status}");
     };
-    tokio::join!(check_restore(true), check_restore(false));
+    tokio::join!(check_restore(&[0], 3), check_restore(&[1], 53), check_restore(&[0, 1], 3));
 }
 
 #[tokio::test]

@@ -147,7 +147,7 @@ pub async fn run_validator(
     tasks.spawn(maintain_bootstrap_directory(network_path, node.service.certified_directory.subscribe()));
     let mut result = Ok(());
     while result.is_ok() && !shutdown.is_cancelled() {
-        result = node.run_term(&state, shutdown.child_token()).await;
+        result = node.run_term(&state, &shutdown).await;
     }
     tasks.shutdown().await;
     result
@@ -155,8 +155,9 @@ pub async fn run_validator(
 
 impl Node {
     /// Runs the newest known term, until the handover of a later one is durable, its engine must start again, or
-    /// `stop` is cancelled.
-    async fn run_term(&self, state: &StateDirectory, stop: CancellationToken) -> Result<(), ValidatorError> {
+    /// `shutdown` is cancelled.
+    async fn run_term(&self, state: &StateDirectory, shutdown: &CancellationToken) -> Result<(), ValidatorError> {
+        let stop = shutdown.child_token();
         let term = self.enter_term().await?;
         let membership = term.membership.clone();
         let key_share =
@@ -185,6 +186,10 @@ impl Node {
         let (engine_result, result) = tokio::join!(run_engine, finish_term);
         let update = match engine_result {
             // Release 0.2.0 may have stored blocks of both histories.
+            Err(EngineError::Storage(error)) if term.is_isolated() && error.kind() == io::ErrorKind::InvalidData => {
+                tracing::error!(%error, "waiting for the other validators to report a restart: otherwise remove state/");
+                shutdown.run_until_cancelled(self.poll_later_restart(&term)).await
+            }
             Err(error @ EngineError::Storage(_)) if term.predates_version_3 => {
                 Some(self.find_later_restart(&term).await.ok_or(error)?)
             }

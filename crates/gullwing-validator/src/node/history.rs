@@ -59,6 +59,15 @@ impl Node {
         std::future::pending().await
     }
 
+    pub(super) async fn poll_later_restart(&self, term: &Term) -> HistoryUpdate {
+        loop {
+            match self.find_later_restart(term).await {
+                Some(update) => return update,
+                None => sleep(PEER_POLL_INTERVAL).await,
+            }
+        }
+    }
+
     /// Asks each member once. A restart counts if more than f report it, or if this validator's own files confirm it.
     pub(super) async fn find_later_restart(&self, term: &Term) -> Option<HistoryUpdate> {
         let (members, own_time) = (&term.membership.members, self.get_restart_time().await);
@@ -71,11 +80,11 @@ impl Node {
             let Some(time) = response.filter(|time| *time > own_time) else { continue };
             times.push(time);
             let report_count = times.iter().filter(|other| **other == time).count();
-            // A restart raises the height to its time. Without a block, this validator has nothing to discard.
-            let has_no_block = self.service.ledger.read().await.height() == term.first_height;
+            // A restart raises the height to its time, so the watermark shows one that this validator has applied.
+            let follows_blocks = time > self.service.ledger.read().await.timestamp();
             if report_count > members.len() - term.membership.count_quorum()
                 || time == self.bootstrap_directory.directory().settings.restarted_at
-                || (has_no_block && Some(time.0) <= self.watermark.lock().get_record().get_known_height())
+                || (follows_blocks && Some(time.0) <= self.watermark.lock().get_record().get_known_height())
             {
                 return Some(HistoryUpdate::Superseded(time));
             }

@@ -425,11 +425,14 @@ async fn create_two_histories(lost_grant_count: u64) -> TestCommittee {
         committee.grant_unit(quorum, nonce).await;
     }
     committee.wait_for_field(ALL, "height", 3 * lost_grant_count).await;
+    let lost_height = committee.fetch_field(0, "height").await.unwrap();
     committee.stop_validators(ALL).await;
     committee.erase_states(quorum);
     quorum.iter().for_each(|&index| fs::remove_file(committee.get_path(index, "watermark")).unwrap());
     committee.start_validators(quorum);
     committee.wait_for_block(quorum).await;
+    // Without lost grants, the second history is the longer one.
+    committee.wait_for_field(quorum, "height", if lost_grant_count == 0 { lost_height } else { 0 }).await;
     committee.grant_unit(quorum, 0).await;
     // A validator that cannot save the handover exits, and stays on the chain.
     let mut votes = tokio::task::JoinSet::new();
@@ -555,5 +558,40 @@ async fn a_validator_with_an_abandoned_request_of_an_earlier_release_votes_once_
     fs::write(committee.get_path(0, "watermark"), "gullwing-watermark-v1 0 0").unwrap();
     committee.start_validators(ALL);
     committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_with_blocks_of_both_histories_waits_for_the_others() {
+    let mut committee = create_two_histories(0).await;
+    let paths = [0, 1].map(|index| committee.get_path(index, RESTART_TIME_PATH));
+    committee.start_validators(&[1]);
+    wait_until("the history is identified", async || paths[1].exists()).await;
+    fs::copy(&paths[1], &paths[0]).unwrap();
+    committee.start_validators(&[0]);
+    committee.stop_after_first_exit().await;
+    fs::remove_file(&paths[0]).unwrap();
+
+    committee.start_validators(&[0]);
+    sleep(Duration::from_secs(5)).await;
+    committee.start_validators(&[2, 3]);
+    committee.wait_for_block(&[0, 2, 3]).await;
+    committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn validators_that_downloaded_the_lost_history_follow_one_complete_copy() {
+    let mut committee = create_two_histories(0).await;
+    committee.erase_states(&[2, 3]);
+    for index in [2, 3] {
+        let watermark = format!("gullwing-watermark-v1 {} -", Host::default().clock.now().0);
+        fs::write(committee.get_path(index, "watermark"), watermark).unwrap();
+        let _ = fs::remove_file(committee.get_path(index, "network.directory"));
+    }
+    committee.start_validators(&[0, 2, 3]);
+    committee.wait_for_field(&[2, 3], "height", 1).await;
+    committee.start_validators(&[1]);
+    committee.wait_for_block(ALL).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
     committee.stop_validators(ALL).await;
 }
