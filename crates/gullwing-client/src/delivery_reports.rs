@@ -326,11 +326,13 @@ impl Client {
     ) -> Result<(), StoreError> {
         if mode == PollMode::Routine && self.count_due_reports()? == 0 && self.store().read(count_waiting_records)? == 0
         {
-            return self.record_complete_visit();
+            return if report.is_directory_overdue { Ok(()) } else { self.record_complete_visit() };
         }
         let (now, oldest_epoch) = (self.router().now(), self.get_oldest_retained_epoch());
         let events = self.store().write(|transaction| {
-            LAST_COMPLETE_POLL.put(transaction, &(), &now)?;
+            if !report.is_directory_overdue {
+                LAST_COMPLETE_POLL.put(transaction, &(), &now)?;
+            }
             let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();

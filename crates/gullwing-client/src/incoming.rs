@@ -307,13 +307,12 @@ pub(crate) fn is_message_delivered(transaction: &mut dyn Transaction, id: Messag
     DELIVERED_IDS.contains(transaction, &id)
 }
 
-/// Deletes the records of the epochs before `oldest_epoch`. Returns the partial messages among them that were not
-/// reported as missing before.
+/// Deletes the records of the epochs before `oldest_epoch`, except the partial messages.
 pub(crate) fn delete_expired_records(
     client: &Client,
     transaction: &mut dyn Transaction,
     oldest_epoch: Epoch,
-) -> Result<Vec<MissingMessage>, StoreError> {
+) -> Result<(), StoreError> {
     // The unblock reports a conflict from its pending proof.
     let mut blocked_contacts = CONTACTS.list_values(transaction)?;
     blocked_contacts.retain(|contact| contact.is_blocked);
@@ -326,7 +325,14 @@ pub(crate) fn delete_expired_records(
     CONFIRMATION_SOURCES
         .delete_matching(transaction, |_, source| calendar.get_epoch(source.received_at) + 1 < oldest_epoch)?;
     delete_expired_submissions(transaction, oldest_epoch)?;
-    erase_expired_seeds(transaction, oldest_epoch)?;
+    erase_expired_seeds(transaction, oldest_epoch)
+}
+
+/// Deletes the partial messages of the epochs before `oldest_epoch`, and returns those that were not reported before.
+pub(crate) fn take_expired_messages(
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<Vec<MissingMessage>, StoreError> {
     let mut messages = Vec::new();
     for (key @ PartialKey { sender_id, id, .. }, partial) in PARTIAL_MESSAGES.list(transaction)? {
         if partial.newest_epoch < oldest_epoch
@@ -337,7 +343,6 @@ pub(crate) fn delete_expired_records(
             messages.push(MissingMessage { id: Some(id), contact, epoch: Some(partial.newest_epoch) });
         }
     }
-    append_events(client, transaction, messages.iter().cloned().map(Event::Missing).collect())?;
     Ok(messages)
 }
 

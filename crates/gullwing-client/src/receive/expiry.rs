@@ -13,18 +13,21 @@ use crate::{Client, incoming};
 const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
 
 impl Client {
-    /// Reports each envelope that was still pending when its address expired, except for
-    /// `attributed_count` of them, which sequence numbers have just revealed with their senders.
-    pub(super) fn report_lost_envelopes(&self, attributed_count: usize) -> Result<Vec<MissingMessage>, StoreError> {
+    /// Reports each envelope and long message that was still pending when it expired. Only a complete poll shows that
+    /// no later seal of it is waiting.
+    pub(super) fn report_lost_envelopes(&self) -> Result<Vec<MissingMessage>, StoreError> {
         let oldest_epoch = self.get_oldest_certified_epoch();
-        if self.store().read(|transaction| superseded::list_lost_envelopes(transaction, oldest_epoch))?.is_empty() {
+        let has_reports = self.store().read(|transaction| {
+            let messages = incoming::PARTIAL_MESSAGES.list_values(transaction)?;
+            let seal_count = superseded::EXPIRED_SEALS.count(transaction)?;
+            Ok::<_, StoreError>(seal_count > 0 || messages.iter().any(|message| message.newest_epoch < oldest_epoch))
+        })?;
+        if !has_reports {
             return Ok(Vec::new());
         }
-        let messages = self.store().write(|transaction| {
-            let messages: Vec<_> = superseded::take_lost_envelopes(transaction, oldest_epoch)?
-                .into_iter()
-                .skip(attributed_count)
-                .collect();
+        let messages = self.store().erase(|transaction| {
+            let mut messages = superseded::take_lost_envelopes(transaction)?;
+            messages.extend(incoming::take_expired_messages(transaction, oldest_epoch)?);
             append_events(self, transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
         })?;
         messages.iter().for_each(|message| self.emit_event(|| Event::Missing(message.clone())));
@@ -38,17 +41,16 @@ impl Client {
     }
 
     /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.
-    /// Returns the long messages that expired incomplete.
-    pub(super) fn erase_expired_state(&self) -> Result<Vec<MissingMessage>, StoreError> {
+    pub(super) fn erase_expired_state(&self) -> Result<(), StoreError> {
         let oldest_epoch = self.get_oldest_certified_epoch();
         if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
             // This covers spent tokens, and an erasure that a crash interrupted.
             return match self.store().purge_deleted_records() {
-                Ok(()) | Err(StoreError::Busy) => Ok(Vec::new()),
+                Ok(()) | Err(StoreError::Busy) => Ok(()),
                 Err(error) => Err(error),
             };
         }
-        let missing_messages = self.store().erase(|transaction| {
+        self.store().erase(|transaction| {
             erase_expired_keys(transaction, oldest_epoch)?;
             inbox::delete_expired_records(transaction, oldest_epoch)?;
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
@@ -59,8 +61,6 @@ impl Client {
             redirection::REDIRECTIONS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
             OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
             incoming::delete_expired_records(self, transaction, oldest_epoch)
-        })?;
-        self.emit_events(missing_messages.iter().cloned().map(Event::Missing));
-        Ok(missing_messages)
+        })
     }
 }

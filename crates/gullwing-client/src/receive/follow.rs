@@ -214,9 +214,8 @@ impl Follower<'_> {
         interval: Duration,
     ) -> Result<bool, StoreError> {
         let client = self.client;
-        client.report_lost_envelopes(0)?;
         client.erase_expired_state()?;
-        let start_time = client.router().now();
+        let (start_time, started_at) = (client.router().now(), Instant::now());
         if let Some(Some(period)) = self.round_periods.lock().get_mut(&id) {
             period.end = period.start;
         }
@@ -236,8 +235,13 @@ impl Follower<'_> {
         }
         let period = (report.is_complete && !is_stale).then_some(start_time..start_time + interval);
         self.round_periods.lock().insert(id, period);
-        if self.find_complete_period()?.is_some() {
-            client.record_complete_visit()?;
+        if let Some(period) = self.find_complete_period()? {
+            if !client.may_have_unknown_holders(started_at)? {
+                client.record_complete_visit()?;
+            }
+            if period.end > start_time {
+                client.report_lost_envelopes()?;
+            }
         }
         Ok(is_stale || round.needs_retry())
     }

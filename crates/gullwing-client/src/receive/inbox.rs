@@ -275,8 +275,9 @@ pub(crate) fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Re
 }
 
 pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    // This reads `ENVELOPES`.
+    superseded::delete_expired_records(transaction, oldest_epoch)?;
     ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
     MANIFESTS.delete_matching(transaction, |(address, _), _| address.epoch < oldest_epoch)?;
-    withheld_parts::delete_expired_records(transaction, oldest_epoch)?;
-    superseded::delete_expired_records(transaction, oldest_epoch)
+    withheld_parts::delete_expired_records(transaction, oldest_epoch)
 }

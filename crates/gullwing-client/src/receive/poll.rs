@@ -232,9 +232,11 @@ impl Client {
                 self.complete_pending_retirements()?;
             }
         }
+        self.erase_expired_state()?;
+        if report.is_complete {
+            report.missing.extend(self.report_lost_envelopes()?);
+        }
         report.is_complete &= !is_narrow;
-        report.missing.extend(self.report_lost_envelopes(report.missing.len())?);
-        report.missing.extend(self.erase_expired_state()?);
         Ok((report, start_time))
     }
 
@@ -321,7 +323,7 @@ impl Client {
 
     /// Returns whether the directory was overdue at `started_at`, and a current one could list holders that no poll
     /// asks. The client cannot distinguish a partition from an outage of the validators.
-    fn may_have_unknown_holders(&self, started_at: Instant) -> Result<bool, StoreError> {
+    pub(super) fn may_have_unknown_holders(&self, started_at: Instant) -> Result<bool, StoreError> {
         Ok(self.was_directory_overdue(started_at)
             && load_plans(self, Purpose::Poll(PollMode::Full), |_| true)?.iter().any(Plan::may_have_unknown_holders))
     }

@@ -36,8 +36,10 @@ const NEXT_KEY_INDEXES: Table<MailboxId, (Epoch, u16)> = Table::new("next_tag_ke
 const OPENED_PARTS: Table<(MailboxId, SealTagKey, u16), (Epoch, BTreeSet<u16>)> = Table::new("opened_parts");
 /// The pending envelopes of each address, also after it is closed. Their number bounds the hashes for one delivery.
 const INCOMPLETE_SEALS: Table<AddressId, Vec<IncompleteSeal>> = Table::new("incomplete_seals");
-/// The incomplete seals that have been reported as missing.
+/// The incomplete seals that version 2 has reported as missing.
 const LOST_ENVELOPES: Table<EnvelopeId, Epoch> = Table::new("lost_envelopes");
+/// The incomplete seals of expired addresses, until a complete poll has searched for later seals of their messages.
+pub(super) const EXPIRED_SEALS: Table<EnvelopeId, (Epoch, TokenId, SealTag)> = Table::new("expired_seals");
 
 /// What recognizing and deleting an unopened envelope needs.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,6 +86,7 @@ pub(super) fn record_opened_part(
         return OPENED_PARTS.put(transaction, &parts_key, &(epoch, indexes)).map(|()| Vec::new());
     }
     OPENED_PARTS.delete(transaction, &parts_key)?;
+    EXPIRED_SEALS.delete_matching(transaction, |_, (_, token_id, tag)| key.matches_tag(token_id, tag))?;
     let mailbox_ids = BTreeSet::from_iter(former_ids.iter().copied().chain([mailbox_id]));
     for &mailbox_id in &mailbox_ids {
         let (newest_epoch, index) = NEXT_KEY_INDEXES.get(transaction, &mailbox_id)?.unwrap_or_default();
@@ -151,41 +154,21 @@ pub(super) fn list_incomplete_seals(transaction: &mut dyn Transaction) -> Result
     Ok(INCOMPLETE_SEALS.list_values(transaction)?.into_iter().flatten().collect())
 }
 
-/// Returns the unreported incomplete seals of the addresses that are older than `oldest_epoch`, except those whose
-/// envelope has been opened or whose message any mailbox has delivered.
-pub(super) fn list_lost_envelopes(
-    transaction: &mut dyn Transaction,
-    oldest_epoch: Epoch,
-) -> Result<Vec<(EnvelopeId, Epoch)>, StoreError> {
-    let mut envelopes = Vec::new();
-    for (address, seals) in INCOMPLETE_SEALS.list(transaction)? {
-        if address.epoch < oldest_epoch {
-            let mut keys = TAG_KEYS.list(transaction)?;
-            keys.retain(|((mailbox_id, _), _)| *mailbox_id != address.mailbox_id);
-            for seal in seals {
-                if !LOST_ENVELOPES.contains(transaction, &seal.envelope_id)?
-                    && !is_envelope_committed(transaction, seal.envelope_id)?
-                    && !keys.iter().any(|(_, (_, key))| seal.matches_key(key))
-                {
-                    envelopes.push((seal.envelope_id, address.epoch));
-                }
-            }
-        }
-    }
-    Ok(envelopes)
+/// Deletes the [`EXPIRED_SEALS`] whose message any mailbox has delivered.
+fn delete_delivered_seals(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let keys = if EXPIRED_SEALS.count(transaction)? == 0 { Vec::new() } else { TAG_KEYS.list_values(transaction)? };
+    EXPIRED_SEALS
+        .delete_matching(transaction, |_, (_, token_id, tag)| {
+            keys.iter().any(|(_, key)| key.matches_tag(token_id, tag))
+        })
+        .map(drop)
 }
 
-/// Marks the result of [`list_lost_envelopes`] as reported, and returns the reports.
-pub(super) fn take_lost_envelopes(
-    transaction: &mut dyn Transaction,
-    oldest_epoch: Epoch,
-) -> Result<Vec<MissingMessage>, StoreError> {
-    let mut messages = Vec::new();
-    for (envelope_id, epoch) in list_lost_envelopes(transaction, oldest_epoch)? {
-        LOST_ENVELOPES.put(transaction, &envelope_id, &epoch)?;
-        messages.push(MissingMessage { id: None, contact: None, epoch: Some(epoch) });
-    }
-    Ok(messages)
+/// Deletes all [`EXPIRED_SEALS`], and returns their reports.
+pub(super) fn take_lost_envelopes(transaction: &mut dyn Transaction) -> Result<Vec<MissingMessage>, StoreError> {
+    let seals = EXPIRED_SEALS.list_values(transaction)?.into_iter();
+    EXPIRED_SEALS.delete_matching(transaction, |_, _| true)?;
+    Ok(seals.map(|(epoch, ..)| MissingMessage { id: None, contact: None, epoch: Some(epoch) }).collect())
 }
 
 fn save_seals(
@@ -201,6 +184,15 @@ fn save_seals(
 }
 
 pub(super) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    for IncompleteSeal { address, envelope_id, token_id, tag, .. } in list_incomplete_seals(transaction)? {
+        if address.epoch < oldest_epoch
+            && !LOST_ENVELOPES.contains(transaction, &envelope_id)?
+            && !is_envelope_committed(transaction, envelope_id)?
+        {
+            EXPIRED_SEALS.put(transaction, &envelope_id, &(address.epoch, token_id, tag))?;
+        }
+    }
+    delete_delivered_seals(transaction)?;
     LOST_ENVELOPES.delete_matching(transaction, |_, epoch| *epoch < oldest_epoch)?;
     TAG_KEYS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
     NEXT_KEY_INDEXES.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_client::DeliveryState::{self, Confirmed, Expired, Unconfirmed};
-use gullwing_client::PollMode::Full;
+use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::{ClientError, ErrorKind, Event, MessageId, SendOptions, SendStatus};
 use tokio::time::{Instant, sleep};
 
@@ -108,6 +108,36 @@ async fn only_the_output_markers_of_retained_events_are_kept() {
     bob.delete_message(id).unwrap();
     assert_eq!(bob.list_retained_events(directory.path()).unwrap().len(), 1);
     assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_records_no_complete_poll_while_the_directory_is_overdue() {
+    let (network, _alice, bob) = create_conversation();
+    sleep(Duration::from_mins(3)).await;
+    assert!(bob.run_poll(Full).await.is_directory_overdue);
+    bob.run_poll(Routine).await;
+    tokio::time::timeout(TIMEOUT, bob.follow()).await.unwrap_err();
+    assert_eq!(bob.get_status().unwrap().last_complete_poll, None);
+    network.publish_directory(&[]);
+    assert!(bob.run_poll(Full).await.is_complete && bob.get_status().unwrap().last_complete_poll.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_of_a_follower_stays_current_on_a_working_network() {
+    let (network, _alice, bob) = create_conversation();
+    let check_status = async {
+        for index in 0..240 {
+            sleep(Duration::from_secs(30)).await;
+            network.publish_directory(&[]);
+            let age =
+                network.get_time().saturating_duration_since(bob.get_status().unwrap().last_complete_poll.unwrap());
+            assert!(age < Duration::from_mins(10), "index={index}, age={age:?}");
+        }
+    };
+    tokio::select! {
+        result = bob.follow() => panic!("the follower ended: {result:?}"),
+        () = check_status => {}
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 use std::mem::{replace, take};
 
+use gullwing_client::Event;
 use gullwing_client::PollMode::{self, Full, Immediate, Routine};
 use gullwing_client::store::AccessMode;
 use gullwing_protocol::fragment::sign_manifest;
@@ -9,9 +10,10 @@ use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_me
 use itertools::{Itertools as _, iproduct};
 use tokio::time::sleep;
 
+use crate::delivery::lose_text;
 use crate::identity::store_part;
 use crate::moves::flush_outbox;
-use crate::network::{DAY, TOKEN_SIGNER, TestNetwork};
+use crate::network::{DAY, HOUR, TOKEN_SIGNER, TestNetwork};
 use crate::receive::assert_acknowledged;
 use crate::user::{User, create_conversation, create_mutual_contacts};
 
@@ -145,6 +147,69 @@ async fn deletes_an_abandoned_seal_only_in_the_mailbox_from_which_its_sender_was
         let expected = if is_moved_sender { (0, 0, 0) } else { (0, 1, 2) };
         assert_eq!(poll_and_count(&network, &bob).await, expected, "is_seal_first={is_seal_first}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_seal_or_part_is_missing_only_if_no_later_seal_waits() {
+    for (is_resealed, is_long, is_follower) in iproduct!([true, false], [false, true], [true, false]) {
+        let (network, alice, bob) = create_mutual_contacts();
+        let parts = build_parts(&network, 1, if is_long { 2 } else { 1 });
+        store_part(&network, &alice, &bob, "default", &parts[0], if is_long { 5 } else { 2 });
+        assert_eq!(bob.run_poll(Full).await.pending.len(), 1);
+        skip_days(&network, &bob, 5).await;
+        for part in parts.iter().filter(|_| is_resealed) {
+            store_part(&network, &alice, &bob, "default", part, 5);
+        }
+        skip_days(&network, &bob, 4).await;
+        let events = bob.record_events();
+        let holders = Vec::from_iter(
+            network
+                .lock()
+                .nodes
+                .fragments
+                .iter()
+                .filter(|(_, fragments)| !fragments.is_empty())
+                .map(|(relay, _)| *relay),
+        );
+        network.set_silent_relays(&holders);
+        bob.run_poll(Immediate).await;
+        network.set_silent_relays(&[]);
+        if is_follower {
+            tokio::time::timeout(HOUR, bob.follow()).await.unwrap_err();
+        } else {
+            bob.run_poll(Immediate).await;
+        }
+        let missing_count = events.try_iter().filter(|event| matches!(event, Event::Missing(_))).count();
+        assert_eq!(
+            (bob.list_received_texts().len(), missing_count),
+            if is_resealed { (1, 0) } else { (0, 1) },
+            "is_long={is_long}, is_follower={is_follower}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_reports_an_expired_seal() {
+    let (network, alice, bob) = create_conversation();
+    store_part(&network, &alice, &bob, "default", &build_parts(&network, 1, 1)[0], 2);
+    bob.run_poll(Full).await;
+    skip_days(&network, &bob, 9).await;
+    let events = bob.record_events();
+    tokio::time::timeout(HOUR / 3, bob.follow()).await.unwrap_err();
+    assert_eq!(events.try_iter().filter(|event| matches!(event, Event::Missing(_))).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_hides_no_expired_seal_of_another_sender() {
+    let (network, alice, bob) = create_mutual_contacts();
+    store_part(&network, &User::new(&network, 3), &bob, "default", &build_parts(&network, 1, 1)[0], 2);
+    bob.run_poll(Full).await;
+    skip_days(&network, &bob, 5).await;
+    lose_text(&network, &alice, "lost").await;
+    alice.save_text("bob", "next").await;
+    skip_days(&network, &bob, 4).await;
+    let messages = bob.run_poll(Immediate).await.missing;
+    assert_eq!(Vec::from_iter(messages.iter().map(|message| message.contact.as_deref())), [Some("alice"), None]);
 }
 
 #[tokio::test(start_paused = true)]
