@@ -37,7 +37,7 @@ use crate::event_log::{append_events, delete_contact_events};
 use crate::history::delete_contact_history;
 use crate::incoming::delete_partial_messages;
 use crate::lists::replace_list_member;
-use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, find_mailbox_in_use};
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, SUCCESSORS, find_mailbox_in_use};
 use crate::names::parse_name;
 use crate::outbox::{SUSPENDED_NOTICES, resume_notices, withdraw_contact_messages};
 use crate::store::{StoreError, Table, Transaction};
@@ -144,7 +144,12 @@ impl Client {
                 (None, Some(stranger)) => stranger,
                 (None, None) => ContactRecord::create(transaction, *link, local_mailbox)?,
             };
-            if mailbox.is_some() {
+            // The successor of the contact's retired mailbox is announced, and needs no endpoint of its own.
+            let selects_mailbox = mailbox.is_some()
+                && (contact.is_blocked
+                    || !MAILBOXES.contains(transaction, &contact.get_reply_mailbox())?
+                    || SUCCESSORS.get(transaction, &contact.get_reply_mailbox())? != Some(local_mailbox));
+            if selects_mailbox {
                 // A mailbox that the contact got only by default must not notify it of its retirement.
                 if let [endpoint] = contact.endpoints.as_mut_slice()
                     && endpoint.count_moves() == 0
@@ -163,7 +168,7 @@ impl Client {
                 contact.report_change(ContactChangeReason::Moved, *link, &mut events);
                 contact.save(transaction)?;
             }
-            if mailbox.is_none() {
+            if !selects_mailbox {
                 self.move_unblocked_contact(transaction, &mut contact)?;
             }
             apply_related_proofs(transaction, &contact, &mut events)?;
@@ -256,8 +261,15 @@ pub(crate) fn build_contacts(
 ) -> Result<Vec<Contact>, StoreError> {
     let build_contact = |record: ContactRecord| {
         let mailbox = MAILBOXES.get(transaction, &record.get_reply_mailbox())?;
-        let has_unacknowledged_move = mailbox.as_ref().is_none_or(|mailbox| mailbox.last_epoch.is_some())
-            || record.endpoints.iter().any(|endpoint| endpoint.acknowledged_index < endpoint.count_moves());
+        // Only an envelope to the reply endpoint gives it an advertised key.
+        let (is_link_known, mut has_unacknowledged_move) =
+            (record.get_reply_endpoint().advertised_key.is_some(), false);
+        for endpoint in &record.endpoints {
+            let id = endpoint.get_mailbox();
+            has_unacknowledged_move |= endpoint.acknowledged_index < endpoint.count_moves()
+                || ((id == record.get_reply_mailbox() || !is_link_known)
+                    && MAILBOXES.get(transaction, &id)?.is_none_or(|mailbox| mailbox.last_epoch.is_some()));
+        }
         let mailbox = mailbox.map(|mailbox| mailbox.name).unwrap_or_default();
         let ContactRecord { name, link, is_blocked, claimant_ids, .. } = record;
         let has_conflict = !claimant_ids.is_empty();

@@ -177,6 +177,7 @@ fn migrate_contacts(transaction: &mut dyn Transaction) -> Result<(), StoreError>
                 move_count: 0,
                 last_sequence: 0,
                 last_id: None,
+                notice_predecessor: None,
                 epoch: Epoch(0),
                 announced_at: Timestamp(u64::MAX),
                 version_1_time: (contact.moved_from == Some(mailbox_id)).then_some(contact.moved_at),

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::message::{ConversationHeader, MessageId, MessageReference};
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessageReference};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
@@ -63,6 +63,27 @@ pub(super) struct UnattributedMessage {
 }
 
 impl Departure {
+    pub(super) fn precedes_notice(&self, sequence: u32) -> bool {
+        self.notice_predecessor.is_some_and(|last| (1..=last.sequence).contains(&sequence))
+    }
+
+    /// Like [`Self::vouches_for`], for a `reference` between `last_sequence` and `notice_predecessor`.
+    pub(super) fn is_in_notice_chain(
+        &self,
+        transaction: &mut dyn Transaction,
+        conversation: &Conversation,
+        reference: MessageReference,
+    ) -> Result<bool, StoreError> {
+        let Some(last) = self.notice_predecessor.filter(|_| reference.sequence > self.last_sequence) else {
+            return Ok(false);
+        };
+        Self { last_sequence: last.sequence, last_id: Some(last.id), ..*self }.vouches_for(
+            transaction,
+            conversation,
+            reference,
+        )
+    }
+
     /// Returns whether the received messages form a chain from this departure's last message back to `reference`.
     pub(super) fn vouches_for(
         &self,
@@ -118,6 +139,10 @@ impl UnattributedMessage {
             return Ok(None);
         };
         let conversation = Conversation::load(transaction, contact.get_conversation_id_at(self.mailbox_id))?;
+        let reference = MessageReference { sequence, id: self.id };
+        if sequence > departure.last_sequence && departure.precedes_notice(sequence) {
+            return Ok(departure.is_in_notice_chain(transaction, &conversation, reference)?.then_some(true));
+        }
         if !(1..=departure.last_sequence).contains(&sequence) {
             return Ok(Some(false));
         }
@@ -127,7 +152,6 @@ impl UnattributedMessage {
         let fills_gap = !conversation.has_received_sequence(transaction, sequence)?
             && (named_ids.contains(&self.id)
                 || (named_ids.is_empty() && !conversation.may_be_untracked(transaction, sequence)?));
-        let reference = MessageReference { sequence, id: self.id };
         let fills_gap = fills_gap && !departure.excludes_message(transaction, conversation.id, reference)?;
         Ok((fills_gap || departure.vouches_for(transaction, &conversation, reference)?).then_some(true))
     }
@@ -227,6 +251,9 @@ impl<'a> Arrival<'a> {
                 move_count: header.map_or(0, |header| header.move_count),
                 last_sequence: header.and_then(|header| header.previous).map_or(0, |previous| previous.sequence),
                 last_id: header.and_then(|header| header.previous).map(|previous| previous.id),
+                notice_predecessor: header
+                    .and_then(|header| header.previous)
+                    .filter(|_| self.envelope.part.kind == MessageKind::Control),
                 epoch: self.epoch,
                 announced_at: self.written_at,
                 version_1_time: None,
@@ -368,7 +395,10 @@ impl<'a> Arrival<'a> {
         for id in former_ids.iter().rev() {
             if let Some((contact, mut former)) = find_former_owner(transaction, *id)?
                 && !former.unattributed_messages.is_empty()
-                && former.departures.iter().any(|departure| sequence <= departure.last_sequence)
+                && former
+                    .departures
+                    .iter()
+                    .any(|departure| sequence <= departure.last_sequence || departure.precedes_notice(sequence))
             {
                 attribute_outstanding_messages(transaction, contact, &mut former)?;
                 FORMER_MAILBOXES.put(transaction, id, &former)?;

@@ -2,13 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{MessageId, MessageReference};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
 use super::attribution::{UnattributedMessage, attribute_outstanding_messages};
 use super::move_order::{MOVE_ORIGINS, order_moves};
-use super::recent_messages::reattribute_later_messages;
+use super::recent_messages::{list_stranger_messages, reattribute_later_messages};
 use super::{BLOCKED_MAILBOXES, CONTACTS, ContactId, ContactRecord, REPORTED_CLAIMS, find_owner, list_contacts_at};
 use crate::event::{ContactChange, ContactChangeReason, Event};
 use crate::mailboxes::{MAILBOXES, MailboxId};
@@ -49,6 +49,9 @@ pub(crate) struct Departure {
     pub last_sequence: u32,
     /// Its id, unless a released version stored the move.
     pub last_id: Option<MessageId>,
+    /// The last message according to the earliest notice. Version 2 also put a proof in a message that was pending at
+    /// the move, which makes `last_sequence` too low.
+    pub notice_predecessor: Option<MessageReference>,
     pub epoch: Epoch,
     /// When the earliest proof was written. The maximum if a released version stored the move.
     pub announced_at: Timestamp,
@@ -68,6 +71,11 @@ impl Departure {
             if other.last_sequence < self.last_sequence {
                 (self.last_sequence, self.last_id) = (other.last_sequence, other.last_id);
             }
+            self.notice_predecessor = self
+                .notice_predecessor
+                .into_iter()
+                .chain(other.notice_predecessor)
+                .min_by_key(|message| message.sequence);
             self.announced_at = self.announced_at.min(other.announced_at);
             self.epoch = self.epoch.min(other.epoch);
             self.version_1_time = self.version_1_time.map(|time| time.max(other.announced_at));
@@ -583,6 +591,14 @@ impl MoveProof {
         }
         if former.departures != known_departures {
             contact.record_move_origin(transaction, self.departure.local_mailbox, false)?;
+            if former
+                .departures
+                .iter()
+                .any(|departure| departure.precedes_notice(departure.last_sequence.saturating_add(1)))
+            {
+                let messages = list_stranger_messages(transaction, source_id, &former)?;
+                former.unattributed_messages.extend(messages);
+            }
             attribute_outstanding_messages(transaction, contact, &mut former)?;
             FORMER_MAILBOXES.put(transaction, &source_id, &former)?;
             reattribute_later_messages(transaction, source_id)?;

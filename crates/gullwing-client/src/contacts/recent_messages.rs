@@ -92,6 +92,9 @@ pub(super) fn reattribute_later_messages(
         let conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
         for departure in departures.into_iter().flatten() {
             let reference = MessageReference { sequence, id };
+            if departure.is_in_notice_chain(transaction, &conversation, reference)? {
+                continue;
+            }
             follows_move |= sequence > departure.last_sequence
                 || ((reuses_sequence
                     || sequence == departure.last_sequence

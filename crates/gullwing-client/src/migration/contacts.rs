@@ -69,6 +69,7 @@ impl DepartureV2 {
             move_count: self.move_count,
             last_sequence,
             last_id: None,
+            notice_predecessor: None,
             epoch: self.epoch,
             announced_at: Timestamp(u64::MAX),
             version_1_time: None,
@@ -99,6 +100,10 @@ pub(super) fn migrate_contact_tables(transaction: &mut dyn Transaction, calendar
             if Conversation::exists(transaction, ConversationId { contact_id: contact.id, first_mailbox })? {
                 contact.get_or_insert_endpoint(first_mailbox);
             }
+        }
+        // Any stored message may have been written before the move.
+        for endpoint in contact.endpoints.iter_mut().filter(|endpoint| endpoint.count_moves() > 0) {
+            endpoint.move_sequence = Conversation::load(transaction, endpoint.conversation_id)?.sent.highest_sequence;
         }
         contact.select_mailbox(reply_mailbox);
         contact.save(transaction)?;

@@ -101,7 +101,17 @@ fn find_queued_message(
             return Ok(None);
         }
     }
-    Ok(CONTACTS.get(transaction, &record.contact_id())?.map(|contact| (record, contact)))
+    let Some(contact) = CONTACTS.get(transaction, &record.contact_id())? else { return Ok(None) };
+    let (sender, recipient) = match record.payload {
+        Payload::Control { sender, .. } => (sender, contact.link.keys),
+        Payload::Answer { sender, claimant, .. } => (sender, claimant),
+        _ => return Ok(Some((record, contact))),
+    };
+    // Without its key a notice would stay pending, and prevent the retirement of the mailbox that it leaves.
+    let endpoint = contact.get_conversation_endpoint(record.position.conversation_id);
+    let has_key = MAILBOX_SECRETS.contains(transaction, &sender)?
+        || endpoint.find_sender_key(transaction, sender, &recipient)?.is_some();
+    Ok(has_key.then_some((record, contact)))
 }
 
 /// Returns the result of the message `id`, which another call has saved or withdrawn, and removes an obsolete repeat.

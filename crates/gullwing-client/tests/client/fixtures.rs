@@ -11,16 +11,20 @@ use gullwing_client::store::{SqliteStore, Store, Transaction};
 use gullwing_client::{Client, ClientOptions, ContactLink};
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_protocol::key_chain::AdvertisedKey;
-use gullwing_protocol::message::{ConversationHeader, MessageKind, MessagePart, MessageSeed, split_message};
+use gullwing_protocol::message::{
+    ConversationHeader, MessageKind, MessagePart, MessageReference, MessageSeed, split_message,
+};
 use gullwing_protocol::time::Timestamp;
+use itertools::Itertools as _;
 
 use crate::contacts::list_changes;
+use crate::conversation_logs::deliver_backlog;
 use crate::identity::{read_stored_keys, store_part_from};
-use crate::moves::get_contact;
+use crate::moves::{find_sender, get_contact, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::store::{PASSPHRASE, create_client, restore_backup};
-use crate::user::User;
+use crate::user::{User, create_mutual_contacts};
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
@@ -230,5 +234,32 @@ async fn a_later_version_1_move_of_a_thief_is_a_conflict_in_either_order() {
         let (contact, changes) = (get_contact(&bob, "alice"), list_changes(&events));
         assert!(contact.has_conflict, "no conflict: is_thief_opened_last={is_thief_opened_last}, changes={changes:?}");
         assert_eq!(contact.link, link);
+    }
+}
+
+/// Version 2 gave a move count to a message that was pending at the move, so its predecessor is not the last one.
+#[tokio::test(start_paused = true)]
+async fn a_version_2_notice_vouches_for_the_successors_of_a_message_that_was_pending_at_the_move() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.create_mailbox("new").unwrap();
+    let (secrets, coding) = (read_stored_keys(&bob), network.genesis.parameters.coding);
+    let envelopes = [("first", 1, 0, 1), ("second", 2, 1, 0), ("third", 3, 2, 0), ("", 0, 3, 1), ("thief", 2, 1, 0)];
+    for (seed, (text, sequence, previous_sequence, move_count)) in (1..).zip(envelopes) {
+        let kind = if sequence == 0 { MessageKind::Control } else { MessageKind::Content };
+        let mut part = split_message(MessageSeed([seed; 16]), kind, network.get_time(), text.as_bytes(), coding)
+            .unwrap()
+            .remove(0);
+        let id = MessageSeed([previous_sequence; 16]).derive_id();
+        let previous = (previous_sequence > 0).then_some(MessageReference { sequence: previous_sequence.into(), id });
+        part.header = Some(ConversationHeader { sequence, previous, move_count, ..ConversationHeader::default() });
+        let senders = (&secrets[usize::from(move_count)].0, (move_count > 0).then_some(&secrets[0].0));
+        store_part_from(&network, senders, &alice, "default", &part, 5);
+    }
+    let envelopes = take_envelopes(&network);
+    for order in (0..envelopes.len()).permutations(envelopes.len()) {
+        let alice = alice.copy_identity(3);
+        deliver_backlog(&network, &alice, &Vec::from_iter(order.iter().map(|index| envelopes[*index].clone()))).await;
+        let has_name = ["first", "second", "third", "thief"].map(|text| find_sender(&alice, text).unwrap() == "bob");
+        assert_eq!(has_name, [true, true, true, false], "order={order:?}");
     }
 }

@@ -1134,3 +1134,38 @@ async fn the_outbox_waits_for_a_notice_whose_holders_refuse_fetches() {
     }
     assert!(receive_message(&bob).await.mailbox == "new", "the outbox overtook the notice");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_is_added_to_a_mailbox_after_a_retirement_is_moved_or_marked() {
+    for mailbox in ["new", "other"] {
+        let (_network, alice, bob) = create_mutual_contacts();
+        bob.remove_contact("alice").unwrap();
+        alice.save_text("bob", "hello").await;
+        bob.run_poll(Full).await;
+        let link = retire_mailbox(&bob, "default", "new").await;
+        bob.create_mailbox("other").unwrap();
+        bob.add_contact_to_mailbox("alice", &alice.get_link(None).unwrap(), Some(mailbox)).unwrap();
+        assert!(get_contact(&bob, "alice").has_unacknowledged_move, "mailbox={mailbox}");
+        flush_outbox(&bob).await;
+        alice.run_poll(Full).await;
+        assert_eq!(get_contact(&alice, "bob").link == link, mailbox == "new");
+        alice.add_contact("bob", &bob.get_link(Some(mailbox)).unwrap()).unwrap();
+        alice.save_text("bob", "has the link").await;
+        bob.run_poll(Full).await;
+        assert!(!get_contact(&bob, "alice").has_unacknowledged_move, "mailbox={mailbox}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_leaves_the_outbox_if_the_mailbox_that_it_announces_is_erased() {
+    let (network, _alice, bob) = create_mutual_contacts();
+    bob.create_mailbox("separate").unwrap();
+    bob.move_contact("alice", "separate").unwrap();
+    bob.block_contact("alice").unwrap();
+    bob.retire_mailbox("separate", None, Retirement::Immediate).unwrap();
+    bob.run_poll(Full).await;
+    skip_retention(&network, &bob).await;
+    bob.unblock_contact("alice").unwrap();
+    bob.retry_outbox(TIMEOUT).await.unwrap();
+    assert_eq!(bob.list_outbox().unwrap(), []);
+}
