@@ -7,3 +7,7 @@
 - **Cost:** If more than f validators have such a request, even a complete copy needs another `restart-ledger`. Meanwhile `watermark` in `/status` and that
   command's `lost_block_count` are null.
 - **Tests:** `reports_lost_blocks_after_a_restart_request_of_an_earlier_release_lapses`, `a_validator_with_an_abandoned_request_of_an_earlier_release_votes_once_the_others_continue`.
+
+**Open.** Until then such a validator counts as down, so a bare quorum that includes it needs another validator or another `restart-ledger`. Letting it vote is
+the bug above. A vote on the word of f + 1 peers with known watermarks was not tried: one of them could lie and cause the fork.
+`a_bare_quorum_resumes_despite_an_abandoned_request_of_an_earlier_release` is expected to fail.

@@ -13,6 +13,9 @@
 - **Tests:** `pays_a_relay_again_after_the_loss_of_the_blocks_that_paid_it` compares every holding for each pair of backup and lost state, and after a second restart.
   It replaces a test of that name that started a new ledger without a restart block. `a_restart_uses_the_credits_of_the_only_validator_that_has_the_newest` runs four validators.
 
+A model review found that the treasury paid a bond that lost blocks had paid with a returned one. The restart now returns bonds first.
+Test: `a_restart_pays_a_bond_with_the_one_that_lost_blocks_returned`.
+
 ## Open: a restart without credits
 
 If the blocks were lost under 0.2.0, or every `credits` file is lost with them, no file has the receipts or a certificate of the payment. An honest relay then has

@@ -54,13 +54,18 @@ impl State {
             entries.for_each(|entry| entry.updated_at = self.timestamp);
         }
         directory.prune_history();
-        for (id, credit) in self.registry.remove_retired_relays(&directory) {
+        self.return_bonds(&directory, parameters);
+        directory
+    }
+
+    /// Removes the relays that retired before the history of `directory`.
+    pub(super) fn return_bonds(&mut self, directory: &Directory, parameters: &Parameters) {
+        for (id, credit) in self.registry.remove_retired_relays(directory) {
             self.accounts.add_units(credit.operator, parameters.relay_bond);
             if self.rules >= Rules::V3 {
                 self.removed_relays.insert(id, credit);
             }
         }
-        directory
     }
 
     /// Returns the relays whose last address change or report of stranded fragments is newer than their entry.

@@ -85,6 +85,11 @@ impl Registration {
         RelayCredit { operator: self.operator, settled_credit: self.settled_credit, retired_at: self.retired_at }
     }
 
+    pub(crate) fn import_credit(&mut self, credit: &RelayCredit) {
+        self.settled_credit = self.settled_credit.max(credit.settled_credit);
+        self.retired_at = credit.retired_at.or(self.retired_at);
+    }
+
     pub(crate) fn record_settled_claim(&mut self, claim: ClaimReport, credit: u64) {
         self.settled_credit = self.settled_credit.saturating_add(credit);
         if self.settled_claims.len() == SETTLED_CLAIM_HISTORY_LENGTH {

@@ -50,6 +50,9 @@ impl State {
                 let amount = self.collect_units(credit.settled_credit.saturating_sub(paid_credit));
                 self.accounts.add_units(credit.operator, amount);
             }
+            if let Some(relay) = self.registry.relays.get_mut(id) {
+                relay.import_credit(credit);
+            }
         }
     }
 
@@ -70,8 +73,7 @@ impl State {
     pub(crate) fn import_credits(&mut self, credits: &CertifiedCredits) {
         for (id, credit) in &credits.report.relays {
             if let Some(relay) = self.registry.relays.get_mut(id) {
-                relay.settled_credit = relay.settled_credit.max(credit.settled_credit);
-                relay.retired_at = credit.retired_at.or(relay.retired_at);
+                relay.import_credit(credit);
             } else if credit.retired_at.is_some() && self.registry.removed_ids.insert(*id) {
                 self.removed_relays.insert(*id, *credit);
             }
@@ -81,6 +83,8 @@ impl State {
     /// Adopts the relays of a `directory` that a lost block published. Removes each relay from it whose bond
     /// [`Self::withdraw_units`] cannot pay.
     pub(crate) fn import_relays(&mut self, directory: &mut Directory, parameters: &Parameters) {
+        // A returned bond may have paid for another relay.
+        self.return_bonds(directory, parameters);
         directory.relays.retain(|relay| {
             self.registry.relays.contains_key(&relay.node.id)
                 || self.withdraw_units(relay.operator, parameters.relay_bond)

@@ -386,3 +386,17 @@ fn an_operator_that_joined_in_lost_blocks_can_get_a_relay_limit() {
     network
         .approve_decision(Decision::SetRelayLimit { operator: Party::Operator(30).derive_account(), relay_count: 0 });
 }
+
+#[test]
+fn a_restart_pays_a_bond_with_the_one_that_lost_blocks_returned() {
+    let (mut network, relay, operator) = (Network::new(build_plan(25)), Party::Relay(30), Party::Operator(0));
+    let mut lost = network.clone();
+    lost.apply_action(operator, Action::RetireRelay { relay: Party::Relay(0).derive_id() }).unwrap();
+    (0..25 * 8).for_each(|_| lost.advance_time(EPOCH / 8));
+    lost.apply_action(operator, lost.build_registration(relay, operator)).unwrap();
+    lost.attest_relays(0..4, &[(relay.derive_id(), true)]);
+    lost.publish_beacons();
+    lost.advance_time(MINUTE);
+    network.restart_after_loss(&lost);
+    assert_eq!((network.query_relay(relay).state, network.sum_balances([operator])), (RelayState::Active, 0));
+}

@@ -595,3 +595,18 @@ async fn validators_that_downloaded_the_lost_history_follow_one_complete_copy() 
     assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
     committee.stop_validators(ALL).await;
 }
+
+/// A known issue: that validator cannot tell whether it has lost blocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the ledger needed another restart")]
+async fn a_bare_quorum_resumes_despite_an_abandoned_request_of_an_earlier_release() {
+    let (mut committee, quorum) = (TestCommittee::new().await, &ALL[..3]);
+    fs::write(committee.get_path(0, "watermark"), "gullwing-watermark-v1 0 0").unwrap();
+    committee.start_validators(quorum);
+    let height = committee.wait_for_common_height(quorum, 0).await;
+    let result = tokio::time::timeout(Duration::from_secs(15), committee.wait_for_block(quorum)).await;
+    committee.request_restart(quorum, height).await;
+    committee.wait_for_block(quorum).await;
+    committee.stop_validators(quorum).await;
+    assert!(result.is_ok(), "the ledger needed another restart");
+}
