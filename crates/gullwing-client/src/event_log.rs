@@ -21,6 +21,9 @@ const ENTRIES: Table<u64, Entry> = Table::new("event_log");
 const UNLOGGED_DELIVERIES: Table<MessageId, ()> = Table::new("unlogged_deliveries");
 /// The cursor of the newest entry. Absent until [`Client::open_event_log`], so that other clients write no log.
 pub(crate) const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
+/// The cursors of each sent message's save events, up to [`INDEXED_CURSOR`]. Only deletions maintain it.
+const SAVE_CURSORS: Table<MessageId, Vec<u64>> = Table::new("save_cursors");
+const INDEXED_CURSOR: Table<(), u64> = Table::new("indexed_cursor");
 
 /// The number of entries that are kept, at about 350 bytes each.
 const MAX_ENTRY_COUNT: u64 = 100_000;
@@ -164,16 +167,27 @@ pub(crate) fn delete_save_events(
     transaction: &mut dyn Transaction,
     ids: &BTreeSet<MessageId>,
 ) -> Result<(), StoreError> {
-    ENTRIES.delete_matching(transaction, |_, entry| matches!(entry, Entry::Saved(id, _) if ids.contains(id)))?;
-    for (cursor, entry) in ENTRIES.list(transaction)? {
-        if let Entry::Saved(id, relays) = entry
-            && !relays.is_empty()
-            && !OUTGOING_STATES.contains(transaction, &id)?
-        {
+    let Some(last_cursor) = LAST_CURSOR.get(transaction, &())? else { return Ok(()) };
+    let indexed_cursor = INDEXED_CURSOR.get(transaction, &())?.unwrap_or(0);
+    for cursor in indexed_cursor.max(last_cursor.saturating_sub(MAX_ENTRY_COUNT)) + 1..=last_cursor {
+        let Some(Entry::Saved(id, _)) = ENTRIES.get(transaction, &cursor)? else { continue };
+        if ids.contains(&id) {
+            ENTRIES.delete(transaction, &cursor)?;
+        } else if OUTGOING_STATES.contains(transaction, &id)? {
+            let mut cursors = SAVE_CURSORS.get(transaction, &id)?.unwrap_or_default();
+            cursors.push(cursor);
+            SAVE_CURSORS.put(transaction, &id, &cursors)?;
+        } else {
             ENTRIES.put(transaction, &cursor, &Entry::Saved(id, Vec::new()))?;
         }
     }
-    Ok(())
+    for id in ids {
+        for cursor in SAVE_CURSORS.get(transaction, id)?.unwrap_or_default() {
+            ENTRIES.delete(transaction, &cursor)?;
+        }
+        SAVE_CURSORS.delete(transaction, id)?;
+    }
+    INDEXED_CURSOR.put(transaction, &(), &last_cursor)
 }
 
 impl Client {

@@ -192,7 +192,7 @@ fn erase_send_records(
     ids: BTreeSet<MessageId>,
 ) -> Result<(), StoreError> {
     delete_save_events(transaction, &ids)?;
-    erase_request_hashes(transaction, client.router().get_current_epoch())
+    erase_request_hashes(transaction, &ids, client.router().get_current_epoch())
 }
 
 pub(crate) fn list_contact_records(

@@ -1,5 +1,6 @@
 //! The calls with which a user's messages enter the outbox.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -339,11 +340,15 @@ pub(crate) fn delete_expired_submissions(
     Ok(())
 }
 
-/// Erases the hash of each submission whose messages are all deleted. Its key lasts as if it were from `epoch`,
+/// Erases the hash of each submission whose last message is in `deleted_ids`. Its key lasts as if it were from `epoch`,
 /// because the epochs of its saves are deleted too.
-pub(crate) fn erase_request_hashes(transaction: &mut dyn Transaction, epoch: Epoch) -> Result<(), StoreError> {
+pub(crate) fn erase_request_hashes(
+    transaction: &mut dyn Transaction,
+    deleted_ids: &BTreeSet<MessageId>,
+    epoch: Epoch,
+) -> Result<(), StoreError> {
     for (key, submission) in IDEMPOTENCY_KEYS.list(transaction)? {
-        let mut needs_erasure = submission.request_hash != ERASED_REQUEST_HASH;
+        let mut needs_erasure = submission.ids.iter().any(|id| deleted_ids.contains(id));
         for id in &submission.ids {
             needs_erasure = needs_erasure && !OUTGOING_STATES.contains(transaction, id)?;
         }

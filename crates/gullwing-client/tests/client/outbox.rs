@@ -203,6 +203,24 @@ async fn an_idempotency_key_lasts_as_long_as_its_message() {
     assert_eq!(send_text(TIMEOUT).await, id);
 }
 
+/// An unreadable entry fails any deletion that scans the whole log, which would hold the write lock for a second.
+#[tokio::test(start_paused = true)]
+async fn a_deletion_reads_only_the_events_since_the_previous_one() {
+    let (_network, alice, _bob) = create_conversation();
+    alice.open_event_log().unwrap();
+    for _ in 0..3 {
+        alice.save_text("bob", "text").await;
+    }
+    let ids = Vec::from_iter(alice.list_history(None).unwrap().iter().map(|message| message.id));
+    alice.delete_message(ids[1]).unwrap();
+    alice.store.write(|transaction| transaction.put_record("event_log", &1u64.to_le_bytes(), &[])).unwrap();
+    alice.mint_tokens(1);
+    alice.resend_message(ids[2], TIMEOUT).await.unwrap();
+    assert_eq!(alice.read_event_log(Some(1), 10).unwrap().events.len(), 2);
+    alice.delete_message(ids[2]).unwrap();
+    assert_eq!(alice.read_event_log(Some(1), 10).unwrap().events, []);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_deleted_message_leaves_no_hash_of_its_text_and_no_relays() {
     let (_network, alice, _bob) = create_conversation();
