@@ -878,6 +878,12 @@ async fn a_reply_confirms_a_backup_with_40_forgotten_and_40_lost_successors() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reply left wrong states")]
+async fn a_reply_confirms_a_backup_with_80_forgotten_and_80_lost_successors() {
+    check_fork_below_gap(80, 80, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn requested_prefixes_confirm_a_backup_whose_end_no_other_prefix_reaches() {
     for (forgotten_count, lost_count, request_count) in [(80, 80, 1), (200, 200, 5), (1100, 1, 1)] {
         check_fork_below_gap(forgotten_count, lost_count, request_count).await;
