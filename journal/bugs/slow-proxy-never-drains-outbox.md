@@ -20,3 +20,11 @@
 - Fix: an explicit poll [extends its timeout](../../docs/routing.md#choosing-guards-and-middles) by the measured slowness, and waits for the first measurement. A sweep of all durations then showed that timeouts from before the measurement still counted: they moved a send to the other half, and paced its dials. The measurement now clears them.
 - Cost: behind a proxy that hangs, with `--tcp-only` on a silent network, or if all relays accept dials and stay silent, the default `receive` fails after about 65 s instead of 20 s.
 - Tests: `polls_with_the_default_timeout_deliver_although_each_connection_takes_25_seconds`, `the_first_explicit_poll_receives_and_sends_with_any_connection_time_below_a_minute`. `a_poll_without_any_connection_waits_for_a_bounded_time` bounds the cost.
+
+## The outbox overtook a notice
+
+- Found by: a model tester. If connections had just begun to take 9 to 12 s, `receive` sent a pending message to a lost phone, although the notice of the move was waiting.
+- Cause: the outbox started after half the timeout, even if the fetch had no link yet.
+- Fix: an explicit poll counts that half from its first receive link, and repeats its reception before it tries the outbox. The repetition also keeps the first one's deliveries in its report.
+- Cost: if no receive guard connects, pending messages are sent only after the reception has failed.
+- Test: `the_first_explicit_poll_with_slow_connections_opens_a_notice_before_it_sends_the_outbox`.

@@ -58,20 +58,58 @@ impl Client {
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        let max_allowance = if mode == PollMode::Routine {
-            Duration::ZERO
-        } else {
-            timeout.saturating_mul(MAX_CONNECTION_ALLOWANCE_FACTOR)
-        };
-        let get_timeout = || timeout.saturating_add(self.router().get_connection_allowance().min(max_allowance));
-        let (start_time, first_timeout) = (Instant::now(), get_timeout());
-        let mut report = self.receive_and_send(mode, first_timeout).await?;
+        let deadline = compute_deadline(timeout);
+        let mut reception = std::pin::pin!(maybe_done(self.receive_and_measure_connections(mode, timeout)));
+        self.wait_for_notices(&mut reception, mode, timeout).await;
+        // Each send needs a connection of its own, which can take as long as that of the fetch.
+        let get_send_deadline =
+            || if mode == PollMode::Routine { deadline } else { compute_deadline(self.extend_timeout(mode, timeout)) };
+        let outbox_timeout = get_send_deadline().saturating_duration_since(Instant::now());
+        let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
+        let mut report = reception.take_output().expect("the reception has ended")?;
+        if report.is_complete && report.is_directory_overdue {
+            report.is_complete = false;
+            report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
+        }
+        if report.answer_count > 0 {
+            outbox_result =
+                self.send_delayed_messages(get_send_deadline()).await.map_err(Into::into).and(outbox_result);
+        }
+        if let Err(error) = outbox_result {
+            tracing::warn!(%error, "the outbox was not retried");
+        }
+        if let Err(error) = self.log_released_deliveries() {
+            tracing::warn!(%error, "a delivery was not added to the event log yet");
+        }
+        self.refresh_deliveries(&mut report.delivered);
+        Ok(report)
+    }
+
+    /// Adds the allowance for slow connections to the `timeout` of an explicit poll.
+    fn extend_timeout(&self, mode: PollMode, timeout: Duration) -> Duration {
+        let factor = if mode == PollMode::Routine { 0 } else { MAX_CONNECTION_ALLOWANCE_FACTOR };
+        timeout.saturating_add(self.router().get_connection_allowance().min(timeout.saturating_mul(factor)))
+    }
+
+    /// Like [`Client::receive_and_search_gaps`]. An explicit poll starts again if its connections prove to be slower
+    /// than it had allowed.
+    async fn receive_and_measure_connections(
+        &self,
+        mode: PollMode,
+        timeout: Duration,
+    ) -> Result<PollReport, StoreError> {
+        let (start_time, first_timeout) = (Instant::now(), self.extend_timeout(mode, timeout));
+        let mut report = self.receive_and_search_gaps(mode, first_timeout).await?;
         if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
             let measurement = self.router().wait_for_connection_measurement(start_time);
-            timeout_at(compute_deadline(max_allowance), measurement).await.ok();
-            if get_timeout() > first_timeout {
-                let missing = report.missing;
-                report = Box::pin(self.receive_and_send(mode, get_timeout())).await?;
+            timeout_at(compute_deadline(timeout.saturating_mul(MAX_CONNECTION_ALLOWANCE_FACTOR)), measurement)
+                .await
+                .ok();
+            let timeout = self.extend_timeout(mode, timeout);
+            if timeout > first_timeout {
+                let PollReport { delivered, missing, .. } = report;
+                report = Box::pin(self.receive_and_search_gaps(mode, timeout)).await?;
+                report.delivered.splice(..0, delivered);
                 report.missing.splice(..0, missing);
             }
         }
@@ -83,12 +121,12 @@ impl Client {
     async fn wait_for_notices(&self, reception: impl Future, mode: PollMode, timeout: Duration) {
         let (deadline, send_time) = (compute_deadline(timeout), compute_deadline(timeout / 2));
         let wait_for_send_time = async {
-            if mode != PollMode::Routine && !self.router().get_connection_allowance().is_zero() {
+            if mode != PollMode::Routine {
                 self.router().wait_for_open_link(&[Direction::Receive]).await;
-                return sleep_until(compute_deadline(timeout / 2)).await;
+                return sleep_until(compute_deadline(self.extend_timeout(mode, timeout) / 2)).await;
             }
             let wait_for_link = || self.router().wait_for_open_link(&[Direction::Receive, Direction::Send]);
-            if mode != PollMode::Routine || timeout_at(compute_deadline(timeout / 16), wait_for_link()).await.is_ok() {
+            if timeout_at(compute_deadline(timeout / 16), wait_for_link()).await.is_ok() {
                 return sleep_until(send_time).await;
             }
             // `timeout` may not cover two connections in sequence, so those of the sends are opened during the fetch.
@@ -114,34 +152,6 @@ impl Client {
             _ = reception => {}
             () = wait_for_send_time => {}
         }
-    }
-
-    /// Runs one attempt of [`Client::poll`].
-    async fn receive_and_send(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        let deadline = compute_deadline(timeout);
-        let mut reception = std::pin::pin!(maybe_done(self.receive_and_search_gaps(mode, timeout)));
-        self.wait_for_notices(&mut reception, mode, timeout).await;
-        // Each send needs a connection of its own, which can take as long as that of the fetch.
-        let get_send_deadline = || if mode == PollMode::Routine { deadline } else { compute_deadline(timeout) };
-        let outbox_timeout = get_send_deadline().saturating_duration_since(Instant::now());
-        let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
-        let mut report = reception.take_output().expect("the reception has ended")?;
-        if report.is_complete && report.is_directory_overdue {
-            report.is_complete = false;
-            report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
-        }
-        if report.answer_count > 0 {
-            outbox_result =
-                self.send_delayed_messages(get_send_deadline()).await.map_err(Into::into).and(outbox_result);
-        }
-        if let Err(error) = outbox_result {
-            tracing::warn!(%error, "the outbox was not retried");
-        }
-        if let Err(error) = self.log_released_deliveries() {
-            tracing::warn!(%error, "a delivery was not added to the event log yet");
-        }
-        self.refresh_deliveries(&mut report.delivered);
-        Ok(report)
     }
 
     /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a

@@ -401,6 +401,24 @@ async fn a_routine_poll_with_slow_connections_opens_a_notice_before_it_sends_the
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_first_explicit_poll_with_slow_connections_opens_a_notice_before_it_sends_the_outbox() {
+    for delay_s in (1..25).chain([35, 50]) {
+        let (network, alice, thief) = create_mutual_contacts();
+        let bob = thief.copy_identity(3);
+        alice.suspend();
+        alice.mint_tokens(2);
+        alice.send("bob", b"secret", Duration::ZERO).await.unwrap();
+        alice.suspend();
+        retire_mailbox(&bob, "default", "new").await;
+        delay_handshakes(&network, delay_s);
+        User::open(&network, alice.store.clone(), 4).poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
+        delay_handshakes(&network, 0);
+        assert_eq!(thief.receive_texts(PollMode::Full).await, [""; 0], "delay_s={delay_s}");
+        assert_eq!(bob.receive_texts(PollMode::Full).await, ["secret"], "delay_s={delay_s}");
+    }
+}
+
 /// Asserts that a poll of 20 s in each of `modes` saves a pending message, while each connection takes 12 s.
 async fn assert_polls_send_outbox(modes: &[PollMode]) {
     for &mode in modes {
