@@ -134,6 +134,8 @@ impl Client {
                         let deferral = self.store().read(|transaction| DEFERRALS.get(transaction, &visit.address))?;
                         if let Some(deferral) = deferral
                             && deferral.due_time > start_time
+                            // A second round would repeat a routine search for unseen messages.
+                            && (deferral.withholds_acknowledgements || mode != PollMode::Routine)
                             && scheduled_deferrals.insert((visit.address, deferral.due_time))
                         {
                             visits.push(run_visit(visit));
