@@ -41,4 +41,14 @@
 - Cost: A poll with two rounds can make an address's deferred visit twice. A move's notice is opened after newer envelopes, and reverts their effects, if none of its prompt holders
   serves a fragment and the others need 2 to 5 s.
 - Tests: `silent_members_of_an_old_epoch_do_not_delay_a_new_message`, `silent_members_of_another_epoch_do_not_delay_a_deferred_visit`.
-  `a_new_message_waits_for_silent_members_that_can_be_all_holders_of_an_old_one` bounds the cost.
+- Still open: n silent members can be all the holders of a notice, so newer epochs wait for them. `five_silent_members_of_an_old_epoch_do_not_delay_a_new_message` is expected to fail.
+
+| With `--settle`, three alternating runs, alone on 32 cores | Every deferred visit on time (e447e29) | Also no second round for an address that stays incomplete |
+| --- | --- | --- |
+| `lost` | 24, 4, 338 | 6, 43, 1 |
+| `late_deletion` | 0, 0, 126 | 1, 9, 0 |
+| Relay CPU, s | 1,113, 1,125, 1,180 | 1,101, 1,150, 1,140 |
+| kB per device | 455, 463, 431 | 459, 458, 454 |
+
+The machine was over 90% busy at 140 s in all six runs, and its host withheld the most CPU time in the worst. Neither variant was kept: a routine poll now starts a visit
+during its rounds only for withheld deletions.

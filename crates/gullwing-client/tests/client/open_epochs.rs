@@ -125,14 +125,15 @@ async fn silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_message_waits_for_silent_members_that_can_be_all_holders_of_an_old_one() {
+#[should_panic(expected = "five silent members delayed a new message")]
+async fn five_silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
     let (network, alice, bob) = create_conversation();
     sleep(DAY).await;
     network.publish_directory(&[]);
     alice.save_text("bob", "hello").await;
     network.set_silent_relays(&get_placement(&network, &bob).preference_list[..5]);
     timeout(Duration::from_secs(4), bob.run_poll(Full)).await.ok();
-    assert_eq!(bob.list_received_texts(), [""; 0]);
+    assert_eq!(bob.list_received_texts(), ["hello"], "five silent members delayed a new message");
 }
 
 /// Returns a recipient whose deferrals last at most 1 s, three days after a message of [`FIRST_EPOCH`] was saved.
