@@ -23,6 +23,8 @@ pub(crate) struct Endpoint {
     pub acknowledged_index: usize,
     /// The highest sequence number that was assigned before the latest move.
     pub move_sequence: u32,
+    /// When a move last led back to one of `mailboxes`. An earlier envelope acknowledges no such move.
+    pub returned_at: Timestamp,
     /// When the notices of the unacknowledged moves were last queued.
     pub notice_epoch: Epoch,
     /// Whether the user has named, moved or written to the contact here. A confirmation from another endpoint would
@@ -43,6 +45,7 @@ impl Endpoint {
             mailboxes: vec![first_mailbox],
             acknowledged_index: 0,
             move_sequence: 0,
+            returned_at: Timestamp(0),
             notice_epoch: Epoch::default(),
             is_accepted: false,
             advertised_key: None,

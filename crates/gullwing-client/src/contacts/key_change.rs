@@ -8,6 +8,7 @@ use gullwing_protocol::mailbox::MailboxKeys;
 
 use super::move_order::MOVE_ORIGINS;
 use super::moves::{Departure, FORMER_MAILBOXES, FormerMailbox, PENDING_PROOFS, find_move_target};
+use super::recent_messages::transfer_confirmation_requests;
 use super::{
     BLOCKED_MAILBOXES, CONTACTS, ContactRecord, ENDPOINT_LOGS, Endpoint, REPORTED_CLAIMS, delete_contact,
     list_contacts_at,
@@ -158,6 +159,8 @@ impl ContactRecord {
         if is_user_request {
             let mailbox_id = self.get_or_insert_endpoint(stranger.get_reply_mailbox()).get_mailbox();
             self.select_mailbox(mailbox_id);
+        } else if !self.is_stranger {
+            transfer_confirmation_requests(transaction, &stranger, self)?;
         }
         for id in &stranger.former_mailboxes {
             if let Some(former) =

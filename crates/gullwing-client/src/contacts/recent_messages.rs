@@ -7,7 +7,7 @@ use gullwing_protocol::time::Timestamp;
 
 use super::attribution::UnattributedMessage;
 use super::moves::{FORMER_MAILBOXES, FormerMailbox, find_former_owner};
-use super::{Arrival, ContactRecord, list_contacts_at};
+use super::{Arrival, CONFIRMATION_REQUESTS, ContactRecord, list_contacts_at};
 use crate::conversation::Conversation;
 use crate::delivery_reports::revert_confirmations;
 use crate::history::{HISTORY, MessageDirection};
@@ -44,6 +44,24 @@ pub(super) fn record_recent_message(
         received_at: arrival.received_at,
     };
     RECENT_MESSAGES.put(transaction, &id, &recent)
+}
+
+/// Passes the requests for confirmations in the recent messages of `stranger` to `contact`, which takes it over.
+pub(super) fn transfer_confirmation_requests(
+    transaction: &mut dyn Transaction,
+    stranger: &ContactRecord,
+    contact: &ContactRecord,
+) -> Result<(), StoreError> {
+    for (id, RecentMessage { message, .. }) in RECENT_MESSAGES.list(transaction)? {
+        if message.header.is_some_and(|header| header.requests_confirmation)
+            && HISTORY
+                .get(transaction, &(MessageDirection::Incoming, id))?
+                .is_some_and(|record| record.contact_id == stranger.id)
+        {
+            CONFIRMATION_REQUESTS.put(transaction, &contact.get_conversation_id_at(message.mailbox_id), &())?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the recent messages from `source_id` that the contact of `former` lacks, and that `former` does not list.

@@ -170,6 +170,9 @@ impl Client {
             return Ok(());
         }
         let last_message = Conversation::load(transaction, endpoint.conversation_id)?.get_control_position().previous;
+        if endpoint.mailboxes.contains(&mailbox_id) {
+            endpoint.returned_at = self.router().now();
+        }
         endpoint.mailboxes.push(mailbox_id);
         (endpoint.is_accepted, endpoint.move_sequence) = (true, last_message.map_or(0, |message| message.sequence));
         queue_move_notices(self, transaction, endpoint, true)?;

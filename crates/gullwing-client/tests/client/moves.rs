@@ -1169,3 +1169,43 @@ async fn a_notice_leaves_the_outbox_if_the_mailbox_that_it_announces_is_erased()
     bob.retry_outbox(TIMEOUT).await.unwrap();
     assert_eq!(bob.list_outbox().unwrap(), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_from_before_a_return_does_not_acknowledge_it() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.save_text("alice", "old").await;
+    let old_message = take_envelopes(&network);
+    alice.create_mailbox("other").unwrap();
+    alice.move_contact("bob", "other").unwrap();
+    flush_outbox(&alice).await;
+    bob.run_poll(Full).await;
+    let link = move_alice(&bob, "new").await;
+    let envelopes = [old_message, take_envelopes(&network)].concat();
+    alice.move_contact("bob", "default").unwrap();
+    flush_outbox(&alice).await;
+    for envelopes in envelopes.into_iter().permutations(2) {
+        let alice = alice.copy_identity(3);
+        deliver_envelopes(&network, &alice, &envelopes).await;
+        let contact = get_contact(&alice, "bob");
+        assert!(contact.link == link && !contact.has_conflict && contact.has_unacknowledged_move, "{contact:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_a_confirmation_is_answered_once_a_move_identifies_its_sender() {
+    let (network, alice, phone) = create_mutual_contacts();
+    let bob = phone.copy_identity(3);
+    retire_mailbox(&alice, "default", "second").await;
+    phone.run_poll(Full).await;
+    phone.save_text("alice", "acknowledges the move").await;
+    alice.run_poll(Full).await;
+    retire_mailbox(&bob, "default", "new").await;
+    request_confirmation(&bob, "alice").await;
+    for user in [&alice, &bob, &alice, &bob] {
+        network.publish_directory(&[]);
+        user.run_poll(Full).await;
+        send_delayed_messages(user).await;
+    }
+    assert_eq!(list_delivery_states(&bob), [Confirmed]);
+    assert!(!get_contact(&bob, "alice").has_unacknowledged_move);
+}
