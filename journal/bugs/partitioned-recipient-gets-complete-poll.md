@@ -21,7 +21,7 @@ version that is not yet overdue, prefers relays that all of them lead to, and ot
 **Its cost.** A send that needs three relays which joined the list in the last 105 s is `pending` for the rest of that time, although the
 message can be received. The wait ends at the put cutoff, which matters only with epochs of minutes.
 
-**Open.** Relays that join on the validators' side of a small network. A recipient whose whole list answers sees exactly what it sees
+**Open.** Relays that join or return on the validators' side of a small network. A recipient whose whole list answers sees exactly what it sees
 in an outage of the validators, so a poll is complete in both or in neither. Making every overdue directory incomplete passed the test, but was not kept: `receive`
 would exit with 3 throughout every such outage on small networks too. A sender cannot wait either, since that directory can have any age.
 `a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown` is expected to fail.

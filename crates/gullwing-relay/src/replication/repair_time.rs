@@ -24,10 +24,15 @@ fn list_departures(directory: &DirectoryView, group: GroupId) -> Vec<(RelayIndex
     placement.members.iter().filter_map(find_departure).filter(|&(_, time)| time >= put_opening).collect()
 }
 
-/// Returns the latest time up to which `directory` shows no departure from `group` after `repair_time`.
+/// Returns the latest time up to which `directory` shows no departure from `group` after `repair_time`. That includes
+/// the departures of members that have returned, since a client's directory may precede the return.
 pub(crate) fn extend_repair_time(directory: &DirectoryView, group: GroupId, repair_time: Timestamp) -> Timestamp {
-    let times = list_departures(directory, group).into_iter().map(|(_, time)| time);
-    times.filter(|&time| time > repair_time).min().map_or(directory.timestamp(), |time| Timestamp(time.0 - 1))
+    let put_opening = directory.parameters().calendar.get_put_opening(group.epoch);
+    let placement = directory.get_placement(group.epoch, group.group);
+    let entries = placement.members.iter().filter_map(|&member| directory.get_relay(member));
+    let times = entries.flat_map(|entry| entry.activity_changes.iter().skip(1).step_by(2));
+    let first_time = times.filter(|&&time| time >= put_opening && time > repair_time).min();
+    first_time.map_or(directory.timestamp(), |time| Timestamp(time.0 - 1))
 }
 
 /// Returns whether `group` needs rounds even if it is empty.
@@ -53,19 +58,25 @@ pub(super) fn inherit_repair_time(group_view: &GroupView<'_>) {
     group_view.node.replica().advance_repair_time(group_view.group, time);
 }
 
-/// Advances the repair time to the last departure, if `scan` shows that every saved envelope has n indexes.
-pub(super) fn confirm_repairs(group_view: &GroupView<'_>, scan: &IndexScan) {
+/// Returns the last unconfirmed departure, unless too many members are absent, of which `failed_count` gave a summary.
+pub(super) fn find_confirmable_time(group_view: &GroupView<'_>, failed_count: usize) -> Option<Timestamp> {
     let GroupView { node, group, ref directory, .. } = *group_view;
     let mut departures = list_departures(directory, group);
     departures.retain(|&(_, time)| time > node.replica().get_repair_time(group));
-    let Some(last_time) = departures.iter().map(|&(_, time)| time).max() else { return };
+    let last_time = departures.iter().map(|&(_, time)| time).max()?;
     departures.retain(|&(relay, _)| group_view.members.iter().all(|member| member.index != relay));
-    let absent_count = departures.len() + group_view.absent_count + scan.failed_members.len();
+    let absent_count = departures.len() + group_view.absent_count + failed_count;
+    (absent_count + node.required_count() <= node.fragment_count().into()).then_some(last_time)
+}
+
+/// Advances the repair time to the last departure, if `scan` shows that every saved envelope has n indexes. The scan must
+/// be exhaustive: a holder that reaches too few others omits its fragment from its digest.
+pub(super) fn confirm_repairs(group_view: &GroupView<'_>, scan: &IndexScan) {
     if scan.defects.is_empty()
         && scan.next_start_key.is_none()
-        && absent_count + node.required_count() <= node.fragment_count().into()
+        && let Some(time) = find_confirmable_time(group_view, scan.failed_members.len())
     {
-        node.replica().advance_repair_time(group, last_time);
+        group_view.node.replica().advance_repair_time(group_view.group, time);
     }
 }
 
@@ -77,4 +88,25 @@ pub(super) fn list_lagging_successors<'a>(group_view: &'a GroupView<'_>) -> Opti
     let is_lagging = |member: &&Member| member.is_candidate && member.summary.repair_time < Some(time);
     (find_corroborated_time(group_view.list_peers().filter(|member| member.is_counted)) < time)
         .then(|| group_view.list_peers().filter(is_lagging).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use gullwing_protocol::directory::PlacementGroup;
+
+    use super::*;
+    use crate::test_fixture::build_test_genesis;
+
+    #[test]
+    fn a_return_does_not_extend_the_repair_time_past_an_unconfirmed_departure() {
+        let base = DirectoryView::from_genesis(&build_test_genesis());
+        let [departure_time, return_time] = [10, 20].map(|offset_ms| Timestamp(base.timestamp().0 + offset_ms));
+        let mut content = base.directory().clone();
+        content.timestamp = return_time;
+        content.relays.iter_mut().for_each(|relay| relay.activity_changes.extend([departure_time, return_time]));
+        let directory = base.trust_successor(content, None);
+        let group = GroupId { epoch: base.parameters().calendar.get_epoch(departure_time), group: PlacementGroup(0) };
+        assert!(extend_repair_time(&directory, group, Timestamp(0)) < departure_time);
+        assert_eq!(extend_repair_time(&directory, group, departure_time), return_time);
+    }
 }

@@ -15,7 +15,7 @@ use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_token;
 use super::repair::{DefectTimes, repair_defects};
-use super::repair_time::{confirm_repairs, inherit_repair_time, list_lagging_successors};
+use super::repair_time::{confirm_repairs, find_confirmable_time, inherit_repair_time, list_lagging_successors};
 use super::stranding::StrandedTokens;
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::wire::{Gap, Request};
@@ -247,8 +247,11 @@ async fn restore_redundancy(
     let mut undecided_holder_count = history.count_undecided_holders(group_view);
     history.is_exhaustive |= history.update_uncounted_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
+    // While a defect remains, the listings would be in vain.
+    let is_confirming = history.unfinished_round_count == 0 && find_confirmable_time(group_view, 0).is_some();
     let previous_scan_started_at = history.last_scan_started_at.replace(Instant::now());
-    let mut scan = scan_indexes(group_view, is_exhaustive, history.scan_start_key.unwrap_or(u64::MAX)).await;
+    let mut scan =
+        scan_indexes(group_view, is_exhaustive || is_confirming, history.scan_start_key.unwrap_or(u64::MAX)).await;
     history.scan_start_key = scan.next_start_key;
     history.has_sole_copy = scan.has_sole_copy;
     undecided_holder_count += history.record_scan_failures(node, &scan);
@@ -262,7 +265,9 @@ async fn restore_redundancy(
     let erased_prefixes: BTreeSet<_> =
         scan.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
     scan.defects.retain(|defect| !erased_prefixes.contains(&defect.prefix));
-    confirm_repairs(group_view, &scan);
+    if is_exhaustive || is_confirming {
+        confirm_repairs(group_view, &scan);
+    }
     scan.defects.retain(|defect| defect.missing_count > undecided_holder_count);
 
     let is_replicated = request_rounds(group_view, &scan, is_exhaustive, history.unfinished_round_count > 0).await;

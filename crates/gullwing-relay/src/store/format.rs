@@ -96,14 +96,11 @@ impl RecordFile {
         Ok(self.file.write_all_at(&record, 0)?)
     }
 
-    /// Rewrites an intact header of an earlier format version. Returns whether there was one.
-    pub(super) fn upgrade_header(&self) -> Result<bool, StoreError> {
+    /// Returns whether the header is intact, and of an earlier format version.
+    pub(super) fn has_old_header(&self) -> bool {
         let mut record = [0; HEADER_LENGTH];
-        read_with_retry(&*self.file, &mut record, 0)?;
-        match decode_record::<Header>(&record) {
-            Some(header) if header.version < FORMAT_VERSION => self.write_header().map(|()| true),
-            _ => Ok(false),
-        }
+        read_with_retry(&*self.file, &mut record, 0).is_ok()
+            && decode_record::<Header>(&record).is_some_and(|header| header.version < FORMAT_VERSION)
     }
 
     /// Returns the number of complete records.

@@ -60,16 +60,11 @@ fn repair_headers(disk: &dyn Disk, parameters: &Parameters) -> Result<(), StoreE
     Ok(())
 }
 
-/// Opens or creates the slot file, and returns it with its slot count and whether an earlier release wrote it.
-async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32, bool), StoreError> {
+/// Opens or creates the slot file, and returns it with its slot count.
+async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError> {
     let file = RecordFile::open(disk, SLOT_FILE_NAME, SLOT_LENGTH)?;
     let existing_count =
         u32::try_from(file.count_records()?).map_err(|_| io::Error::from(io::ErrorKind::FileTooLarge))?;
-    let is_upgrade = existing_count > 0
-        && file.upgrade_header().unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot raise the format version of {SLOT_FILE_NAME}");
-            false
-        });
     let slot_count = existing_count.max(METADATA_SLOT_COUNT);
     if existing_count < slot_count {
         file.write_header()?;
@@ -78,7 +73,7 @@ async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32, bool), Stor
     // An incomplete last slot may hold part of a fragment, which no deletion would erase.
     file.truncate(slot_count.into())?;
 
-    Ok((file, slot_count, is_upgrade))
+    Ok((file, slot_count))
 }
 
 pub(super) async fn recover_state(
@@ -87,7 +82,13 @@ pub(super) async fn recover_state(
     limits: StoreLimits,
 ) -> Result<State, StoreError> {
     repair_headers(disk, parameters)?;
-    let (file, slot_count, is_upgrade) = open_slot_file(disk).await?;
+    let (file, slot_count) = open_slot_file(disk).await?;
+    let is_upgrade = file.has_old_header();
+    let repair_times = RepairTimes::load(disk, is_upgrade)?;
+    // The old header is the only evidence of the upgrade until the repair times record it.
+    if is_upgrade && let Err(error) = repair_times.write_file(disk).await.and_then(|()| file.write_header()) {
+        tracing::warn!(%error, "cannot raise the format version of {SLOT_FILE_NAME}");
+    }
     let slots = SlotFile::new(file.clone(), slot_count, limits.capacity_bytes);
     let index_file = IndexFile::open(disk, |marker| slots.has_marker(marker))?;
     let mut state = State {
@@ -102,7 +103,7 @@ pub(super) async fn recover_state(
         open_journal_slots: HashMap::new(),
         admission: Admission::new(limits.capacity_bytes),
         reservations: Default::default(),
-        repair_times: RepairTimes::load(disk, is_upgrade)?,
+        repair_times,
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::disk::{Disk, read_file, replace_file};
 
@@ -13,12 +14,13 @@ use super::{GroupId, SlotStore, StoreError};
 
 const FILE_NAME: &str = "repair-times";
 
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct RepairTimes {
     /// Applies to every group. Earlier releases recorded nothing, and their clients assumed the repairs.
     upgrade_time: Timestamp,
     by_group: BTreeMap<GroupId, Timestamp>,
     needs_upgrade_time: bool,
+    #[borsh(skip)]
     is_modified: bool,
 }
 
@@ -26,8 +28,15 @@ impl RepairTimes {
     /// A damaged file counts as empty. Peers then supply the times.
     pub(crate) fn load(disk: &dyn Disk, is_upgrade: bool) -> io::Result<Self> {
         let content = disk.list_files()?.iter().any(|name| name == FILE_NAME).then(|| read_file(disk, FILE_NAME));
-        let (upgrade_time, by_group) = content.and_then(|content| decode_record(&content.ok()?)).unwrap_or_default();
-        Ok(Self { upgrade_time, by_group, needs_upgrade_time: is_upgrade, is_modified: false })
+        let times = content.and_then(|content| decode_record(&content.ok()?));
+        Ok(times.unwrap_or(Self { needs_upgrade_time: is_upgrade, ..Self::default() }))
+    }
+
+    pub(crate) async fn write_file(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        let mut record = vec![0; CHECKSUM_LENGTH + borsh::object_length(self)?];
+        encode_record(self, &mut record)?;
+        replace_file(disk, FILE_NAME, &record).await?;
+        Ok(())
     }
 
     pub(crate) fn get_time(&self, group: GroupId) -> Timestamp {
@@ -51,18 +60,16 @@ impl RepairTimes {
 impl SlotStore {
     /// Writes the times of the epochs from `oldest_epoch` on, if any has changed.
     pub(super) async fn save_repair_times(&self, oldest_epoch: Epoch) -> Result<(), StoreError> {
-        let value = {
+        let times = {
             let times = &mut self.state.lock().repair_times;
             if !std::mem::take(&mut times.is_modified) {
                 return Ok(());
             }
             times.by_group.retain(|group, _| group.epoch >= oldest_epoch);
-            (times.upgrade_time, times.by_group.clone())
+            times.clone()
         };
-        let mut record = vec![0; CHECKSUM_LENGTH + borsh::object_length(&value)?];
-        encode_record(&value, &mut record)?;
-        let result = replace_file(&*self.disk, FILE_NAME, &record).await;
+        let result = times.write_file(&*self.disk).await;
         self.state.lock().repair_times.is_modified |= result.is_err();
-        Ok(result.map(drop)?)
+        result
     }
 }

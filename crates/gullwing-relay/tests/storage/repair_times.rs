@@ -69,6 +69,19 @@ async fn confirms_departures_once_a_blocked_repair_succeeds() {
     assert_eq!(count_confirmations(&cluster, times[1]), 10);
 }
 
+#[tokio::test(start_paused = true)]
+async fn confirms_no_departure_while_the_holders_cannot_reach_each_other() {
+    let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    cluster.cut_links(0..5, 0..5);
+    let time = unlist_relay(&mut cluster, 0).await;
+    for rank in 5..11 {
+        let disk = cluster.stop_relay(rank);
+        cluster.start_relay(rank, disk).await;
+    }
+    sleep_seconds(300).await;
+    assert_eq!((cluster.count_indexes(&envelopes[0], &[]), count_confirmations(&cluster, time)), (4, 0));
+}
+
 /// Returns an empty group from which three members have left, and the time of the last departure.
 async fn start_after_churn() -> (Cluster, Timestamp) {
     let mut cluster = Cluster::start().await;
@@ -107,7 +120,10 @@ async fn the_repair_time_survives_the_joint_retirement_of_every_member() {
 async fn only_the_first_start_after_an_upgrade_assumes_earlier_repairs() {
     let mut cluster = Cluster::start().await;
     let upgrade_time = cluster.get_directory().timestamp();
-    cluster.start_relay(9, crate::recovery::load_sample_disk()).await;
+    let disk = crate::recovery::load_sample_disk();
+    // `relay claim` opens the store without running the replication.
+    drop(open_store(&disk).await);
+    cluster.start_relay(9, disk).await;
     sleep_seconds(10).await;
     let disk = cluster.stop_relay(9);
     cluster.publish_directory(|_| {}).await;
