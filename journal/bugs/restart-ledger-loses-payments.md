@@ -11,7 +11,8 @@
   write the file serves no newer state. A restart waits up to 10 s for a silent member. The state header, the snapshot and the restart block each have one more
   field. `ledger claims` omits the claims that lost blocks settled. If their escrow was lost too, the treasury pays before any issuer.
 - **Tests:** `pays_a_relay_again_after_the_loss_of_the_blocks_that_paid_it` compares every holding for each pair of backup and lost state, and after a second restart.
-  It replaces a test of that name that started a new ledger without a restart block. `a_restart_uses_the_credits_of_the_only_validator_that_has_the_newest` runs four validators.
+  It replaces a test of that name that started a new ledger without a restart block. `a_restart_uses_the_credits_of_the_only_validator_that_has_the_newest` runs four validators,
+  and `a_restart_repeats_each_payment_of_the_lost_blocks_once` a whole network.
 
 A model review found that the treasury paid a bond that lost blocks had paid with a returned one. The restart now returns bonds first.
 Test: `a_restart_pays_a_bond_with_the_one_that_lost_blocks_returned`.

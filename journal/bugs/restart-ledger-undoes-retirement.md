@@ -18,3 +18,5 @@ holds for a relay whose entry has expired.
 - **Tests:** `a_restart_keeps_the_retirement_of_a_relay_that_was_never_listed`, `a_restart_with_credits_keeps_an_unlisted_registration`,
   `a_restart_returns_the_bond_of_a_retired_relay_that_was_never_listed`, `a_restart_returns_the_bond_of_a_retired_relay_whose_entry_has_expired`
   and `an_unlisted_relay_registers_again_after_a_restart_without_another_grant`.
+- **Open:** Without credits, nothing shows the retirement, so the relay is unregistered instead of `retired`.
+  `a_restart_without_credits_keeps_the_retirement_of_an_unlisted_relay` is expected to fail.

@@ -400,3 +400,15 @@ fn a_restart_pays_a_bond_with_the_one_that_lost_blocks_returned() {
     network.restart_after_loss(&lost);
     assert_eq!((network.query_relay(relay).state, network.sum_balances([operator])), (RelayState::Active, 0));
 }
+
+/// A known issue: no directory has a trace of a relay that was never listed.
+#[test]
+#[should_panic(expected = "the restart undid the retirement")]
+fn a_restart_without_credits_keeps_the_retirement_of_an_unlisted_relay() {
+    let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(30));
+    network.register_relay(relay, Party::Operator(30));
+    restart_after_lost_retirement(&mut network, relay);
+    let reports = network.query_state(Query::Relays(KeyPrefix::from_key(relay.derive_id().0))).relays;
+    let state = reports.into_iter().next().map(|report| report.state);
+    assert_eq!(state, Some(RelayState::Retired), "the restart undid the retirement");
+}

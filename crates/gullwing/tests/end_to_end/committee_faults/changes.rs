@@ -91,6 +91,7 @@ impl TestCommittee {
         let output = bob.get_output(&["receive"]);
         let has_expiry =
             get_oldest_epoch(certified_time - parameters.directory_interval()) < get_oldest_epoch(SystemClock.now());
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("no current relay directory"), "{output:?}");
         let records = parse_records(&output, if has_expiry && !output.status.success() { 3 } else { 0 });
         assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), [text]);
         assert!(bob.receive_texts().is_empty());
@@ -296,7 +297,19 @@ fn reshare_returns_only_once_the_next_term_certifies_blocks() {
 
 #[test]
 fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks() {
-    let mut committee = TestCommittee::start("2");
+    restart_from_backup("2", |committee, alice, bob| committee.assert_deliveries(alice, bob, "after the restart"));
+}
+
+#[test]
+fn the_first_poll_after_a_restart_from_a_backup_is_complete() {
+    restart_from_backup("30", |_, alice, bob| {
+        alice.send_text("bob", "after the restart");
+        assert_eq!(bob.receive_texts(), ["after the restart"]);
+    });
+}
+
+fn restart_from_backup(epoch_seconds: &str, assert_deliveries: fn(&TestCommittee, &TestClient, &TestClient)) {
+    let mut committee = TestCommittee::start(epoch_seconds);
     let (alice, bob) = committee.network.create_contacts();
     parse_records(&committee.run_command(0, &["reshare"]), 0);
     committee.decide_proposal(HEALTHY, &["grant", ACCOUNT, "10", "--nonce", "0"]);
@@ -331,7 +344,7 @@ fn the_ledger_restarts_from_a_backup_when_every_validator_has_lost_later_blocks(
     assert_eq!(committee.read_balance(), 10);
     committee.assert_supply_is_conserved();
     committee.wait_for_directory(&committee.network.list_ids(Role::Relay), 1000 + lost_version);
-    committee.assert_deliveries(&alice, &bob, "after the restart");
+    assert_deliveries(&committee, &alice, &bob);
 }
 
 #[test]
@@ -357,5 +370,32 @@ fn a_saved_message_arrives_after_a_restart_from_before_its_issuer_key() {
     assert_eq!(bob.receive_texts(), ["before the restart"]);
     alice.send_text("bob", "after the restart");
     assert_eq!(bob.receive_texts(), ["after the restart"]);
+    committee.assert_supply_is_conserved();
+}
+
+#[test]
+fn a_restart_repeats_each_payment_of_the_lost_blocks_once() {
+    let mut committee = TestCommittee::start("4");
+    let (alice, bob) = committee.network.create_contacts();
+    alice.send_text("bob", "a paid message");
+    assert_eq!(bob.receive_texts(), ["a paid message"]);
+    committee.network.wait_for_epoch(committee.network.get_epoch() + 14);
+    wait_until("the relays erase their receipts", || committee.network.sum_relay_metric("stored_receipts") == 0);
+    let read_credits = |committee: &TestCommittee| {
+        Vec::from_iter(committee.read_ledger("balances").into_iter().filter(|entry| entry["role"] == "operator"))
+    };
+    let expected_credits = read_credits(&committee);
+    assert!(expected_credits.iter().any(|entry| entry["balance"] != 0), "no relay was paid");
+
+    committee.network.kill_nodes(&committee.ids);
+    for &index in ALL {
+        committee.erase_state(index);
+        parse_records(&committee.run_command(index, &["restart-ledger", "--height", "0"]), 0);
+    }
+    committee.network.restart_nodes(&committee.ids);
+    assert_eq!(read_credits(&committee), expected_credits);
+    // That covers a claim window and an audit window.
+    committee.network.wait_for_epoch(committee.network.get_epoch() + 5);
+    assert_eq!(read_credits(&committee), expected_credits);
     committee.assert_supply_is_conserved();
 }
