@@ -52,3 +52,10 @@
 
 The machine was over 90% busy at 140 s in all six runs, and its host withheld the most CPU time in the worst. Neither variant was kept: a routine poll now starts a visit
 during its rounds only for withheld deletions.
+
+| Without `--settle`, three alternating runs | That rule (699c5e5) | No routine visit during the rounds |
+| --- | --- | --- |
+| `lost` | 0, 0, 85 | 33, 1, 0 |
+| `late_deletion` | 0, 0, 235 | 204, 0, 0 |
+| Wait for the host's CPUs, s | 28, 1, 206 | 121, 2, 1 |
+| kB per device | 419, 429, 403 | 408, 422, 415 |

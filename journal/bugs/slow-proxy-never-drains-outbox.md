@@ -10,8 +10,8 @@
 ## Routine polls
 
 - Cause: a routine poll must return within its timeout, which did not cover two connections in sequence.
-- Fix: if no link is open after a sixteenth of the timeout, it dials the guards of its pending messages. Their puts still wait for the fetch, which may bring a move's notice: from the first link on, for half the timeout or three quarters of its rest.
-- Cost: if a connection takes over a third of the timeout, the fetch has less than half the timeout to bring a notice. A message that a notice redirects can need the other half's guards, and then waits for the next poll. The first half has seen a connection.
+- Fix: if no link is open after a sixteenth of the timeout, it dials the guards of its pending messages. Their puts still wait for the fetch, which may bring a move's notice. Unless it has succeeded, no put leaves earlier than it would without those dials.
+- Cost: with such connections, a routine poll whose fetch fails or fills the timeout sends nothing. A message that a notice redirects can need the other half's guards, and then waits for the next poll. The first half has seen a connection.
 - Tests: `a_routine_poll_sends_the_outbox_although_each_connection_takes_over_half_its_timeout`, `a_routine_poll_with_slow_connections_opens_a_notice_before_it_sends_the_outbox`.
 
 ## Connections that outlast the timeout
@@ -28,3 +28,8 @@
 - Fix: an explicit poll counts that half from its first receive link, and repeats its reception before it tries the outbox. The repetition also keeps the first one's deliveries in its report.
 - Cost: if no receive guard connects, pending messages are sent only after the reception has failed.
 - Test: `the_first_explicit_poll_with_slow_connections_opens_a_notice_before_it_sends_the_outbox`.
+
+That fix caused a regression, which a model tester found: if an outage ended just after the reception had failed, the outbox went to the lost phone. After a reception without
+any answer, an explicit poll now only connects to the send guards. If one responds, it receives again and then sends. Otherwise it sends nothing. That costs up to one more reception.
+A model review also found that a routine poll's early dials had shortened the wait for a notice, which they no longer do.
+Tests: `an_outage_that_ends_during_an_explicit_poll_sends_nothing_to_a_lost_phone`, `a_send_guard_that_was_dialed_in_advance_gets_no_put_before_the_fetch_succeeds`.

@@ -179,8 +179,8 @@ impl Client {
         Ok(if has_tokens { notice_ids } else { Vec::new() })
     }
 
-    /// Connects to the guards that [`Client::retry_outbox`] would use now. Seals and sends nothing.
-    pub(crate) async fn connect_outbox_guards(&self) -> Result<(), StoreError> {
+    /// Connects to the guards that [`Client::retry_outbox`] would use now. Sends nothing, and returns whether any connected.
+    pub(crate) async fn connect_outbox_guards(&self) -> Result<bool, StoreError> {
         let halves = self.store().read(|transaction| {
             let records = OUTBOX.list(transaction)?.into_iter().filter(|(_, record)| record.due_at.is_none());
             // The attempt reports why a message cannot be prepared.
@@ -189,8 +189,8 @@ impl Client {
                 messages.map(|message| message.sender.guard_half).unique_by(|half| half.0),
             ))
         })?;
-        join_all(halves.into_iter().map(|half| self.router().connect_for_send(half, false))).await;
-        Ok(())
+        let results = join_all(halves.into_iter().map(|half| self.router().connect_for_send(half, false))).await;
+        Ok(results.iter().any(Result::is_ok))
     }
 
     /// Makes one attempt, and removes the message from the outbox if it is saved.

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::{maybe_done, try_join};
+use futures::future::try_join;
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::time::{Epoch, Timestamp};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use super::cover::draw_exponential_delay;
 use super::deferral::redraw_due_times;
@@ -59,14 +61,46 @@ impl Client {
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
         let deadline = compute_deadline(timeout);
-        let mut reception = std::pin::pin!(maybe_done(self.receive_and_measure_connections(mode, timeout)));
-        self.wait_for_notices(&mut reception, mode, timeout).await;
+        let (reception_end, outbox_decision) = (CancellationToken::new(), SetOnce::new());
+        let reception = async {
+            let _end_guard = reception_end.drop_guard_ref();
+            let mut report = self.receive_and_measure_connections(mode, timeout).await?;
+            if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
+                // If a send guard connects, an outage may have ended, and a notice may be waiting.
+                let connection = timeout_at(
+                    compute_deadline(self.extend_timeout(mode, timeout)),
+                    Box::pin(self.connect_outbox_guards()),
+                );
+                if connection.await.unwrap_or(Ok(false))? {
+                    let PollReport { delivered, missing, .. } = report;
+                    report = Box::pin(self.receive_and_search_gaps(mode, self.extend_timeout(mode, timeout))).await?;
+                    report.delivered.splice(..0, delivered);
+                    report.missing.splice(..0, missing);
+                } else {
+                    outbox_decision.set(false).ok();
+                }
+            } else if report.retry_deadline.is_none() {
+                outbox_decision.set(true).ok();
+            }
+            Ok::<_, StoreError>(report)
+        };
         // Each send needs a connection of its own, which can take as long as that of the fetch.
         let get_send_deadline =
             || if mode == PollMode::Routine { deadline } else { compute_deadline(self.extend_timeout(mode, timeout)) };
-        let outbox_timeout = get_send_deadline().saturating_duration_since(Instant::now());
-        let ((), mut outbox_result) = tokio::join!(&mut reception, self.retry_outbox(outbox_timeout));
-        let mut report = reception.take_output().expect("the reception has ended")?;
+        let sends = async {
+            let should_send = tokio::select! {
+                biased;
+                &should_send = outbox_decision.wait() => should_send,
+                () = sleep_until(deadline), if mode == PollMode::Routine => false,
+                () = self.wait_for_notices(&reception_end, mode, timeout) => true,
+            };
+            if !should_send {
+                return Ok(Vec::new());
+            }
+            self.retry_outbox(get_send_deadline().saturating_duration_since(Instant::now())).await
+        };
+        let (report, mut outbox_result) = tokio::join!(reception, sends);
+        let mut report = report?;
         if report.is_complete && report.is_directory_overdue {
             report.is_complete = false;
             report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
@@ -116,41 +150,37 @@ impl Client {
         Ok(report)
     }
 
-    /// Waits for `reception`, because a waiting notice of a move must redirect the pending messages before they go to
-    /// the former mailbox. Returns earlier if the outbox could otherwise not be sent within `timeout`.
-    async fn wait_for_notices(&self, reception: impl Future, mode: PollMode, timeout: Duration) {
-        let (deadline, send_time) = (compute_deadline(timeout), compute_deadline(timeout / 2));
-        let wait_for_send_time = async {
-            if mode != PollMode::Routine {
-                self.router().wait_for_open_link(&[Direction::Receive]).await;
-                return sleep_until(compute_deadline(self.extend_timeout(mode, timeout) / 2)).await;
-            }
-            let wait_for_link = || self.router().wait_for_open_link(&[Direction::Receive, Direction::Send]);
-            if timeout_at(compute_deadline(timeout / 16), wait_for_link()).await.is_ok() {
-                return sleep_until(send_time).await;
-            }
-            // `timeout` may not cover two connections in sequence, so those of the sends are opened during the fetch.
-            let connect_guards = async {
-                if let Err(error) = Box::pin(self.connect_outbox_guards()).await {
-                    tracing::debug!(%error, "no send guard was dialed in advance");
-                }
-                std::future::pending().await
-            };
+    /// Waits for `reception_end`, because a waiting notice of a move must redirect the pending messages before they go to
+    /// the former mailbox. The fetch gets at least half of `timeout` beyond the duration of a connection.
+    async fn wait_for_notices(&self, reception_end: &CancellationToken, mode: PollMode, timeout: Duration) {
+        if mode != PollMode::Routine {
             let wait_for_fetch = async {
-                timeout_at(deadline, wait_for_link()).await.ok();
-                let remaining_time = deadline.saturating_duration_since(Instant::now());
-                sleep_until(compute_deadline((remaining_time / 4 * 3).min(timeout / 2))).await;
+                self.router().wait_for_open_link(&[Direction::Receive]).await;
+                sleep_until(compute_deadline(self.extend_timeout(mode, timeout) / 2)).await;
             };
-            tokio::select! {
-                biased;
-                () = wait_for_fetch => {}
-                () = connect_guards => {}
-            }
+            reception_end.run_until_cancelled(wait_for_fetch).await;
+            return;
+        }
+        let wait_for_fetch = async {
+            timeout_at(compute_deadline(timeout / 2), reception_end.cancelled()).await.ok();
+            Instant::now()
         };
-        tokio::select! {
-            biased;
-            _ = reception => {}
-            () = wait_for_send_time => {}
+        // `timeout` may not cover two connections in sequence, so those of the sends are opened during the fetch.
+        let connect_guards = async {
+            let link = self.router().wait_for_open_link(&[Direction::Receive, Direction::Send]);
+            if timeout_at(compute_deadline(timeout / 16), reception_end.run_until_cancelled(link)).await.is_ok() {
+                return Duration::ZERO;
+            }
+            let started_at = Instant::now();
+            if let Err(error) = Box::pin(self.connect_outbox_guards()).await {
+                tracing::debug!(%error, "no send guard was dialed in advance");
+            }
+            started_at.elapsed()
+        };
+        let (send_time, connection_duration) = tokio::join!(wait_for_fetch, connect_guards);
+        // Only a successful fetch lets a put leave earlier than it would without those connections.
+        if !connection_duration.is_zero() {
+            sleep_until(send_time + connection_duration).await;
         }
     }
 

@@ -419,6 +419,44 @@ async fn the_first_explicit_poll_with_slow_connections_opens_a_notice_before_it_
     }
 }
 
+/// Returns a sender with a pending message and a waiting notice, and the lost phone.
+async fn queue_message_before_move() -> (TestNetwork, User, User) {
+    let (network, alice, thief) = create_mutual_contacts();
+    alice.suspend();
+    alice.mint_tokens(2);
+    alice.send("bob", b"secret", Duration::ZERO).await.unwrap();
+    alice.suspend();
+    retire_mailbox(&thief.copy_identity(3), "default", "new").await;
+    let alice = User::open(&network, alice.store.clone(), 4);
+    (network, alice, thief)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_ends_during_an_explicit_poll_sends_nothing_to_a_lost_phone() {
+    for outage_s in (1..90).step_by(3) {
+        let (network, alice, thief) = queue_message_before_move().await;
+        delay_handshakes(&network, 1_000);
+        let end_outage = async {
+            sleep(Duration::from_secs(outage_s)).await;
+            delay_handshakes(&network, 0);
+        };
+        tokio::join!(alice.poll(PollMode::Full, Duration::from_secs(20)), end_outage).0.unwrap();
+        assert_eq!(thief.receive_texts(PollMode::Full).await, [""; 0], "outage_s={outage_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_guard_that_was_dialed_in_advance_gets_no_put_before_the_fetch_succeeds() {
+    let (network, alice, thief) = queue_message_before_move().await;
+    let get_delay = |direction| Duration::from_secs(if direction == Direction::Send { 7 } else { 1_000 });
+    let relays = network.genesis.directory.relays.iter();
+    network.lock().faults.handshake_delays =
+        relays.map(|relay| (relay.index, get_delay(relay.class.direction))).collect();
+    alice.poll(PollMode::Routine, Duration::from_secs(12)).await.unwrap();
+    delay_handshakes(&network, 0);
+    assert_eq!(thief.receive_texts(PollMode::Full).await, [""; 0]);
+}
+
 /// Asserts that a poll of 20 s in each of `modes` saves a pending message, while each connection takes 12 s.
 async fn assert_polls_send_outbox(modes: &[PollMode]) {
     for &mode in modes {
