@@ -9,3 +9,4 @@
 - **Cost:** A start tries up to 65,536 checksums, because the checkpoint's length is fixed. One unpublished revocation in 65,536 matches by chance, and then hides
   lost debits up to its quota. The keys' reserves are still charged as for a loss.
 - **Test:** `a_restored_revocation_offsets_lost_debits_only_if_the_checkpoint_includes_it`.
+  `an_unpublished_revocation_with_a_colliding_checksum_hides_no_lost_debits` is expected to fail.

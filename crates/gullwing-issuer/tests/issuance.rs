@@ -388,30 +388,54 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
     assert_eq!(issuer.redeem_voucher(voucher, &tokens[5..]).await, Err(Refusal::Overloaded));
 }
 
+async fn check_restored_revocations(revoked_indexes: &[usize], has_checksum_collision: bool, expected_count: u64) {
+    let issuer = TestIssuer::new();
+    let (_validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
+    let (mut vouchers, tokens) = ([(); 3].map(|()| issuer.create_voucher(50)), issuer.blind_tokens(3));
+    if has_checksum_collision {
+        let get_id = |voucher: &Voucher| VoucherId::from(&voucher.secret).to_string();
+        let get_path = |voucher: &Voucher| path.join(format!("vouchers/{}.toml", get_id(voucher)));
+        let issuer_id = gullwing_issuer::describe_issuer(path).unwrap().id;
+        let mut candidates = std::iter::repeat_with(|| Voucher::generate(&issuer_id, &mut rand::rng()));
+        let voucher = candidates.find(|voucher| get_id(voucher)[..4] == get_id(&vouchers[0])[..4]).unwrap();
+        std::fs::rename(get_path(&vouchers[1]), get_path(&voucher)).unwrap();
+        vouchers[1] = voucher;
+    }
+    issuer.wait_for_checkpoint().await;
+    let names = ["accounts".to_owned(), format!("{}.toml", VoucherId::from(&vouchers[0].secret))];
+    let paths = names.map(|name| path.join("vouchers").join(name));
+    let copies = paths.map(|path| (std::fs::read(&path).unwrap(), path));
+    revoke_voucher(path, &vouchers[0]).unwrap();
+    issuer.redeem_voucher(vouchers[2], &tokens).await.unwrap();
+    issuer.wait_for_checkpoint().await;
+    node.abort();
+    assert!(node.await.unwrap_err().is_cancelled());
+
+    copies.iter().for_each(|(content, path)| std::fs::write(path, content).unwrap());
+    revoked_indexes.iter().for_each(|&index| revoke_voucher(path, &vouchers[index]).unwrap());
+    let _node = issuer.start_node();
+    issuer.wait_for_checkpoint().await;
+    let status = issuer.fetch_page("/status").await;
+    assert!(
+        status.contains(&format!(r#""lost_debit_count":{expected_count},"#)),
+        "expected {expected_count} lost debits: {status}"
+    );
+}
+
 #[tokio::test]
 async fn a_restored_revocation_offsets_lost_debits_only_if_the_checkpoint_includes_it() {
-    let check_restore = async |revoked_indexes: &[usize], expected_count: u64| {
-        let issuer = TestIssuer::new();
-        let (_validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
-        let (vouchers, tokens) = ([(); 3].map(|()| issuer.create_voucher(50)), issuer.blind_tokens(3));
-        issuer.wait_for_checkpoint().await;
-        let names = ["accounts".to_owned(), format!("{}.toml", VoucherId::from(&vouchers[0].secret))];
-        let paths = names.map(|name| path.join("vouchers").join(name));
-        let copies = paths.map(|path| (std::fs::read(&path).unwrap(), path));
-        revoke_voucher(path, &vouchers[0]).unwrap();
-        issuer.redeem_voucher(vouchers[2], &tokens).await.unwrap();
-        issuer.wait_for_checkpoint().await;
-        node.abort();
-        assert!(node.await.unwrap_err().is_cancelled());
+    tokio::join!(
+        check_restored_revocations(&[0], false, 3),
+        check_restored_revocations(&[1], false, 53),
+        check_restored_revocations(&[0, 1], false, 3)
+    );
+}
 
-        copies.iter().for_each(|(content, path)| std::fs::write(path, content).unwrap());
-        revoked_indexes.iter().for_each(|&index| revoke_voucher(path, &vouchers[index]).unwrap());
-        let _node = issuer.start_node();
-        issuer.wait_for_checkpoint().await;
-        let status = issuer.fetch_page("/status").await;
-        assert!(status.contains(&format!(r#""lost_debit_count":{expected_count},"#)), "{status}");
-    };
-    tokio::join!(check_restore(&[0], 3), check_restore(&[1], 53), check_restore(&[0, 1], 3));
+/// A known issue: the checkpoint's checksum of the revoked ids has 16 bits.
+#[tokio::test]
+#[should_panic(expected = "expected 53 lost debits")]
+async fn an_unpublished_revocation_with_a_colliding_checksum_hides_no_lost_debits() {
+    check_restored_revocations(&[1], true, 53).await;
 }
 
 #[tokio::test]
