@@ -457,6 +457,29 @@ async fn a_send_guard_that_was_dialed_in_advance_gets_no_put_before_the_fetch_su
     assert_eq!(thief.receive_texts(PollMode::Full).await, [""; 0]);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone got the message")]
+async fn a_catch_up_with_slow_connections_opens_a_notice_before_it_sends_the_outbox() {
+    for delay_s in 8..16 {
+        let (network, alice, thief) = create_mutual_contacts();
+        alice.suspend();
+        sleep(2 * crate::network::DAY).await;
+        network.publish_directory(&[]);
+        alice.mint_tokens(2);
+        alice.send("bob", b"secret", Duration::ZERO).await.unwrap();
+        alice.suspend();
+        retire_mailbox(&thief.copy_identity(3), "default", "new").await;
+        delay_handshakes(&network, delay_s);
+        User::open(&network, alice.store.clone(), 4).poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
+        delay_handshakes(&network, 0);
+        assert_eq!(
+            thief.receive_texts(PollMode::Full).await,
+            [""; 0],
+            "the lost phone got the message: delay_s={delay_s}"
+        );
+    }
+}
+
 /// Asserts that a poll of 20 s in each of `modes` saves a pending message, while each connection takes 12 s.
 async fn assert_polls_send_outbox(modes: &[PollMode]) {
     for &mode in modes {
