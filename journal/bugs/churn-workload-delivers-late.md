@@ -37,11 +37,11 @@
 - Cause, from a log of every visit with 1,000 devices: Each round waits 5 s or more for silent members, and most polls have two. A deferred visit that was due after at most 2.3 s
   waited for both, and with it the messages that it finds and the deletions that it withholds. A new message also waited 5 s for any k silent members of an older epoch.
 - Fix: A deferred visit starts at its own random time, also during the rounds, as under `follow`. A routine one waits for a running visit to its address instead of duplicating it.
-  If fewer than n members of an older epoch are unlisted, and no fragment was seen, newer epochs wait only 2 s after the last response.
-- Cost: A poll with two rounds can make an address's deferred visit twice. A move's notice is opened after newer envelopes, and reverts their effects, if none of its prompt holders
-  serves a fragment and the others need 2 to 5 s.
-- Tests: `silent_members_of_an_old_epoch_do_not_delay_a_new_message`, `silent_members_of_another_epoch_do_not_delay_a_deferred_visit`.
-- Still open: n silent members can be all the holders of a notice, so newer epochs wait for them. `five_silent_members_of_an_old_epoch_do_not_delay_a_new_message` is expected to fail.
+- Cost: A poll with two rounds can make an address's deferred visit twice.
+- Undone: Newer epochs waited only 2 s for fewer than n late members. A lost phone was then announced under the contact's name if the three remaining holders of the notice needed 2 to 5 s.
+  `a_notice_whose_three_remaining_holders_are_slow_is_opened_before_a_later_epoch` shows it.
+- Test: `silent_members_of_another_epoch_do_not_delay_a_deferred_visit`.
+- Still open: k silent members can be all the remaining holders of a notice, so newer epochs wait for them. `silent_members_of_an_old_epoch_do_not_delay_a_new_message` and `five_silent_members_of_an_old_epoch_do_not_delay_a_new_message` are expected to fail.
 
 | With `--settle`, three alternating runs, alone on 32 cores | Every deferred visit on time (e447e29) | Also no second round for an address that stays incomplete |
 | --- | --- | --- |

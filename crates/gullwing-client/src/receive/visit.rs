@@ -51,10 +51,6 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time without a response after which a visit leaves its acknowledgements to a poll that it blocks.
 const ACKNOWLEDGEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The time after the last response for which newer epochs wait for late relays that are too few to be all the holders
-/// of an unseen envelope.
-const LATE_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 256;
 
@@ -243,11 +239,7 @@ impl<'a> Visit<'a> {
             if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
                 self.end_listing();
             }
-            let order_deadline = self.get_order_deadline();
-            if !is_commit_delayed
-                && !self.is_awaiting_envelopes(order_deadline.is_some_and(|time| time <= now))
-                && !self.is_resuming()
-            {
+            if !is_commit_delayed && !self.is_awaiting_envelopes() && !self.is_resuming() {
                 self.order.end_listing();
             }
             let next_search =
@@ -277,16 +269,9 @@ impl<'a> Visit<'a> {
                 self.save_deferral()?;
                 saved_deferral = self.plan.deferral.clone().filter(|deferral| !deferral.withholds_acknowledgements);
             }
-            let [order_deadline, deferral_time] =
-                [order_deadline, deferral_time].map(|time| time.filter(|time| *time > now));
-            let timers = [
-                order_deadline,
-                deferral_time,
-                next_search,
-                batch_time,
-                gate_check_time,
-                self.get_fallback_time(now, deadline),
-            ];
+            let deferral_time = deferral_time.filter(|time| *time > now);
+            let timers =
+                [deferral_time, next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
             let older_listings = is_commit_delayed.then(|| self.order.wait_for_older_listings());
             let event = async {
@@ -472,24 +457,16 @@ impl<'a> Visit<'a> {
         })
     }
 
-    /// Returns when newer epochs stop waiting for an unseen envelope, if one of its n holders would have listed it.
-    fn get_order_deadline(&self) -> Option<Instant> {
-        let unlisted_count = self.plan.departures.recent_count
-            + self.count_sources(|source| source.is_candidate && !source.is_finished());
-        let has_listed_holder = unlisted_count < self.plan.coding().fragment_count.into();
-        self.last_response_at.filter(|_| has_listed_holder).map(|time| time + LATE_HOLDER_TIMEOUT)
-    }
-
     /// Returns whether the awaited pages may open an envelope, and not only decide whether the poll is complete. An
     /// inactive member that is late has most likely left, and counts only for an envelope that was seen.
-    fn is_awaiting_envelopes(&self, is_past_order_deadline: bool) -> bool {
+    fn is_awaiting_envelopes(&self) -> bool {
         let possible_holder_count = self.count_sources(|source| {
             let is_unqueried = source.state == SourceState::Unqueried && !source.is_postponed;
             source.is_candidate && (source.is_late() || is_unqueried)
         });
         self.is_awaiting_pages()
             && (self.sources.iter().any(Source::is_responsive)
-                || (!is_past_order_deadline && possible_holder_count >= self.plan.coding().required_count.into())
+                || possible_holder_count >= self.plan.coding().required_count.into()
                 || self.can_late_sources_complete_envelope())
     }
 

@@ -249,8 +249,8 @@ async fn a_follower_that_gets_no_push_of_the_earlier_move_follows_it() {
     assert!(contact.link == link, "the follower kept the later move");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_move_becomes_final_although_the_follower_stops_before_its_next_round() {
+/// A follower reports Bob's move and stops. After `delay`, it fetches a thief's backdated notice without a push.
+async fn check_backdated_notice(delay: Duration) {
     let (network, alice, bob) = create_mutual_contacts();
     alice.create_mailbox("private").unwrap();
     // The scripted relays push nothing, so only the published mailbox has a round after the notice.
@@ -269,10 +269,40 @@ async fn a_move_becomes_final_although_the_follower_stops_before_its_next_round(
         result = timeout(TIMEOUT, alice.follow()) => panic!("the move was never replaceable: {result:?}"),
         link = wait_for_conclusion => link,
     };
-    sleep(2 * TIMEOUT).await;
-    deliver_backlog(&network, &alice, &backdated_notice).await;
+    sleep(delay).await;
+    network.lock().nodes.fragments = backdated_notice[0].clone();
+    network.publish_directory(&[]);
+    assert!(alice.run_poll(Immediate).await.is_complete);
     let contact = get_contact(&alice, "bob");
-    assert!(contact.link == link && contact.has_conflict);
+    assert!(contact.has_conflict);
+    assert!(contact.link == link, "a backdated notice replaced the owner's move");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_becomes_final_although_the_follower_stops_before_its_next_round() {
+    check_backdated_notice(2 * TIMEOUT).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a backdated notice replaced the owner's move")]
+async fn a_backdated_notice_without_a_push_replaces_no_move_before_the_next_round() {
+    check_backdated_notice(Duration::from_secs(10)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_whose_three_remaining_holders_are_slow_is_opened_before_a_later_epoch() {
+    let (network, alice, thief) = create_mutual_contacts();
+    retire_mailbox(&thief.copy_identity(3), "default", "new").await;
+    let holders = Vec::from_iter(network.lock().nodes.fragments.keys().copied().take(3));
+    network.lock().nodes.fragments.retain(|relay, _| holders.contains(relay));
+    sleep(DAY).await;
+    network.publish_directory(&[]);
+    thief.save_text("alice", "forged").await;
+    network.lock().faults.storage_delays = holders.iter().map(|relay| (*relay, Duration::from_millis(3500))).collect();
+    let events = alice.record_events();
+    alice.run_poll(Full).await;
+    let get_sender = |event| if let Event::Delivered(delivery) = event { Some(delivery.message.contact) } else { None };
+    assert_ne!(events.try_iter().find_map(get_sender).unwrap(), "bob");
 }
 
 #[tokio::test(start_paused = true)]

@@ -158,26 +158,62 @@ async fn a_thiefs_move_is_a_conflict_if_version_1_has_followed_the_owners() {
 }
 
 /// Version 1 proves each unacknowledged move from the first mailbox. Its sender may upgrade between two moves.
+/// Returns Alice, Bob after he has opened both notices, his reported changes and his data directory.
+async fn open_two_version_1_moves(has_header: bool) -> (User, User, Vec<ContactChangeReason>, tempfile::TempDir) {
+    let header = has_header.then(|| ConversationHeader { move_count: 1, ..ConversationHeader::default() });
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    fs::copy(get_fixture_path("client-v1.db"), directory.path().join("client.db")).unwrap();
+    let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+    for name in ["second", "third"] {
+        alice.create_mailbox(name).unwrap();
+    }
+    let (secrets, events) = (read_stored_keys(&alice), bob.record_events());
+    let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
+    // Polls then stay incomplete, as within one backlog.
+    network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
+    for (index, header) in [(1, None), (2, header)] {
+        let (seed, coding) = (MessageSeed([index; 16]), network.genesis.parameters.coding);
+        let part = split_message(seed, MessageKind::Control, network.get_time(), &[], coding).unwrap().remove(0);
+        let senders = (&secrets[usize::from(index)].0, Some(&secrets[0].0));
+        store_part_from(&network, senders, &bob, "second", &MessagePart { header, ..part }, 5);
+        bob.run_poll(Full).await;
+    }
+    network.set_storage_fault(&[], StorageFault::RefusesAcknowledgements);
+    (alice, bob, list_changes(&events), directory)
+}
+
+async fn assert_second_move_is_followed(has_header: bool) {
+    let (alice, bob, changes, _directory) = open_two_version_1_moves(has_header).await;
+    assert!(changes == [Moved; 2], "the second move was not followed: changes={changes:?}");
+    assert_eq!(get_contact(&bob, "alice").link, alice.get_link(Some("third")).unwrap());
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: ([Moved, Conflict]")]
+#[should_panic(expected = "the second move was not followed: changes=[Moved, Conflict]")]
 async fn follows_the_second_of_two_moves_that_a_version_1_contact_began() {
-    for header in [None, Some(ConversationHeader { move_count: 1, ..ConversationHeader::default() })] {
-        let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
-        fs::copy(get_fixture_path("client-v1.db"), directory.path().join("client.db")).unwrap();
-        let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
-        let [_, link] = ["second", "third"].map(|name| alice.create_mailbox(name).unwrap());
-        let (secrets, events) = (read_stored_keys(&alice), bob.record_events());
-        let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
-        // Polls then stay incomplete, as within one backlog.
-        network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
-        for (index, header) in [(1, None), (2, header)] {
-            let (seed, coding) = (MessageSeed([index; 16]), network.genesis.parameters.coding);
-            let part = split_message(seed, MessageKind::Control, network.get_time(), &[], coding).unwrap().remove(0);
-            let senders = (&secrets[usize::from(index)].0, Some(&secrets[0].0));
-            store_part_from(&network, senders, &bob, "second", &MessagePart { header, ..part }, 5);
-            bob.run_poll(Full).await;
+    assert_second_move_is_followed(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the second move was not followed: changes=[Moved, Conflict]")]
+async fn follows_the_second_of_two_moves_whose_sender_upgraded_between_them() {
+    assert_second_move_is_followed(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn adding_the_final_link_resolves_the_conflict_of_two_version_1_moves() {
+    for has_header in [false, true] {
+        let (alice, bob, changes, _directory) = open_two_version_1_moves(has_header).await;
+        assert_eq!(changes, [Moved, ContactChangeReason::Conflict]);
+        assert_eq!(get_contact(&bob, "alice").link, alice.get_link(Some("second")).unwrap());
+        bob.add_contact("alice", &alice.get_link(Some("third")).unwrap()).unwrap();
+        assert!(!get_contact(&bob, "alice").has_conflict);
+        alice.add_contact_to_mailbox("bob", &bob.get_link(Some("second")).unwrap(), Some("third")).unwrap();
+        for (sender, name, recipient, sender_name) in [(&alice, "bob", &bob, "alice"), (&bob, "alice", &alice, "bob")] {
+            sender.save_text(name, sender_name).await;
+            recipient.run_poll(Full).await;
+            assert_eq!(find_sender(recipient, sender_name).unwrap(), sender_name, "has_header={has_header}");
         }
-        assert_eq!((list_changes(&events), get_contact(&bob, "alice").link), (vec![Moved; 2], link));
     }
 }
 

@@ -68,6 +68,8 @@ pub struct Faults {
     pub stopped_guards: BTreeSet<RelayIndex>,
     /// For how long a guard's process delays a handshake that its host has received.
     pub handshake_delays: BTreeMap<RelayIndex, Duration>,
+    /// For how long a storage relay delays each response.
+    pub storage_delays: BTreeMap<RelayIndex, Duration>,
     /// Relays that drop everything.
     pub silent_relays: BTreeSet<RelayIndex>,
     /// The pairs of relays of which the first cannot reach the second.

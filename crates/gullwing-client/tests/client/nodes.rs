@@ -202,8 +202,17 @@ impl Nodes {
         let seal_response =
             |response| Ok(channel.seal_response(&(sequence_number, response), &mut rand::rng()).unwrap());
         let responses = self.handle_request(destination, request, time + faults.storage_clock_advance).into_iter();
+        let storage_delay = match destination {
+            Destination::Relay(relay) => faults.storage_delays.get(&relay).copied().unwrap_or_default(),
+            Destination::Issuer(_) => Duration::ZERO,
+        };
         responses
-            .map(|response| (2 * RELAY_ROUND_TRIP_TIME, ResponseEntry { destination, layer: seal_response(response) }))
+            .map(|response| {
+                (
+                    2 * RELAY_ROUND_TRIP_TIME + storage_delay,
+                    ResponseEntry { destination, layer: seal_response(response) },
+                )
+            })
             .collect()
     }
 

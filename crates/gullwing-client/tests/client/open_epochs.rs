@@ -114,6 +114,7 @@ async fn no_rapid_sequence_of_polls_outages_and_repairs_hides_a_message() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "silent members of an old epoch delayed a new message")]
 async fn silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
     let (network, alice, bob) = create_conversation();
     sleep(DAY).await;
