@@ -101,10 +101,6 @@ pub(super) fn migrate_contact_tables(transaction: &mut dyn Transaction, calendar
                 contact.get_or_insert_endpoint(first_mailbox);
             }
         }
-        // Any stored message may have been written before the move.
-        for endpoint in contact.endpoints.iter_mut().filter(|endpoint| endpoint.count_moves() > 0) {
-            endpoint.move_sequence = Conversation::load(transaction, endpoint.conversation_id)?.sent.highest_sequence;
-        }
         contact.select_mailbox(reply_mailbox);
         contact.save(transaction)?;
     }
