@@ -21,11 +21,13 @@ version that is not yet overdue, prefers relays that all of them lead to, and ot
 **Its cost.** A send that needs three relays which joined the list in the last 105 s is `pending` for the rest of that time, although the
 message can be received. The wait ends at the put cutoff, which matters only with epochs of minutes.
 
-**Open.** Relays that join or return on the validators' side of a small network. A recipient whose whole list answers sees exactly what it sees
-in an outage of the validators, so a poll is complete in both or in neither. Making every overdue directory incomplete passed the test, but was not kept: `receive`
-would exit with 3 throughout every such outage on small networks too. A sender cannot wait either, since that directory can have any age.
-`a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown` is expected to fail.
+**Third fix.** Relays can also join or return on the validators' side, so the count of active relays in an old directory proves nothing, and is no longer a condition.
+A recipient whose whole list answers sees exactly what it sees in an outage of the validators, so a poll is complete in both or in neither.
+A sender cannot wait either, since that directory can have any age.
+
+**Its cost.** On small networks too, `receive` delivers but exits with 3 from 105 s after the last directory version until the validators return.
 
 **Tests.** `possible_holders::a_poll_with_a_stale_directory_is_incomplete_if_other_relays_may_be_on_the_list`,
+`a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown`,
 `a_poll_is_incomplete_just_after_a_partition_from_the_validators`, `a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval`
 and `a_send_after_growth_is_prompt_and_visible_with_the_previous_directory`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{DirectoryView, OperatorClass, PlacementGroup, RelayEntry, RelayIndex};
+use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::placement::{Placement, compute_placement_group};
@@ -17,7 +17,6 @@ use super::departures::{Departures, find_departures};
 use super::progress::{PROGRESS, Progress, Query, QueryResult};
 use super::report::PollMode;
 use super::retry_schedule::RetrySchedule;
-use super::visibility::get_max_unknown_count;
 use super::withheld_parts::{list_released_acknowledgements, release_parts};
 use crate::Client;
 use crate::contacts::CONTACTS;
@@ -229,11 +228,7 @@ impl Plan {
 
     /// Returns whether a directory that is newer than this plan's could have let other relays hide a message.
     pub(super) fn may_have_unknown_holders(&self) -> bool {
-        let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase == self.address.epoch.phase());
-        let relays = classes.flat_map(|class| self.directory.get_active_relays(class));
-        let mut other_relays = relays.filter(|relay| !self.placement.members.contains(relay));
         self.directory.timestamp() < self.get_put_cutoff()
-            && other_relays.nth(get_max_unknown_count(self.coding())).is_some()
     }
 
     /// Examines the inactive members that have no final response, and are not `is_listed`.

@@ -234,7 +234,6 @@ async fn a_send_after_growth_is_prompt_and_visible_with_the_previous_directory()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed a message at new relays")]
 async fn a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown() {
     let (_, report) = poll_after_growth(10, true, HOUR).await;
     assert!(!report.is_complete || !report.delivered.is_empty(), "a complete poll missed a message at new relays");
@@ -278,7 +277,8 @@ async fn a_directory_that_arrives_after_the_listing_does_not_make_the_poll_compl
 
 #[tokio::test(start_paused = true)]
 async fn a_poll_with_an_overdue_directory_is_incomplete_if_three_of_six_holders_may_be_beyond_the_list() {
-    for (other_count, is_complete) in [(2, true), (3, false)] {
+    // A third relay may have joined since an overdue version that has two beyond the list.
+    for (other_count, age_minutes, is_complete) in [(2, 0, true), (3, 0, true), (2, 3, false), (3, 3, false)] {
         let network = TestNetwork::with_parameters(|parameters| {
             parameters.coding = Coding { required_count: 4, fragment_count: 6 };
             parameters.preference_list_length = 12;
@@ -289,9 +289,10 @@ async fn a_poll_with_an_overdue_directory_is_incomplete_if_three_of_six_holders_
         let other_relays: Vec<_> = relays.map(|relay| relay.index).filter(|relay| !members.contains(relay)).collect();
         bob.import_directory(&network.publish_directory(&other_relays[other_count..]).encode_file()).unwrap();
         network.set_silent_relays(&members[..3]);
-        sleep(Duration::from_mins(3)).await;
+        sleep(Duration::from_mins(age_minutes)).await;
         let report = bob.run_poll(Full).await;
         assert_eq!(report.is_complete, is_complete, "other_count={other_count}: {report:?}");
+        assert_eq!(report.is_directory_overdue, !is_complete);
     }
 }
 
