@@ -8,7 +8,7 @@ use borsh::BorshDeserialize as _;
 use gullwing_client::ContactChangeReason::{self, Moved};
 use gullwing_client::PollMode::{Full, Immediate};
 use gullwing_client::store::{SqliteStore, Store, Transaction};
-use gullwing_client::{Client, ClientOptions, ContactLink};
+use gullwing_client::{Client, ClientOptions, ContactLink, Event};
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_protocol::key_chain::AdvertisedKey;
 use gullwing_protocol::message::{
@@ -20,7 +20,7 @@ use itertools::Itertools as _;
 use crate::contacts::list_changes;
 use crate::conversation_logs::deliver_backlog;
 use crate::identity::{read_stored_keys, store_part_from};
-use crate::moves::{find_sender, get_contact, take_envelopes};
+use crate::moves::{Envelope, find_sender, get_contact, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::store::{PASSPHRASE, create_client, restore_backup};
@@ -274,12 +274,13 @@ async fn a_later_version_1_move_of_a_thief_is_a_conflict_in_either_order() {
 }
 
 /// Version 2 gave a move count to a message that was pending at the move, so its predecessor is not the last one.
-#[tokio::test(start_paused = true)]
-async fn a_version_2_notice_vouches_for_the_successors_of_a_message_that_was_pending_at_the_move() {
+/// Returns Alice and the envelopes of that message, its two successors, the notice and a thief's message.
+fn create_version_2_backlog() -> (TestNetwork, User, Vec<Envelope>) {
     let (network, alice, bob) = create_mutual_contacts();
     bob.create_mailbox("new").unwrap();
     let (secrets, coding) = (read_stored_keys(&bob), network.genesis.parameters.coding);
     let envelopes = [("first", 1, 0, 1), ("second", 2, 1, 0), ("third", 3, 2, 0), ("", 0, 3, 1), ("thief", 2, 1, 0)];
+    let mut backlog = Vec::new();
     for (seed, (text, sequence, previous_sequence, move_count)) in (1..).zip(envelopes) {
         let kind = if sequence == 0 { MessageKind::Control } else { MessageKind::Content };
         let mut part = split_message(MessageSeed([seed; 16]), kind, network.get_time(), text.as_bytes(), coding)
@@ -290,12 +291,38 @@ async fn a_version_2_notice_vouches_for_the_successors_of_a_message_that_was_pen
         part.header = Some(ConversationHeader { sequence, previous, move_count, ..ConversationHeader::default() });
         let senders = (&secrets[usize::from(move_count)].0, (move_count > 0).then_some(&secrets[0].0));
         store_part_from(&network, senders, &alice, "default", &part, 5);
+        backlog.extend(take_envelopes(&network));
     }
-    let envelopes = take_envelopes(&network);
+    (network, alice, backlog)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_version_2_notice_vouches_for_the_successors_of_a_message_that_was_pending_at_the_move() {
+    let (network, alice, envelopes) = create_version_2_backlog();
     for order in (0..envelopes.len()).permutations(envelopes.len()) {
         let alice = alice.copy_identity(3);
         deliver_backlog(&network, &alice, &Vec::from_iter(order.iter().map(|index| envelopes[*index].clone()))).await;
         let has_name = ["first", "second", "third", "thief"].map(|text| find_sender(&alice, text).unwrap() == "bob");
         assert_eq!(has_name, [true, true, true, false], "order={order:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a message from before the move was announced as a stranger's: order=[0, 3, 1, 2]")]
+async fn announces_a_message_from_before_a_version_2_move_under_its_senders_name() {
+    let (network, alice, envelopes) = create_version_2_backlog();
+    // The first order is the control: the chain from the notice arrives before the message "second".
+    for order in [[0, 3, 2, 1], [0, 3, 1, 2]] {
+        let alice = alice.copy_identity(3);
+        let events = alice.record_events();
+        deliver_backlog(&network, &alice, &order.map(|index| envelopes[index].clone())).await;
+        let get_sender =
+            |event| if let Event::Delivered(delivery) = event { Some(delivery.message.contact) } else { None };
+        let senders = Vec::from_iter(events.try_iter().filter_map(get_sender));
+        assert_eq!(senders.len(), 3, "order={order:?}");
+        assert_eq!(
+            senders, ["bob"; 3],
+            "a message from before the move was announced as a stranger's: order={order:?}"
+        );
     }
 }
