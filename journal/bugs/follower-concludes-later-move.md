@@ -7,5 +7,5 @@
 - Cost: For up to 3 minutes instead of 5 s, a thief's backdated notice replaces the owner's move if a round finds it without a push, as in a published mailbox. The follower cannot tell it from a missed push, and reports a `conflict`. One more store read per envelope.
 - Failed attempt: Waiting for the next round without the rule for pushes, in [follower-never-concludes-moves](follower-never-concludes-moves.md).
 - Test: in `epoch_order`, `a_follower_that_gets_no_push_of_the_earlier_move_follows_it` and `a_move_becomes_final_although_the_follower_stops_before_its_next_round`; in the simulator, `a_pushed_proof_with_an_earlier_timestamp_replaces_no_move_before_the_next_round`.
-- Repeated ordering: a follower now orders a contact's moves again until they are final. Forcing such repeats in `check_returning_moves` changed a sender for 2 of 600 seeds, because the first ordering dropped proofs. It keeps them now, and all 600 pass. No test reached that state with a real follower.
+- Repeated ordering: a follower now orders a contact's moves again until they are final. Forcing such repeats in `check_returning_moves` changed a sender for 2 of 600 seeds, because the first ordering dropped proofs. It keeps them now, and all 600 pass. `a_repeated_ordering_of_returning_moves_changes_no_sender` forces the repeats through its store. Without the fix, two of its seeds change a sender and one reports a false conflict. No test reached that state with a real follower.
 - Open: that cost. `a_backdated_notice_without_a_push_replaces_no_move_before_the_next_round` is expected to fail. The fix stays because the old bug needed no forgery, and a client that polls has the same window between any two polls.

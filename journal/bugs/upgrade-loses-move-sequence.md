@@ -6,5 +6,5 @@
 - Fix: The chain of ids from the notice also vouches for a message above that bound.
 - Cost: Up to 21 bytes per departure. Such a successor has a stranger's name until that chain has arrived.
 - Test: `fixtures::a_version_2_notice_vouches_for_the_successors_of_a_message_that_was_pending_at_the_move`.
-- Failed attempt: marking every migrated message as earlier than the move. A model tester showed that a pending one from after the move then got a stranger's name, so it was undone.
+- Failed attempt: marking every migrated message as earlier than the move. A model tester showed that a pending one from after the move then got a stranger's name, so it was undone. `fixtures::a_pending_message_from_after_a_version_2_move_keeps_its_senders_name_after_the_upgrade` fails with that mark.
 - Open: A successor that is opened before that chain is announced under a stranger's name. `fixtures::announces_a_message_from_before_a_version_2_move_under_its_senders_name` is expected to fail.

@@ -1,10 +1,12 @@
 //! The property that the order in which envelopes are opened changes no message, link or reply mailbox.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gullwing_client::ContactChangeReason::Conflict;
 use gullwing_client::DeliveryState::Confirmed;
 use gullwing_client::PollMode::Full;
+use gullwing_client::store::{AccessMode, Store, StoreError, Transaction, Value};
 use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
@@ -118,8 +120,55 @@ async fn take_and_acknowledge(network: &TestNetwork, sender: &User, reader: Opti
     envelopes
 }
 
+/// Skips the deletions that make moves final, so each poll orders them again, like a follower before its next round.
+struct NonFinalizingStore(Arc<dyn Store>);
+
+struct NonFinalizingTransaction<'a> {
+    inner: Box<dyn Transaction + 'a>,
+    is_finalizing: bool,
+}
+
+impl Store for NonFinalizingStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        Ok(Box::new(NonFinalizingTransaction { inner: self.0.begin_transaction(mode)?, is_finalizing: false }))
+    }
+}
+
+impl Transaction for NonFinalizingTransaction<'_> {
+    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+        self.inner.get_record(table, key)
+    }
+
+    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        self.inner.put_record(table, key, value)
+    }
+
+    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError> {
+        // `finalize_moves` starts with `recent_departures`.
+        self.is_finalizing |= table == "recent_departures";
+        if self.is_finalizing
+            && ["recent_departures", "recent_proofs", "move_origins", "endpoint_logs"].contains(&table)
+        {
+            return Ok(true);
+        }
+        self.inner.delete_record(table, key)
+    }
+
+    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+        self.inner.list_records(table, limit)
+    }
+
+    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError> {
+        self.inner.count_records(table)
+    }
+
+    fn commit(self: Box<Self>) -> Result<(), StoreError> {
+        self.inner.commit()
+    }
+}
+
 /// One device of Bob moves among four mailboxes and writes. Copies of Alice open that backlog in random orders.
-async fn check_returning_moves(seed: u64) {
+async fn check_returning_moves(seed: u64, repeats_ordering: bool) {
     let mut rng = StdRng::seed_from_u64(seed);
     let (network, alice, bob) = create_mutual_contacts();
     let (is_named, has_texts, reader) = (seed & 1 == 0, seed & 2 == 0, (seed & 4 == 0).then(|| alice.copy_identity(3)));
@@ -150,9 +199,15 @@ async fn check_returning_moves(seed: u64) {
     }
     let link = bob.get_link(mailboxes.last().copied()).unwrap();
     for order_index in 0..ORDER_COUNT {
-        let recipient = alice.copy_identity(100 + order_index);
+        let mut recipient = alice.copy_identity(100 + order_index);
+        if repeats_ordering {
+            recipient = User::open(&network, Arc::new(NonFinalizingStore(recipient.store.clone())), 100 + order_index);
+        }
         let events = recipient.record_events();
         let order = deliver_shuffled_backlog(&network, &recipient, &envelopes, &mut rng).await;
+        if repeats_ordering {
+            assert!(recipient.run_poll(Full).await.is_complete);
+        }
         let context = format!(
             "seed={seed}, mailboxes={mailboxes:?}, fetched_count={fetched_count}, texts={texts:?}, order={order:?}"
         );
@@ -185,7 +240,15 @@ async fn deliver_shuffled_backlog(
 #[tokio::test(start_paused = true)]
 async fn every_order_of_a_backlog_follows_the_returning_moves_of_one_device() {
     for seed in 0..SCENARIO_COUNT {
-        check_returning_moves(seed).await;
+        check_returning_moves(seed, false).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_ordering_of_returning_moves_changes_no_sender() {
+    // The additional seeds are those below 600 that fail if the first ordering drops its proofs.
+    for seed in (0..SCENARIO_COUNT).chain([25, 401, 412]) {
+        check_returning_moves(seed, true).await;
     }
 }
 

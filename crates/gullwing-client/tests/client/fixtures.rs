@@ -20,7 +20,7 @@ use itertools::Itertools as _;
 use crate::contacts::list_changes;
 use crate::conversation_logs::deliver_backlog;
 use crate::identity::{read_stored_keys, store_part_from};
-use crate::moves::{Envelope, find_sender, get_contact, take_envelopes};
+use crate::moves::{Envelope, find_sender, flush_outbox, get_contact, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::store::{PASSPHRASE, create_client, restore_backup};
@@ -324,5 +324,33 @@ async fn announces_a_message_from_before_a_version_2_move_under_its_senders_name
             senders, ["bob"; 3],
             "a message from before the move was announced as a stranger's: order={order:?}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_message_from_after_a_version_2_move_keeps_its_senders_name_after_the_upgrade() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let links = [bob.get_link(None).unwrap(), bob.create_mailbox("new").unwrap()];
+    let [old_id, new_id] = links.map(|link| compute_hash("gullwing/v1/mailbox-id", &link.keys));
+    bob.move_contact("alice", "new").unwrap();
+    flush_outbox(&bob).await;
+    let mut envelopes = take_envelopes(&network);
+    bob.enqueue_message("alice", b"pending").unwrap();
+    let link = alice.get_link(None).unwrap();
+    // Writes the fields of `ContactV2`, with an unacknowledged move from `old_id` to `new_id`.
+    let downgrade_contact = |transaction: &mut dyn Transaction| {
+        let (key, _) = transaction.list_records("contacts_v3", 1)?.remove(0);
+        let fields = ("alice", [false; 4], link, None::<AdvertisedKey>, new_id, vec![old_id], [true; 2], new_id);
+        transaction.put_record("contacts_v2", &key, &[key.as_slice(), &encode_value(&fields)].concat())?;
+        transaction.delete_record("contacts_v3", &key)?;
+        transaction.put_record("record_version", &[], &encode_value(&2u32))
+    };
+    bob.store.write(downgrade_contact).unwrap();
+    flush_outbox(&bob.copy_identity(3)).await;
+    envelopes.extend(take_envelopes(&network));
+    for order in (0..envelopes.len()).permutations(envelopes.len()) {
+        let alice = alice.copy_identity(4);
+        deliver_backlog(&network, &alice, &Vec::from_iter(order.iter().map(|index| envelopes[*index].clone()))).await;
+        assert_eq!(find_sender(&alice, "pending").unwrap(), "bob", "order={order:?}");
     }
 }
