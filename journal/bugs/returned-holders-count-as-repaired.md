@@ -7,7 +7,7 @@
 **Cause.** A relay extended its repair time past the departures of members that were active again.
 
 **Fix.** The extension stops at every unconfirmed departure. If a later departure is confirmed, such a recipient is in the
-[open case of an old directory](partitioned-recipient-gets-complete-poll.md).
+[case of an old directory](partitioned-recipient-gets-complete-poll.md).
 
 **Cost.** By rounding, a confirmed departure up to 22 s before such a one counts as unconfirmed until the next confirmation.
 

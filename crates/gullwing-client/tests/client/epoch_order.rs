@@ -250,7 +250,7 @@ async fn a_follower_that_gets_no_push_of_the_earlier_move_follows_it() {
 }
 
 /// A follower reports Bob's move and stops. After `delay`, it fetches a thief's backdated notice without a push.
-async fn check_backdated_notice(delay: Duration) {
+async fn check_backdated_notice(delay: Duration, is_backlog: bool) {
     let (network, alice, bob) = create_mutual_contacts();
     alice.create_mailbox("private").unwrap();
     // The scripted relays push nothing, so only the published mailbox has a round after the notice.
@@ -270,9 +270,13 @@ async fn check_backdated_notice(delay: Duration) {
         link = wait_for_conclusion => link,
     };
     sleep(delay).await;
-    network.lock().nodes.fragments = backdated_notice[0].clone();
-    network.publish_directory(&[]);
-    assert!(alice.run_poll(Immediate).await.is_complete);
+    if is_backlog {
+        deliver_backlog(&network, &alice, &backdated_notice).await;
+    } else {
+        network.lock().nodes.fragments = backdated_notice[0].clone();
+        network.publish_directory(&[]);
+        assert!(alice.run_poll(Immediate).await.is_complete);
+    }
     let contact = get_contact(&alice, "bob");
     assert!(contact.has_conflict);
     assert!(contact.link == link, "a backdated notice replaced the owner's move");
@@ -280,13 +284,15 @@ async fn check_backdated_notice(delay: Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_becomes_final_although_the_follower_stops_before_its_next_round() {
-    check_backdated_notice(2 * TIMEOUT).await;
+    for is_backlog in [true, false] {
+        check_backdated_notice(2 * TIMEOUT, is_backlog).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a backdated notice replaced the owner's move")]
 async fn a_backdated_notice_without_a_push_replaces_no_move_before_the_next_round() {
-    check_backdated_notice(Duration::from_secs(10)).await;
+    check_backdated_notice(Duration::from_secs(10), false).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -118,18 +118,22 @@ async fn the_repair_time_survives_the_joint_retirement_of_every_member() {
 
 #[tokio::test(start_paused = true)]
 async fn only_the_first_start_after_an_upgrade_assumes_earlier_repairs() {
-    let mut cluster = Cluster::start().await;
-    let upgrade_time = cluster.get_directory().timestamp();
-    let disk = crate::recovery::load_sample_disk();
-    // `relay claim` opens the store without running the replication.
-    drop(open_store(&disk).await);
-    cluster.start_relay(9, disk).await;
-    sleep_seconds(10).await;
-    let disk = cluster.stop_relay(9);
-    cluster.publish_directory(|_| {}).await;
-    cluster.start_relay(9, disk).await;
-    sleep_seconds(10).await;
-    assert_eq!(cluster.relays[&9].store.replica().get_repair_time(GROUP), upgrade_time);
+    for has_claimed in [false, true] {
+        let mut cluster = Cluster::start().await;
+        let upgrade_time = cluster.get_directory().timestamp();
+        let disk = crate::recovery::load_sample_disk();
+        // `relay claim` opens the store without running the replication.
+        if has_claimed {
+            drop(open_store(&disk).await);
+        }
+        cluster.start_relay(9, disk).await;
+        sleep_seconds(10).await;
+        let disk = cluster.stop_relay(9);
+        cluster.publish_directory(|_| {}).await;
+        cluster.start_relay(9, disk).await;
+        sleep_seconds(10).await;
+        assert_eq!(cluster.relays[&9].store.replica().get_repair_time(GROUP), upgrade_time);
+    }
 }
 
 #[tokio::test(start_paused = true)]
