@@ -31,3 +31,6 @@ A sender cannot wait either, since that directory can have any age.
 `a_poll_is_incomplete_in_a_partition_of_a_small_network_that_has_grown`,
 `a_poll_is_incomplete_just_after_a_partition_from_the_validators`, `a_poll_is_incomplete_in_a_partition_that_is_younger_than_a_directory_interval`
 and `a_send_after_growth_is_prompt_and_visible_with_the_previous_directory`.
+
+The third fix made `delivers_a_pending_send_once_after_a_restart_and_a_rollover` fail in some runs: its outage of the validators lasted 30 to 50 s, on either side
+of the threshold. One test now stays below it and requires exit code 0, and another exceeds it and requires 3.

@@ -47,9 +47,20 @@ fn reports_four_acknowledgements_as_pending_until_a_fifth_relay_returns() {
 
 #[test]
 fn delivers_a_pending_send_once_after_a_restart_and_a_rollover() {
-    let mut network = TestNetwork::start(&["--epoch-seconds", "20"]);
+    check_pending_send_across_rollover("8", false);
+}
+
+#[test]
+fn delivers_a_pending_send_once_after_a_restart_and_a_rollover_with_an_overdue_directory() {
+    check_pending_send_across_rollover("20", true);
+}
+
+/// The validators are down throughout, so the last directory version is overdue after 46 s.
+fn check_pending_send_across_rollover(epoch_seconds: &str, is_directory_overdue: bool) {
+    let mut network = TestNetwork::start(&["--epoch-seconds", epoch_seconds]);
     let (alice, bob) = network.create_contacts();
     network.kill_nodes(&network.list_ids(Role::Validator));
+    let outage_start = std::time::Instant::now();
     // The four send relays of each phase remain: enough for a circuit, too few for n acknowledgements.
     let relays = &network.genesis.directory.relays;
     let dead: Vec<_> =
@@ -58,12 +69,21 @@ fn delivers_a_pending_send_once_after_a_restart_and_a_rollover() {
     parse_records(&alice.get_output(&["send", "bob", "hello", "--timeout", "8"]), 3);
 
     network.wait_for_epoch(network.get_epoch() + 2);
+    if is_directory_overdue {
+        std::thread::sleep(std::time::Duration::from_secs(48).saturating_sub(outage_start.elapsed()));
+    }
     network.restart_nodes(&dead);
+    let parse_texts = |output: std::process::Output| -> Vec<String> {
+        let records = parse_records(&output, if is_directory_overdue { 3 } else { 0 });
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(stderr.contains("no current relay directory"), is_directory_overdue, "{stderr}");
+        records.iter().filter_map(|record| record["text"].as_str().map(str::to_owned)).collect()
+    };
     wait_until("the outbox is empty", || {
-        alice.run_command(&["receive"]);
+        parse_texts(alice.get_output(&["receive"]));
         alice.run_command(&["outbox"]).is_empty()
     });
-    assert_eq!(bob.receive_texts(), ["hello"]);
-    assert!(bob.receive_texts().is_empty());
+    assert_eq!(parse_texts(bob.get_output(&["receive"])), ["hello"]);
+    assert!(parse_texts(bob.get_output(&["receive"])).is_empty());
     assert_eq!(bob.list_received_texts(), ["hello"]);
 }
