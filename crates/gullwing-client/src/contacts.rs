@@ -162,6 +162,7 @@ impl Client {
             }
             contact.link.voucher = link.voucher.or(contact.link.voucher);
             contact.claimant_ids.clear();
+            contact.endpoints.iter_mut().for_each(|endpoint| endpoint.withholds_successor = false);
             BLOCKED_MAILBOXES.delete(transaction, &mailbox_id)?;
             contact.save_with_name(transaction, &name)?;
             if events.is_empty() && contact.link.keys != link.keys {
@@ -180,7 +181,14 @@ impl Client {
 
     /// Changes the name of a contact, in the history too.
     pub fn rename_contact(&self, name: &str, new_name: &str) -> Result<(), ClientError> {
-        self.store().write(|transaction| find_contact(transaction, name)?.save_with_name(transaction, new_name))
+        self.store().write(|transaction| {
+            let mut contact = find_contact(transaction, name)?;
+            for endpoint in &mut contact.endpoints {
+                endpoint.withholds_successor |=
+                    contact.is_stranger && SUCCESSORS.contains(transaction, &endpoint.get_mailbox())?;
+            }
+            contact.save_with_name(transaction, new_name)
+        })
     }
 
     /// Erases a contact with its history and its pending messages. A blocked contact stays blocked until its link is

@@ -261,7 +261,8 @@ impl<'a> Arrival<'a> {
                 precedes_added_link: false,
             };
             self.apply_earlier_moves(transaction, departure, events)?;
-            store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure })?;
+            let is_latest_move = header.is_some_and(|header| header.is_latest_move);
+            store_proof(transaction, previous_id, MoveProof { keys: self.envelope.sender, departure, is_latest_move })?;
             apply_proofs(transaction, previous_id, events)?;
             self.record_predecessors(transaction)?;
         }
@@ -291,11 +292,8 @@ impl<'a> Arrival<'a> {
         let owner_index = senders.iter().rposition(|(keys, _)| *keys == senders[index].0).unwrap_or(index);
         for index in (1..owner_index).rev().filter(|index| senders[*index].0 != senders[index + 1].0) {
             let ((&keys, move_count), source_id) = (senders[index], senders[index + 1].0.into());
-            store_proof(
-                transaction,
-                source_id,
-                MoveProof { keys, departure: Departure { move_count, target_id: Some((&keys).into()), ..latest } },
-            )?;
+            let departure = Departure { move_count, target_id: Some((&keys).into()), ..latest };
+            store_proof(transaction, source_id, MoveProof { keys, departure, is_latest_move: false })?;
             apply_proofs(transaction, source_id, events)?;
         }
         Ok(())
@@ -303,12 +301,12 @@ impl<'a> Arrival<'a> {
 
     pub(crate) fn identify_sender(self, transaction: &mut dyn Transaction) -> Result<Sender, StoreError> {
         let (sender_id, previous_id) = (self.get_sender_id(), self.get_previous_sender_id());
-        // Contacts share a mailbox if one has moved to the other's.
+        // Contacts share a mailbox if one has moved to the other's. The block of one must not silence the other.
         let owner = list_contacts_at(transaction, sender_id)?.into_iter().max_by_key(|contact| {
             let has_same_origin = contact.former_mailboxes.last() == previous_id.as_ref();
             (
                 !contact.is_stranger,
-                contact.is_blocked,
+                !contact.is_blocked,
                 contact.find_endpoint(self.mailbox_id).is_some(),
                 has_same_origin,
             )

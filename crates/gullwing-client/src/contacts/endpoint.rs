@@ -30,6 +30,8 @@ pub(crate) struct Endpoint {
     /// Whether the user has named, moved or written to the contact here. A confirmation from another endpoint would
     /// reveal that its owner knows the contact.
     pub is_accepted: bool,
+    /// Whether the contact got its name only by a rename after this mailbox's retirement, so that no unblock moves it.
+    pub withholds_successor: bool,
     pub advertised_key: Option<AdvertisedKey>,
     /// When the contact wrote its latest message here. The user's choice of this endpoint also advances it.
     pub last_written_at: Timestamp,
@@ -48,6 +50,7 @@ impl Endpoint {
             returned_at: Timestamp(0),
             notice_epoch: Epoch::default(),
             is_accepted: false,
+            withholds_successor: false,
             advertised_key: None,
             last_written_at: Timestamp(0),
             retained_keys: Vec::new(),

@@ -67,7 +67,7 @@ impl MoveOrigin {
         match self.find_departures(proof.get_target_id()) {
             None => false,
             Some([]) => self.mailbox_id == source_id || self.find_departures(source_id).is_some(),
-            Some(departures) => departures.iter().any(|later| proof.departure.move_count <= later.move_count),
+            Some(departures) => !departures.iter().all(|departure| proof.follows_departure(departure)),
         }
     }
 }
@@ -217,7 +217,7 @@ impl MovePath {
             let (target_id, move_count) = (proof.get_target_id(), proof.departure.move_count);
             self.is_comparable(&proof.departure)
                 && !self.origin.is_outdated(source_id, proof)
-                && self.moves.iter().all(|(id, other)| *id != target_id || other.departure.move_count < move_count)
+                && self.moves.iter().all(|(id, other)| *id != target_id || proof.follows_departure(&other.departure))
                 // A restored backup continues with a lower count.
                 && previous.is_none_or(|other| other.departure.move_count < move_count || other.get_time() < proof.get_time())
         };
@@ -285,7 +285,7 @@ impl MovePath {
         let Some((_, last_proof)) = self.moves.last() else { return Ok(false) };
         let former = FORMER_MAILBOXES.get(transaction, &last_proof.get_target_id())?;
         let mut departures = former.into_iter().flat_map(|former| former.departures);
-        Ok(departures.all(|departure| departure.move_count < last_proof.departure.move_count))
+        Ok(departures.all(|departure| last_proof.follows_departure(&departure)))
     }
 
     /// Returns whether `other` is another stranger, all of whose mailboxes are on the path.
@@ -334,7 +334,7 @@ impl MovePath {
             }
         }
         contact.save(transaction)?;
-        for (source_id, MoveProof { keys, departure }) in departures {
+        for (source_id, MoveProof { keys, departure, .. }) in departures {
             let mut former = FormerMailbox::new(contact.id, Some(departure));
             if let Some(stored) = FORMER_MAILBOXES.get(transaction, &source_id)? {
                 former.unattributed_messages = stored.unattributed_messages;

@@ -37,6 +37,8 @@ pub(crate) struct MoveProof {
     #[borsh(deserialize_with = "MailboxKeys::deserialize_trusted")]
     pub keys: MailboxKeys,
     pub departure: Departure,
+    /// Whether its sender had made no further move when it wrote the proof.
+    pub is_latest_move: bool,
 }
 
 /// The point of a conversation at which a contact left a mailbox.
@@ -268,6 +270,21 @@ pub(crate) fn report_unfollowed_moves(transaction: &mut dyn Transaction) -> Resu
 }
 
 impl MoveProof {
+    /// Returns whether this move was made after `departure` from its target.
+    ///
+    /// A sender that has removed the contact or was restored counts its moves again, so a later time also shows that,
+    /// unless this may be the repeated notice of an earlier move.
+    pub(super) fn follows_departure(&self, departure: &Departure) -> bool {
+        let Departure { local_mailbox, move_count, epoch, announced_at, .. } = self.departure;
+        let reuses_count = (local_mailbox, move_count) == (departure.local_mailbox, departure.move_count)
+            && (1..u8::MAX).contains(&move_count);
+        let is_later = match departure.announced_at {
+            Timestamp(u64::MAX) => epoch > departure.epoch,
+            time => announced_at > time,
+        };
+        move_count > departure.move_count || (is_later && (self.is_latest_move || reuses_count))
+    }
+
     /// Returns this proof and those that continue it with increasing `move_count`, each with the mailbox that it leaves.
     /// A branch ends before a return to `source_id`, and at `MAX_PROOF_COUNT` proofs.
     fn list_branch_proofs(
@@ -350,6 +367,8 @@ impl MoveProof {
         if former_owner.is_some() || contacts.iter().any(|contact| !contact.is_stranger) {
             contacts.retain(|contact| !contact.is_stranger);
         }
+        // The first contact that follows the move becomes the former owner of `source_id`.
+        contacts.sort_by_key(|contact| contact.is_blocked);
         match former_owner {
             Some((mut contact, former)) if self.is_later_version_1_move(transaction, &contact, &former)? => {
                 let version_1_time = (self.departure.move_count == 0).then_some(self.departure.announced_at);
@@ -398,12 +417,10 @@ impl MoveProof {
         // A delayed proof must not undo a later move, and a repeated one must not undo the user's return to its source.
         if let Some(former) = FORMER_MAILBOXES.get(transaction, &target_id)?
             && let Some(contact) = contacts.iter().find(|contact| contact.id == former.contact_id)
-            && former
-                .departures
-                .iter()
-                .map(|departure| departure.move_count)
-                .max()
-                .map_or(contact.former_mailboxes.contains(&source_id), |count| self.departure.move_count <= count)
+            && match former.departures.as_slice() {
+                [] => contact.former_mailboxes.contains(&source_id),
+                departures => !departures.iter().all(|departure| self.follows_departure(departure)),
+            }
         {
             return Ok(true);
         }

@@ -21,6 +21,8 @@ pub(crate) const RECENT_MESSAGES: Table<MessageId, RecentMessage> = Table::new("
 pub(crate) struct RecentMessage {
     #[borsh(deserialize_with = "MailboxKeys::deserialize_trusted")]
     sender: MailboxKeys,
+    /// The mailbox that sent it, if that was not the contact's yet and `sender` has authenticated it too.
+    successor: Option<MailboxKeys>,
     message: UnattributedMessage,
     /// Whether another message had arrived with its sequence number.
     reuses_sequence: bool,
@@ -39,6 +41,7 @@ pub(super) fn record_recent_message(
     let has_overtaken_notice = !contact.has_had_mailbox((&arrival.envelope.sender).into());
     let recent = RecentMessage {
         sender: arrival.envelope.previous_sender.filter(|_| has_overtaken_notice).unwrap_or(arrival.envelope.sender),
+        successor: has_overtaken_notice.then_some(arrival.envelope.sender),
         message: arrival.describe_message(id),
         reuses_sequence: conversation.has_received_sequence(transaction, header.sequence)?,
         received_at: arrival.received_at,
@@ -98,7 +101,12 @@ pub(super) fn reattribute_later_messages(
     if contact.is_blocked {
         return Ok(());
     }
-    for (id, RecentMessage { sender, message, reuses_sequence, received_at }) in RECENT_MESSAGES.list(transaction)? {
+    for (id, RecentMessage { sender, successor, message, reuses_sequence, received_at }) in
+        RECENT_MESSAGES.list(transaction)?
+    {
+        let sender = successor
+            .filter(|keys| contact.has_had_mailbox(keys.into()) || MailboxId::from(keys) == source_id)
+            .unwrap_or(sender);
         if received_at < announced_at || MailboxId::from(&sender) != source_id {
             continue;
         }

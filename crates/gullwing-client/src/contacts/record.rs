@@ -163,12 +163,15 @@ pub(super) fn list_contacts_at(
     ids.iter().filter_map(|id| CONTACTS.get(transaction, id).transpose()).collect()
 }
 
-/// Returns a contact at `mailbox_id`, preferably a named one, or else the contact that has left it.
+/// Returns a contact at `mailbox_id`, preferably a named and unblocked one, or else the contact that has left it.
 pub(crate) fn find_owner(
     transaction: &mut dyn Transaction,
     mailbox_id: MailboxId,
 ) -> Result<Option<ContactRecord>, StoreError> {
-    match list_contacts_at(transaction, mailbox_id)?.into_iter().min_by_key(|contact| contact.is_stranger) {
+    match list_contacts_at(transaction, mailbox_id)?
+        .into_iter()
+        .min_by_key(|contact| (contact.is_stranger, contact.is_blocked))
+    {
         Some(contact) => Ok(Some(contact)),
         None => Ok(find_former_owner(transaction, mailbox_id)?.map(|(contact, _)| contact)),
     }

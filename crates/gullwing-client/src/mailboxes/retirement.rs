@@ -126,6 +126,7 @@ impl Client {
         for (id, successor_id) in SUCCESSORS.list(transaction)? {
             let is_published = MAILBOXES.get(transaction, &id)?.is_none_or(|mailbox| mailbox.is_published);
             if let Some(endpoint) = contact.endpoints.iter().find(|endpoint| endpoint.get_mailbox() == id)
+                && !endpoint.withholds_successor
                 && endpoint.find_sender_key(transaction, id, &contact.link.keys)?.is_some()
                 && MAILBOXES.get(transaction, &successor_id)?.is_some_and(|successor| successor.last_epoch.is_none())
             {
@@ -174,6 +175,7 @@ impl Client {
             endpoint.returned_at = self.router().now();
         }
         endpoint.mailboxes.push(mailbox_id);
+        endpoint.withholds_successor = false;
         (endpoint.is_accepted, endpoint.move_sequence) = (true, last_message.map_or(0, |message| message.sequence));
         queue_move_notices(self, transaction, endpoint, true)?;
         contact.save(transaction)

@@ -150,7 +150,11 @@ fn migrate_moves(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     }
     for ((source_id, local_mailbox), (keys, departure)) in EARLY_MOVES_V2.list(transaction)? {
         if source_id != (&keys).into() {
-            store_proof(transaction, source_id, MoveProof { keys, departure: departure.convert(local_mailbox) })?;
+            store_proof(
+                transaction,
+                source_id,
+                MoveProof { keys, departure: departure.convert(local_mailbox), is_latest_move: false },
+            )?;
             UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
         }
     }

@@ -292,6 +292,7 @@ impl Client {
             requests_confirmation: state.requests_confirmation,
             acknowledged_ranges,
             has_monotonic_time: false,
+            is_latest_move: move_count > 0 && senders.0 == endpoint.get_mailbox(),
             unsaved_ranges: conversation.list_unsaved_ranges(
                 transaction,
                 record.position.sequence,

@@ -5,6 +5,7 @@ mod arrival_order;
 mod catch_up;
 mod compact;
 mod connectivity;
+mod contact_changes;
 mod contacts;
 mod conversation_logs;
 mod cover;

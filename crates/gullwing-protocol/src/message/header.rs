@@ -17,6 +17,7 @@ const MAX_LIST_LENGTH: usize = u8::MAX as usize;
 
 const CONFIRMATION_FLAG: u8 = 1;
 const MONOTONIC_TIME_FLAG: u8 = 2;
+const LATEST_MOVE_FLAG: u8 = 4;
 
 impl MessageId {
     /// Returns this id's share of [`AcknowledgedRange::id_checksum`].
@@ -77,6 +78,8 @@ pub struct ConversationHeader {
     pub acknowledged_ranges: Vec<AcknowledgedRange>,
     /// Among the messages of one branch that have this flag, `sent_at` never decreases with the sequence number.
     pub has_monotonic_time: bool,
+    /// Whether the sender still writes from the mailbox that the move with `move_count` led to.
+    pub is_latest_move: bool,
     /// Sequence numbers under which no message had been saved. `saved_sequence + 1` is one even if it is not listed.
     pub unsaved_ranges: Vec<RangeInclusive<u32>>,
     /// Requests the prefixes that end at this sequence number and directly below.
@@ -135,7 +138,8 @@ fn is_same_run(longer: &AcknowledgedPrefix, shorter: &AcknowledgedPrefix) -> boo
 impl BorshSerialize for ConversationHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flags = u8::from(self.requests_confirmation) * CONFIRMATION_FLAG
-            + u8::from(self.has_monotonic_time) * MONOTONIC_TIME_FLAG;
+            + u8::from(self.has_monotonic_time) * MONOTONIC_TIME_FLAG
+            + u8::from(self.is_latest_move) * LATEST_MOVE_FLAG;
         (self.sequence, self.previous, self.saved_sequence, self.move_count, flags).serialize(writer)?;
         let runs = Vec::from_iter(self.acknowledged_prefixes.chunk_by(is_same_run));
         for item_count in [self.acknowledged_ranges.len(), self.unsaved_ranges.len(), runs.len()] {
@@ -160,7 +164,7 @@ impl BorshDeserialize for ConversationHeader {
         let acknowledged_ranges = read_items(reader, range_count)?;
         let unsaved_ranges = read_items(reader, unsaved_count)?.into_iter().map(|(first, last)| first..=last).collect();
         let mut acknowledged_prefixes = Vec::new();
-        let mut is_canonical = flags & !(CONFIRMATION_FLAG | MONOTONIC_TIME_FLAG) == 0;
+        let mut is_canonical = flags & !(CONFIRMATION_FLAG | MONOTONIC_TIME_FLAG | LATEST_MOVE_FLAG) == 0;
         for _ in 0..run_count {
             let (range_index, highest_sequence, prefix_count) = <(u8, u32, u8)>::deserialize_reader(reader)?;
             let run = Vec::from_iter(
@@ -182,6 +186,7 @@ impl BorshDeserialize for ConversationHeader {
             requests_confirmation: flags & CONFIRMATION_FLAG != 0,
             acknowledged_ranges,
             has_monotonic_time: flags & MONOTONIC_TIME_FLAG != 0,
+            is_latest_move: flags & LATEST_MOVE_FLAG != 0,
             unsaved_ranges,
             requested_sequence,
             acknowledged_prefixes,

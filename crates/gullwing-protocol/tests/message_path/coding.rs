@@ -102,6 +102,7 @@ fn a_truncated_header_fits_its_length_and_has_one_encoding() {
     let full_header = ConversationHeader {
         acknowledged_ranges: vec![range; 2],
         has_monotonic_time: true,
+        is_latest_move: true,
         unsaved_ranges: vec![1..=2, 4..=4],
         requested_sequence: Some(9),
         acknowledged_prefixes: (0..30).map(build_prefix).collect(),

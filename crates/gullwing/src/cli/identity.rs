@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
 use gullwing_client::{Client, Voucher};
+use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::files::read_genesis;
 use zeroize::Zeroizing;
 
@@ -63,11 +64,16 @@ pub(super) async fn unlock_client(context: &Context) -> anyhow::Result<(Client, 
 
 pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -> anyhow::Result<()> {
     let genesis = read_genesis(&arguments.network_file)?;
+    let directory = read_bootstrap_directory(&arguments.network_file, &genesis)?;
+    let is_directory_newer = directory.directory().version > genesis.directory.version;
     let voucher = arguments.voucher.as_deref().map(str::parse::<Voucher>).transpose()?;
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
     let options = context.client_options.clone();
     ensure!(!Client::exists(&data_directory)?, "{} already has an identity", data_directory.display());
     let client = Client::create(&data_directory, &read_new_passphrase(PASSPHRASE_VARIABLE)?, genesis, options).await?;
+    if is_directory_newer {
+        client.import_directory(&directory.encode_file())?;
+    }
     if let Some(voucher) = voucher {
         redeem_voucher(&client, &voucher).await.context("the identity was created, but it has no tokens yet")?;
     }

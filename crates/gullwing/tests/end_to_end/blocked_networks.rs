@@ -67,4 +67,7 @@ fn starts_from_a_mirror_or_a_directory_file_when_every_bootstrap_address_is_gone
     alice.add_contact(&bob);
     alice.send_text("bob", "hello");
     assert_eq!(bob.receive_texts(), ["hello"]);
+
+    std::fs::copy(&exported_file, network.path().join("network.directory")).unwrap();
+    network.create_client("erin").receive_texts();
 }
