@@ -14,7 +14,7 @@ use tokio::time::{Duration, Instant, sleep};
 
 use crate::IssuerError;
 use crate::accounts::{Change, KeyUsage};
-use crate::checkpoint::{CheckpointCipher, compute_revocation_checksum, get_run_id};
+use crate::checkpoint::{CheckpointCipher, compute_revocation_checksum};
 use crate::service::Service;
 
 /// How often local usage is compared with the escrow.
@@ -179,10 +179,9 @@ impl EscrowWorker {
             }
         }
         // Only this run's checkpoint proves that the response is recent, and that it replaced the one read before.
-        match report.checkpoint {
-            Some(checkpoint) if self.cipher.is_from_this_run(&checkpoint) => {
-                self.published_count =
-                    self.published_count.max(self.cipher.open_count(checkpoint).map(|(count, _)| count));
+        match report.checkpoint.and_then(|checkpoint| self.cipher.open_checkpoint(checkpoint)) {
+            Some(content) if content.run_id == self.cipher.run_id => {
+                self.published_count = self.published_count.max(Some(content.debited_count));
                 self.service
                     .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
                 if !self.service.journal.lock_state().accounts().is_run_confirmed() {
@@ -190,9 +189,8 @@ impl EscrowWorker {
                 }
                 let _ = self.service.caught_up.set(());
             }
-            Some(checkpoint) => {
-                let (debited_count, checksum) = self.cipher.open_count(checkpoint).unwrap_or_default();
-                self.service.record_earlier_debits(get_run_id(&checkpoint), debited_count, checksum);
+            Some(content) => {
+                self.service.record_earlier_debits(content.run_id, content.debited_count, content.checksum)
             }
             None => {}
         }

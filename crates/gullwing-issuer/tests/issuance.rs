@@ -431,9 +431,8 @@ async fn a_restored_revocation_offsets_lost_debits_only_if_the_checkpoint_includ
     );
 }
 
-/// A known issue: the checkpoint's checksum of the revoked ids has 16 bits.
+/// The ids of the published and the unpublished revocation have the same first 16 bits.
 #[tokio::test]
-#[should_panic(expected = "expected 53 lost debits")]
 async fn an_unpublished_revocation_with_a_colliding_checksum_hides_no_lost_debits() {
     check_restored_revocations(&[1], true, 53).await;
 }
