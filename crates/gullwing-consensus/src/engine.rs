@@ -210,7 +210,9 @@ impl Engine {
         peer_addresses.remove(scheme.get_own_index().into());
         let (channels, oracle, network_task) = network::start_network(runtime.child("network"), network_config);
         let mut actors = Actors::new(runtime, network_task, oracle.clone(), scheme.clone(), genesis);
-        let archive = actors.start_archive(channels.block_broadcast, channels.block_backfill, progress.clone()).await?;
+        let store = Arc::clone(&self.config.snapshot_store);
+        let archive =
+            actors.start_archive(channels.block_broadcast, channels.block_backfill, progress.clone(), store).await?;
         let recorder = EvidenceRecorder::new(progress.clone());
         let stored_view = load_archive_progress(&archive, &recorder, progress).await;
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
@@ -18,13 +19,12 @@ use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::tokio::Context as Runtime;
 use commonware_runtime::{Handle, Supervisor as _};
-use commonware_storage::archive::{Archive as _, prunable};
+use commonware_storage::archive::prunable;
 use commonware_storage::journal::segmented::variable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU16, NZU64, NZUsize};
 
-use super::restored_files::{limit_processed_height, remove_foreign_votes};
-use crate::MAX_PROPOSAL_DELAY;
+use super::restored_files::{find_contiguous_height, limit_processed_height, remove_foreign_votes};
 use crate::block::Block;
 use crate::execution::ArchiveReporter;
 use crate::network::{Channel, Oracle, ReportingBlocker};
@@ -32,6 +32,7 @@ use crate::progress::SharedProgress;
 use crate::proposal::Proposer;
 use crate::recovery::EvidenceRecorder;
 use crate::scheme::GatedScheme;
+use crate::{MAX_PROPOSAL_DELAY, SnapshotStore};
 
 // Simplex requires LEADER_TIMEOUT < CERTIFICATION_TIMEOUT < SKIP_TIMEOUT.
 const LEADER_TIMEOUT: Duration = MAX_PROPOSAL_DELAY.saturating_add(Duration::from_secs(1));
@@ -107,6 +108,7 @@ impl Actors {
         broadcast_channel: Channel,
         backfill_channel: Channel,
         progress: SharedProgress,
+        snapshot_store: Arc<dyn SnapshotStore>,
     ) -> io::Result<Archive> {
         let public_key = self.scheme.participants()[usize::from(self.scheme.get_own_index())].clone();
         let resolver_config = resolver::p2p::Config {
@@ -137,7 +139,8 @@ impl Actors {
         let finalizations = finalizations.await.map_err(io::Error::other)?;
         let blocks = prunable::Archive::init(self.runtime.child("blocks"), self.build_archive_config("blocks"));
         let blocks = blocks.await.map_err(io::Error::other)?;
-        let result = limit_processed_height(self.runtime.child("height_check"), blocks.last_index().unwrap_or(0)).await;
+        let contiguous_height = find_contiguous_height(&blocks, snapshot_store).await?;
+        let result = limit_processed_height(self.runtime.child("height_check"), contiguous_height).await;
         result.map_err(io::Error::other)?;
         let config = marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),

@@ -1,6 +1,7 @@
 //! Makes files usable that were copied from another validator, or from a running one.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fs, io};
 
 use commonware_codec::Read;
@@ -9,13 +10,17 @@ use commonware_consensus::simplex::types::{Artifact, Attributable as _, Certific
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::ReadOptions;
 use commonware_runtime::tokio::Context as Runtime;
+use commonware_storage::archive::Archive;
 use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::sequence::U64;
+use tokio::task::spawn_blocking;
 
+use crate::SnapshotStore;
 use crate::recovery::EvidenceRecorder;
 use crate::scheme::GatedScheme;
+use crate::snapshot::Snapshot;
 
 type Entry = Artifact<GatedScheme, Digest>;
 
@@ -27,21 +32,36 @@ pub(super) fn remove_archive_metadata(directory: &Path) -> io::Result<()> {
         let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
         let Some(archive_name) = name.strip_suffix("-metadata") else { continue };
         // Marshal has further metadata, which belongs to no archive.
-        if ["key", "keys"].iter().any(|suffix| directory.join(format!("{archive_name}-{suffix}")).exists()) {
+        let suffixes = ["key", "keys", "value", "values"];
+        if suffixes.iter().any(|suffix| directory.join(format!("{archive_name}-{suffix}")).exists()) {
             fs::remove_dir_all(path)?;
         }
     }
     Ok(())
 }
 
-/// Lowers marshal's processed height to `last_block_height`. In a copy of a running validator it can be higher, and
-/// marshal stores no block at or below it. Marshal has no call for that, so this uses the layout of the pinned version.
+/// Returns the height before the first block that a replay needs and `blocks` lacks, or the last one in `blocks` if
+/// that is lower.
+pub(super) async fn find_contiguous_height(blocks: &impl Archive, store: Arc<dyn SnapshotStore>) -> io::Result<u64> {
+    let find_range_end = |base_height: u64| blocks.next_gap(base_height + 1).0.unwrap_or(base_height);
+    let last_height = blocks.last_index().unwrap_or(0);
+    if find_range_end(0) == last_height {
+        return Ok(last_height);
+    }
+    let bytes = spawn_blocking(move || store.load_snapshot()).await??;
+    let snapshot = bytes.and_then(|bytes| Snapshot::decode_file(bytes.into()).ok());
+    Ok(last_height.min(find_range_end(snapshot.map_or(0, |(snapshot, _)| snapshot.id.position.height))))
+}
+
+/// Lowers marshal's processed height to `last_block_height`. It can be higher after the loss of a file, or in a copy of
+/// a running validator, and marshal stores no block at or below it. Marshal has no call for that, so this uses the
+/// layout of the pinned version.
 pub(super) async fn limit_processed_height(runtime: Runtime, last_block_height: u64) -> Result<(), metadata::Error> {
     const HEIGHT_KEY: U64 = U64::new(0xff);
     let config = metadata::Config { partition: "marshal-application-metadata".to_owned(), codec_config: () };
     let mut metadata = Metadata::<_, U64, UInt<u64>>::init(runtime, config).await?;
     if let Some(&UInt(processed_height)) = metadata.get(&HEIGHT_KEY).filter(|height| height.0 > last_block_height) {
-        tracing::warn!(processed_height, last_block_height, "state/ lacks its newest blocks: fetching them again");
+        tracing::warn!(processed_height, last_block_height, "state/ lacks blocks: fetching them again");
         // Marshal derives the other entries, which hold the last processed view, from the height.
         metadata.clear();
         metadata.put(HEIGHT_KEY, UInt(last_block_height));

@@ -331,6 +331,26 @@ async fn a_validator_starts_from_a_copy_whose_metadata_is_newer_than_its_blocks(
     committee.stop_validators(ALL).await;
 }
 
+/// A file has 32 blocks. The first after the snapshot is lost, and no later snapshot is taken without that validator.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bare_quorum_resumes_after_one_validator_has_lost_a_file_of_blocks() {
+    let (mut committee, quorum, mut nonces) = (TestCommittee::new().await, &ALL[..3], 0..);
+    committee.start_validators(quorum);
+    committee.wait_for_block(quorum).await;
+    let losses = [(36, "blocks-values/0000000000000000"), (100, "blocks-keys/0000000000000040"), (0, "blocks-keys")];
+    for (min_height, name) in losses {
+        while committee.fetch_field(0, "height").await < Some(min_height) {
+            committee.grant_unit(quorum, nonces.next().unwrap()).await;
+        }
+        committee.stop_validators(&[0]).await;
+        let path = committee.get_path(0, "state/consensus").join(name);
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
+        committee.start_validators(&[0]);
+        committee.wait_for_block(&[1, 2, 0]).await;
+    }
+    committee.stop_validators(quorum).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reports_lost_blocks_only_after_it_has_replayed_the_stored_ones() {
     let (mut committee, backups) = (TestCommittee::new().await, tempfile::tempdir().unwrap());
