@@ -184,6 +184,7 @@ struct Hosts {
     /// Indexes into `ports`.
     server_ports: BTreeMap<Machine, usize>,
     are_datagrams_disabled: bool,
+    are_anonymous_links_enabled: bool,
 }
 
 /// The links between all machines of a world. Without a tap, packets arrive at once.
@@ -202,6 +203,11 @@ impl SimulatedNetwork {
     /// Gives the machines that start from now on only links.
     pub fn disable_datagrams(&self) {
         self.hosts.lock().are_datagrams_disabled = true;
+    }
+
+    /// Lets servers dial without their identity from now on, which they need to ask relays for the directory.
+    pub fn enable_anonymous_links(&self) {
+        self.hosts.lock().are_anonymous_links_enabled = true;
     }
 
     /// Turns `machine` on, and returns its access to the network. A server proves the identity of `key`.
@@ -323,6 +329,11 @@ impl Network for Interface {
         let session = sessions.connect_datagrams(peer, options, ticket).await?;
         let route = Route::for_datagrams(self.machine, self.network.hosts.lock().by_address[&peer.address]);
         Ok(DatagramLink { link: session_frames::tap_link(&self.network, route, session.link), ..session })
+    }
+
+    fn without_identity(&self) -> Option<Arc<dyn Network>> {
+        let is_enabled = self.network.hosts.lock().are_anonymous_links_enabled;
+        is_enabled.then(|| Arc::new(Self { identity: None, sessions: None, ..self.clone() }) as _)
     }
 
     async fn listen(

@@ -37,6 +37,8 @@ const SEARCH_DELAY: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Validators whose state is older than this many directory intervals may have left the committee.
 const STALE_INTERVAL_COUNT: u64 = 4;
+/// Relays are asked for a directory version that is this late. A client's poll is incomplete if its guards lag by 45 s.
+const MAX_VERSION_DELAY: Duration = Duration::from_secs(15);
 
 /// The reason that a ledger call failed.
 #[derive(Debug, thiserror::Error)]
@@ -212,30 +214,42 @@ impl LedgerClient {
         Ok(newer.inspect(|directory| self.adopt_directory(directory)))
     }
 
-    /// Sends each newer certified version to `directory`, until the future is dropped. While no validator answers, the
-    /// versions come from relays.
+    /// Sends each newer certified version to `directory`, until the future is dropped. A version that no validator
+    /// serves in time comes from relays.
     pub async fn follow_directory(
         &self,
         directory: &watch::Sender<Arc<DirectoryView>>,
         retry_delay: Duration,
         log_error: fn(LedgerError),
     ) {
-        let mut updated_at = Instant::now();
+        let max_age = self.get_stale_age().min(self.0.genesis.parameters.directory_interval() + MAX_VERSION_DELAY);
+        // An upper bound of the time at which the validators published the current version.
+        let mut published_at = Instant::now();
         loop {
             self.adopt_directory(&directory.borrow());
             let current = Arc::clone(&self.0.committee.directory.lock());
             if current.version() > directory.borrow().version() {
-                directory.send_replace(Arc::clone(&current));
+                let previous = directory.send_replace(Arc::clone(&current));
+                let interval = current.timestamp().saturating_duration_since(previous.timestamp());
+                published_at = Instant::now().min(published_at + interval);
             }
-            match self.fetch_directory(&current).await {
-                Ok(Some(_)) => updated_at = Instant::now(),
-                Ok(None) if updated_at.elapsed() > self.get_stale_age() => self.0.committee.search_relays().await,
-                Ok(None) => {}
-                Err(_) if self.0.committee.directory.lock().version() > current.version() => {}
-                Err(error) => {
-                    log_error(error);
-                    tokio::time::sleep(retry_delay).await;
+            let poll_validators = async {
+                while !self.0.committee.has_version_after(&current) {
+                    match self.fetch_directory(&current).await {
+                        Ok(Some(_)) => return Some(Instant::now()),
+                        Err(error) if !self.0.committee.has_version_after(&current) => {
+                            log_error(error);
+                            tokio::time::sleep(retry_delay).await;
+                        }
+                        _ => {}
+                    }
                 }
+                None
+            };
+            tokio::select! {
+                biased;
+                received_at = poll_validators => published_at = received_at.unwrap_or(published_at),
+                () = self.0.committee.search_next_version(&current, published_at + max_age) => {}
             }
         }
     }

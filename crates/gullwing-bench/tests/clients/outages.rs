@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt as _;
 use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
 use gullwing_client::{Client, Event, PollMode, SendStatus};
 use gullwing_protocol::directory::{Direction, DirectoryView, PlacementGroup, RelayEntry};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
+use gullwing_transport::cell::Cell;
+use gullwing_transport::link::LinkProtocol;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -140,5 +143,44 @@ fn a_follower_in_backoff_uses_a_newer_directory_at_once() {
         // The longest renewal interval, and one round.
         sleep(Duration::from_secs(110)).await;
         assert_eq!(delivery_count.load(Ordering::Relaxed), 1);
+    });
+}
+
+/// A poll through guards that lag by 45 s is incomplete.
+#[test]
+fn guards_that_reach_no_validator_serve_each_directory_version_in_time() {
+    const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+    const MAX_LAG: Duration = Duration::from_secs(30);
+    run_simulation(0, async {
+        let Fixture { world, .. } = Fixture::start();
+        world.network.enable_anonymous_links();
+        sleep(SETTLING_TIME).await;
+        world.network.add_tap(|route: Route, _: Packet<'_>, transit: &mut Transit| {
+            if let [Machine::Validator, Machine::Relay(..10)] | [Machine::Relay(..10), Machine::Validator] =
+                [route.source, route.destination]
+            {
+                transit.copy_count = 0;
+            }
+        });
+        let network = world.network.start_machine(Machine::Client(2), None);
+        let read_version = async |RelayEntry { node, .. }: &RelayEntry| {
+            let mut link = network.connect(node.id, &node.address, LinkProtocol::Cells).await.unwrap();
+            let greeting = Cell::decode(&link.stream.next().await.unwrap().unwrap());
+            let Ok(Cell::Status { directory_version, .. }) = greeting else { panic!("greeting={greeting:?}") };
+            directory_version
+        };
+        let (mut timer, mut current_versions, mut max_lag) =
+            (tokio::time::interval(SAMPLE_INTERVAL), Vec::new(), Duration::ZERO);
+        for _ in 0..120 {
+            timer.tick().await;
+            let mut versions =
+                futures::future::join_all(world.genesis.directory.relays[..=10].iter().map(&read_version)).await;
+            current_versions.extend(versions.pop());
+            let late_count = current_versions.iter().filter(|&version| Some(version) > versions.iter().min()).count();
+            max_lag = max_lag.max(SAMPLE_INTERVAL * late_count as u32);
+        }
+        assert!(current_versions[119] >= current_versions[0] + 9, "current_versions={current_versions:?}");
+        println!("max_lag={max_lag:?}");
+        assert!(max_lag <= MAX_LAG, "max_lag={max_lag:?}, expected at most {MAX_LAG:?}");
     });
 }

@@ -14,7 +14,7 @@ use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::ValidatorConnection;
 use crate::directory_download::download_from_relay;
@@ -31,6 +31,8 @@ const SUFFICIENT_RESPONSE_COUNT: usize = 6;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time between the checks of whether a search is due, or that of another task has found a version.
+const SEARCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) type Connections = Arc<[Arc<ValidatorConnection>]>;
 
@@ -66,6 +68,10 @@ impl KnownCommittee {
         !Arc::ptr_eq(connections, &self.connections.borrow())
     }
 
+    pub(super) fn has_version_after(&self, directory: &DirectoryView) -> bool {
+        self.directory.lock().version() > directory.version()
+    }
+
     pub(super) fn adopt_directory(&self, directory: &Arc<DirectoryView>) {
         let mut known = self.directory.lock();
         if directory.version() > known.version() {
@@ -84,6 +90,17 @@ impl KnownCommittee {
                 existing.unwrap_or_else(|| Arc::new(ValidatorConnection::new(entry.clone(), Arc::clone(&self.network))))
             });
             self.connections.send_replace(connections.collect());
+        }
+    }
+
+    /// Searches from `start_time` until a version after `current` is known. The backoff restarts, because earlier
+    /// searches may have preceded that version.
+    pub(super) async fn search_next_version(&self, current: &DirectoryView, start_time: Instant) {
+        sleep_until(start_time).await;
+        *self.next_search.lock().await = Instant::now();
+        self.search_backoff.lock().reset();
+        while !self.has_version_after(current) {
+            futures::join!(self.search_relays(), sleep(SEARCH_CHECK_INTERVAL));
         }
     }
 
