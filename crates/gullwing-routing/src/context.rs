@@ -77,6 +77,8 @@ pub(crate) struct Context {
     pub late_delivery: Option<(Epoch, Timestamp)>,
     /// The device time since which the dial budget has grown. At first it is so distant that there is no limit.
     pub dial_budget_start: Timestamp,
+    /// The device time at which a guard last sent its status while the directory was not stale.
+    pub last_status_time: Option<Timestamp>,
     /// Sends wait for it, so it downloads nothing.
     pub clock_task: Option<AbortOnDropHandle<()>>,
     pub synchronization_task: Option<AbortOnDropHandle<()>>,
@@ -146,6 +148,7 @@ impl Context {
             let min_budget_ms = MIN_DIAL_COUNT * self.get_dial_interval_ms();
             (self.dial_budget_start, self.recovery_task) =
                 (self.device_time - Duration::from_millis(min_budget_ms), None);
+            self.last_status_time = Some(self.device_time);
         }
         if self.clock_task.is_some() {
             return;

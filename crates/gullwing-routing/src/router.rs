@@ -84,6 +84,7 @@ impl Router {
                 contacts: Default::default(),
                 late_delivery,
                 dial_budget_start: Timestamp(u64::MAX),
+                last_status_time: None,
                 clock_task: None,
                 synchronization_task: None,
                 recovery_task: None,

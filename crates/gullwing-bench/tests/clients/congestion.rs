@@ -183,6 +183,17 @@ fn recovers_after_the_queue_of_one_shared_link_was_full() {
 }
 
 #[test]
+fn directory_recoveries_do_not_prolong_congestion_into_the_third_minute() {
+    run_simulation(0, async {
+        let fixture = Fixture::start(36, 1, 1_750_000, DAY / 2).await;
+        fixture.fill_queues();
+        sleep(2 * MINUTE).await;
+        let success_percent = fixture.measure_success_percent().await;
+        assert!(success_percent >= MIN_SUCCESS_PERCENT, "success_percent={success_percent} in the third minute");
+    });
+}
+
+#[test]
 fn recovers_after_the_queues_of_five_sites_were_full() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 5, 440_000, DAY / 2).await;

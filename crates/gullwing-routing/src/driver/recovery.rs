@@ -21,6 +21,10 @@ use crate::timers::Timers;
 
 /// Stays below the file descriptor limit of a phone's application.
 const MAX_CONCURRENT_DIAL_COUNT: usize = 128;
+/// The same after a guard has responded within [`RECENT_STATUS_INTERVAL_COUNT`] directory intervals. Its silence is
+/// then more likely due to congestion, which each dial prolongs.
+const CONGESTED_DIAL_COUNT: usize = MEASURING_DIAL_COUNT;
+const RECENT_STATUS_INTERVAL_COUNT: u64 = 10;
 /// The relays that are tried before the mirrors, which are few and serve every client.
 const LEADING_RELAY_COUNT: usize = 4;
 /// The first dials, which get the longest timeout. Only a completed connection tells a slow network from a dead one.
@@ -34,6 +38,14 @@ struct DirectorySource {
     relay: Option<RelayIndex>,
     id: NodeId,
     address: String,
+}
+
+fn get_concurrent_dial_limit(context: &Context) -> usize {
+    let max_age_ms = RECENT_STATUS_INTERVAL_COUNT * context.directory.parameters().directory_interval_ms;
+    match context.last_status_time {
+        Some(time) if time.0.abs_diff(context.device_time.0) < max_age_ms => CONGESTED_DIAL_COUNT,
+        _ => MAX_CONCURRENT_DIAL_COUNT,
+    }
 }
 
 impl Shared {
@@ -65,7 +77,7 @@ impl Shared {
             (sources.iter().take(dial_count).enumerate(), FuturesUnordered::new(), FuturesUnordered::new());
         let (mut dial_interval, mut stale_source_count) = (*Timers::RECOVERY_DIAL_INTERVAL.end(), 0);
         while stale_source_count < MAX_STALE_SOURCE_COUNT {
-            if connections.len() < MAX_CONCURRENT_DIAL_COUNT {
+            if connections.len() < self.read_context(get_concurrent_dial_limit) {
                 connections.extend(
                     sources
                         .next()

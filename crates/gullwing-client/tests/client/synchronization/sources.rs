@@ -163,3 +163,20 @@ async fn an_earlier_slow_connection_does_not_postpone_a_recovery() {
         assert!(user.export_directory() == network.lock().nodes.directory.encode_file(), "delay_s={delay_s}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_after_a_recent_status_dials_two_sources_at_a_time_and_still_reaches_a_mirror() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 1);
+    device.router.synchronize().await.unwrap();
+    device.router.suspend();
+    sleep(Duration::from_mins(3)).await;
+    network.set_silent_relays(&Vec::from_iter((0..60).map(RelayIndex)));
+    network.lock().faults.is_validator_running = true;
+    network.publish_directory(&[]);
+    device.router.synchronize().await.unwrap_err();
+    for expected_version in [0, 1] {
+        sleep(Duration::from_secs(40)).await;
+        assert_eq!(device.router.get_directory().version(), expected_version);
+    }
+}
