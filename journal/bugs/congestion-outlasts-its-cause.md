@@ -54,3 +54,24 @@ were not kept. Pacing new calls by the measured delay, with repairs last, was no
 ## The fourth attempt
 
 A client paced its dials after any handshake of over 0.5 s, with a burst of four, and its circuits backed off from a round trip of 0.4 s. The first minute then had 18% of the calls, so this was not kept.
+
+## The fifth attempt
+
+A model counted the bytes on the link of 800 kbit/s by cell type. Normal use takes about 540 kbit/s, and up to 880 for 5 s.
+
+| Period | Largest additional load, in kbit/s |
+| --- | --- |
+| The first 5 s | Short datagrams and statuses between relays rise from 55 to 210 |
+| Until three minutes after the full queue | Clients' TCP dials, 230 to 490 |
+| Minutes 4 to 6 | Responses to polls, about 190 instead of 40 on the last hop alone |
+| Minutes 7 and 8 | Replication, up to 330 |
+
+So no single limit ends it. About 70 combinations of longer dial, probe, request and silence timeouts, slower replication and follower retries, no directory
+recovery, and admission control without its five guaranteed clients were run. Requests that wait 3 s longer prevented the congestion without a trigger, but would delay every
+failover by as much. After a full queue, the best minute of any combination had 87% of the calls, and the test needs 90%. Only one limit was kept.
+
+- Cause: after 5 s without a guard, a client began a directory recovery of eight or more concurrent dials, and each late status renewed the budget for another.
+- Fix: for 10 minutes after a guard's status, a recovery dials two sources at a time. Three at a time gained almost nothing.
+- Result, in five seeds each: at 1.75 Mbit/s nine in ten calls succeed again in the third minute instead of the fourth, and at 1.2 Mbit/s in the sixth or seventh instead of the eighth or later.
+- Cost: in those 10 minutes, a recovery whose first two sources are silent takes 60 s longer, and 5 s more for each further silent one. A new process has had no status, so it is not limited.
+- Tests: `directory_recoveries_do_not_prolong_congestion_into_the_third_minute` and `a_recovery_after_a_recent_status_dials_two_sources_at_a_time_and_still_reaches_a_mirror`.

@@ -34,3 +34,4 @@ and `a_send_after_growth_is_prompt_and_visible_with_the_previous_directory`.
 
 The third fix made `delivers_a_pending_send_once_after_a_restart_and_a_rollover` fail in some runs: its outage of the validators lasted 30 to 50 s, on either side
 of the threshold. One test now stays below it and requires exit code 0, and another exceeds it and requires 3.
+In ten runs, nine of them at a load of about 100 on 32 cores, the first test's outage lasted 23 to 30 s of the 46 allowed. Up to 24 s of that are fixed waits.
