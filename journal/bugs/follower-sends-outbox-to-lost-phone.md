@@ -6,4 +6,4 @@
 - Fix: A follower polls before its first attempt for a message or an undelayed notice, and after each attempt that the network or the store failed.
 - Cost: A routine poll, which concurrent retries share, and up to 20 s before each such attempt.
 - Test: `moves::a_followers_outbox_waits_for_a_notice_after_a_brief_outage_and_in_a_later_mailbox`.
-- Open: the outbox proceeds after an incomplete poll, or three relays of the sender's own mailbox could stop all its retries. `the_outbox_waits_for_a_notice_whose_holders_refuse_fetches` is expected to fail.
+- The outbox still proceeded after an incomplete poll: see [outbox-overtakes-unfetched-notice](outbox-overtakes-unfetched-notice.md).

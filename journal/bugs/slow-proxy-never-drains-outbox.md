@@ -34,8 +34,7 @@ any answer, an explicit poll now only connects to the send guards. If one respon
 A model review also found that a routine poll's early dials had shortened the wait for a notice, which they no longer do.
 Tests: `an_outage_that_ends_during_an_explicit_poll_sends_nothing_to_a_lost_phone`, `a_send_guard_that_was_dialed_in_advance_gets_no_put_before_the_fetch_succeeds`.
 
-## Open: a catch-up
+## A catch-up
 
-A model tester found that the outbox still overtakes the notice after two epochs without a poll. By reading, that reception ends incomplete with some answers, and so is not repeated.
-An attempt repeated every incomplete reception whose timeout had grown. `a_catch_up_with_slow_connections_opens_a_notice_before_it_sends_the_outbox` still failed at 8 s, for
-a cause that was not traced, so the attempt was not kept and the test is expected to fail. Cost: none.
+A model tester found that the outbox still overtook the notice after two epochs without a poll. The guess that this reception ended incomplete was wrong, so an attempt to repeat it
+failed. [outbox-overtakes-unfetched-notice](outbox-overtakes-unfetched-notice.md) has the cause and the fix.

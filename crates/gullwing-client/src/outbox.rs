@@ -1,11 +1,12 @@
 //! The durable queue of messages that are not saved yet.
 //!
 //! The user's messages enter it through [`submission`], and those that the client writes by itself through
-//! [`automatic`]. [`retry`] decides when to make an [`attempt`].
+//! [`automatic`]. [`retry`] decides when to make an [`attempt`], subject to a [`hold`].
 
 mod attempt;
 mod automatic;
 mod future_epochs;
+mod hold;
 mod report;
 mod retry;
 mod submission;
@@ -115,6 +116,7 @@ fn read_saved_report(transaction: &mut dyn Transaction, id: MessageId) -> Result
 fn dequeue_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
     delete_progress(transaction, id)?;
     PENDING_REASONS.delete(transaction, &id)?;
+    hold::HOLDS.delete(transaction, &id)?;
     OUTBOX.delete(transaction, &id)
 }
 

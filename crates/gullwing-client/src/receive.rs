@@ -34,6 +34,7 @@ mod withheld_parts;
 // Planning.
 mod assignment;
 mod cover;
+mod listings;
 mod plan;
 mod redirection;
 

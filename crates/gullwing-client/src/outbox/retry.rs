@@ -1,6 +1,6 @@
 //! When the messages of the outbox are attempted. Sends, polls and [`Client::follow`] share one loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -32,6 +32,9 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest time for which a follower's outbox waits for one poll.
 const NOTICE_POLL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The longest time between two checks of a message that a follower holds.
+const MAX_HOLD_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
 /// The most attempts at once that no send is waiting for.
 const MAX_BACKGROUND_ATTEMPT_COUNT: usize = 16;
 
@@ -52,6 +55,8 @@ pub(crate) struct ActiveSends {
     background_permits: Semaphore,
     /// When the outbox of a follower last ended a poll.
     notice_poll_time: tokio::sync::Mutex<Option<Timestamp>>,
+    /// When that poll started.
+    notice_poll_start: Mutex<Option<Instant>>,
     pub(super) interruption: Notify,
 }
 
@@ -86,6 +91,7 @@ impl Default for ActiveSends {
             sends: Mutex::default(),
             interruption: Notify::new(),
             notice_poll_time: Default::default(),
+            notice_poll_start: Mutex::default(),
             background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
         }
     }
@@ -137,12 +143,40 @@ impl Client {
         self.active_sends().interruption.notify_waiters();
     }
 
-    /// Sends the confirmations and repeats that become due in the first half of the time until `deadline`.
-    /// An overdue one gets a new random delay, because its put would otherwise coincide with the poll.
-    pub(crate) async fn send_delayed_messages(&self, deadline: Instant) -> Result<(), StoreError> {
+    /// Returns the messages that a poll from `start_time` must not send yet. A routine poll may end only at its
+    /// deadline, so it does not wait for its end with those whose hold has timed out.
+    pub(crate) fn list_held_ids(&self, mode: PollMode, start_time: Instant) -> Result<BTreeSet<MessageId>, StoreError> {
+        let messages = self.find_held_messages(None, start_time)?;
+        Ok(if mode == PollMode::Routine { messages.unexpired_ids } else { messages.ids })
+    }
+
+    /// Like [`Client::retry_outbox`], except for `held_ids`.
+    pub(crate) async fn send_released_messages(
+        &self,
+        held_ids: &BTreeSet<MessageId>,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        let select_delay = |record: &OutboxRecord| {
+            (record.due_at.is_none() && !held_ids.contains(&record.seed.derive_id())).then_some(Duration::ZERO)
+        };
+        self.attempt_messages(select_delay, deadline).await.map(drop)
+    }
+
+    /// Ends a poll from `start_time` that had a connection. Sends those of `held_ids` that it has released since, and the
+    /// confirmations and repeats that become due in the first half of the time until `deadline`. Each that is due gets
+    /// a new random delay, because its put would otherwise coincide with the poll.
+    pub(crate) async fn send_delayed_messages(
+        &self,
+        start_time: Instant,
+        held_ids: &BTreeSet<MessageId>,
+        deadline: Instant,
+    ) -> Result<(), StoreError> {
+        let unreleased_ids = self.update_holds(None, start_time)?.unexpired_ids;
         let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
         let select_delay = |record: &OutboxRecord| {
-            let delay = match record.due_at.map(|_| self.get_send_delay(record))? {
+            let id = record.seed.derive_id();
+            let is_selected = (record.due_at.is_some() || held_ids.contains(&id)) && !unreleased_ids.contains(&id);
+            let delay = match is_selected.then(|| self.get_send_delay(record))? {
                 Duration::ZERO => draw_reaction_delay(self, max_delay),
                 delay => delay,
             };
@@ -233,7 +267,7 @@ impl Client {
                 }
                 let attempt = async {
                     if policy == RetryPolicy::Follow {
-                        Box::pin(self.receive_waiting_notices(needs_poll)).await?;
+                        Box::pin(self.wait_for_release(id, needs_poll)).await?;
                     }
                     self.run_exclusive_attempt(id, &send, policy).await
                 };
@@ -293,6 +327,24 @@ impl Client {
         Ok(report)
     }
 
+    /// Waits until a follower may attempt the message `id`. What its poll does not list is left to the follower's rounds
+    /// and deferred visits, because frequent polls of all mailboxes would keep deferring relays.
+    async fn wait_for_release(&self, id: MessageId, needs_poll: bool) -> Result<(), ClientError> {
+        self.receive_waiting_notices(needs_poll).await?;
+        let start_time = self.active_sends().notice_poll_start.lock().unwrap_or_else(Instant::now);
+        while !self.update_holds(Some(id), start_time)?.unexpired_ids.is_empty() {
+            let poll_time = Instant::now() + (self.get_hold_timeout() / 4).max(SCAN_INTERVAL);
+            while Instant::now() < poll_time {
+                sleep(MIN_RETRY_DELAY + draw_reaction_delay(self, MAX_HOLD_CHECK_INTERVAL)).await;
+                if self.find_held_messages(Some(id), start_time)?.ids.is_empty() {
+                    return Ok(());
+                }
+            }
+            self.receive_waiting_notices(true).await?;
+        }
+        Ok(())
+    }
+
     /// Polls once a guard answers, if `needs_poll` or the follower is disconnected. A contact may have moved during an
     /// outage that no round has noticed, or in a mailbox that has had no round yet. Concurrent attempts share a poll.
     async fn receive_waiting_notices(&self, needs_poll: bool) -> Result<(), ClientError> {
@@ -305,13 +357,16 @@ impl Client {
             return Ok(());
         }
         // An outage can begin during the first poll. Receive guards that keep failing must not stop the outbox.
+        let mut start_time = None;
         for _ in 0..2 {
             self.wallet().synchronize_router().await?;
+            start_time = Some(Instant::now());
             if self.receive_messages(PollMode::Routine, NOTICE_POLL_TIMEOUT).await?.answer_count > 0 {
                 break;
             }
         }
         *poll_time = Some(self.router().now());
+        *self.active_sends().notice_poll_start.lock() = start_time;
         Ok(())
     }
 

@@ -48,8 +48,9 @@ impl Pass {
 }
 
 impl Client {
-    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event handler
-    /// gets each message as soon as it is committed.
+    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. A message stays
+    /// pending if a notice of its recipient's move may be unfetched. The event handler gets each message as soon as it is
+    /// committed.
     ///
     /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
     /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
@@ -60,18 +61,20 @@ impl Client {
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        let deadline = compute_deadline(timeout);
+        let (start_time, deadline) = (Instant::now(), compute_deadline(timeout));
         let (reception_end, outbox_decision) = (CancellationToken::new(), SetOnce::new());
         let reception = async {
             let _end_guard = reception_end.drop_guard_ref();
             let mut report = self.receive_and_measure_connections(mode, timeout).await?;
+            let mut has_send_guard = false;
             if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
                 // If a send guard connects, an outage may have ended, and a notice may be waiting.
                 let connection = timeout_at(
                     compute_deadline(self.extend_timeout(mode, timeout)),
                     Box::pin(self.connect_outbox_guards()),
                 );
-                if connection.await.unwrap_or(Ok(false))? {
+                has_send_guard = connection.await.unwrap_or(Ok(false))?;
+                if has_send_guard {
                     let PollReport { delivered, missing, .. } = report;
                     report = Box::pin(self.receive_and_search_gaps(mode, self.extend_timeout(mode, timeout))).await?;
                     report.delivered.splice(..0, delivered);
@@ -82,7 +85,7 @@ impl Client {
             } else if report.retry_deadline.is_none() {
                 outbox_decision.set(true).ok();
             }
-            Ok::<_, StoreError>(report)
+            Ok::<_, StoreError>((report, has_send_guard))
         };
         // Each send needs a connection of its own, which can take as long as that of the fetch.
         let get_send_deadline =
@@ -95,22 +98,28 @@ impl Client {
                 () = self.wait_for_notices(&reception_end, mode, timeout) => true,
             };
             if !should_send {
-                return Ok(Vec::new());
+                return Ok(Default::default());
             }
-            self.retry_outbox(get_send_deadline().saturating_duration_since(Instant::now())).await
+            let held_ids = self.list_held_ids(mode, start_time)?;
+            // A hold must also time out if only the send guards work.
+            let connect_guards = async {
+                let connection = async { timeout_at(deadline, Box::pin(self.connect_outbox_guards())).await };
+                Ok(mode == PollMode::Routine && !held_ids.is_empty() && connection.await.unwrap_or(Ok(false))?)
+            };
+            let ((), has_send_guard) =
+                try_join(self.send_released_messages(&held_ids, get_send_deadline()), connect_guards).await?;
+            Ok((held_ids, has_send_guard))
         };
-        let (report, mut outbox_result) = tokio::join!(reception, sends);
-        let mut report = report?;
+        let (reception_result, send_result) = tokio::join!(reception, sends);
+        let (mut report, had_send_guard) = reception_result?;
+        let log_error = |error: &StoreError| tracing::warn!(%error, "the outbox was not retried");
+        let (held_ids, has_send_guard) = send_result.inspect_err(log_error).unwrap_or_default();
         if report.is_complete && report.is_directory_overdue {
             report.is_complete = false;
             report.retry_deadline = (mode != PollMode::Routine).then(|| self.compute_retry_deadline()).transpose()?;
         }
-        if report.answer_count > 0 {
-            outbox_result =
-                self.send_delayed_messages(get_send_deadline()).await.map_err(Into::into).and(outbox_result);
-        }
-        if let Err(error) = outbox_result {
-            tracing::warn!(%error, "the outbox was not retried");
+        if report.answer_count > 0 || had_send_guard || has_send_guard || (report.is_complete && !held_ids.is_empty()) {
+            self.send_delayed_messages(start_time, &held_ids, get_send_deadline()).await.inspect_err(log_error).ok();
         }
         if let Err(error) = self.log_released_deliveries() {
             tracing::warn!(%error, "a delivery was not added to the event log yet");

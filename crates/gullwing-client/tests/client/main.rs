@@ -23,6 +23,7 @@ mod network;
 mod nodes;
 mod open_epochs;
 mod outbox;
+mod outbox_holds;
 mod overload;
 mod pending_floods;
 mod possible_holders;

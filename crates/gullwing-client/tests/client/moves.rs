@@ -1121,7 +1121,6 @@ async fn a_blocked_contact_whose_link_changes_after_the_erasure_is_moved_at_its_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the outbox overtook the notice")]
 async fn the_outbox_waits_for_a_notice_whose_holders_refuse_fetches() {
     let (network, alice, bob) = create_mutual_contacts();
     alice.mint_tokens(1);

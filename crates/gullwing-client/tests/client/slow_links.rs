@@ -458,7 +458,6 @@ async fn a_send_guard_that_was_dialed_in_advance_gets_no_put_before_the_fetch_su
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost phone got the message")]
 async fn a_catch_up_with_slow_connections_opens_a_notice_before_it_sends_the_outbox() {
     for delay_s in 8..16 {
         let (network, alice, thief) = create_mutual_contacts();

@@ -1,0 +1,240 @@
+//! Pending messages whose recipient may have a notice of a move waiting.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode::{self, Full, Immediate, Routine};
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use itertools::iproduct;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom as _, SliceRandom as _};
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{sleep, timeout};
+
+use crate::moves::retire_mailbox;
+use crate::network::{DAY, Faults, HOUR, TestNetwork};
+use crate::storage::StorageFault;
+use crate::user::{User, create_mutual_contacts};
+
+const POLL_TIMEOUT: Duration = Duration::from_secs(20);
+const MINUTE: Duration = Duration::from_mins(1);
+/// `None` stands for a follower.
+const MODES: [Option<PollMode>; 4] = [Some(Routine), Some(Full), Some(Immediate), None];
+
+/// Alice has a pending message for Bob, whose notice waits at `holders`.
+struct PendingMove {
+    network: TestNetwork,
+    alice: User,
+    bob: User,
+    lost_phone: User,
+    holders: Vec<RelayIndex>,
+}
+
+impl PendingMove {
+    /// Bob moves after `epoch_counts[0]` epochs, and `epoch_counts[1]` epochs before Alice's device starts with `seed`.
+    async fn new(epoch_counts: [u32; 2], seed: u64) -> Self {
+        let network = TestNetwork::new();
+        let (alice, lost_phone) = (User::new(&network, 100 + seed), User::new(&network, 2));
+        alice.add_contact("bob", &lost_phone.get_link(None).unwrap()).unwrap();
+        lost_phone.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        let bob = lost_phone.copy_identity(3);
+        sleep(epoch_counts[0] * DAY).await;
+        network.publish_directory(&[]);
+        retire_mailbox(&bob, "default", "new").await;
+        let holders = network.lock().nodes.fragments.keys().copied().collect();
+        sleep(epoch_counts[1] * DAY).await;
+        network.publish_directory(&[]);
+        alice.mint_tokens(2);
+        alice.enqueue_message("bob", b"secret").unwrap();
+        Self { network, alice, bob, lost_phone, holders }
+    }
+
+    /// Ends all faults, and asserts that only Bob's new phone gets the message.
+    async fn assert_redirection(&self, mode: Option<PollMode>, case: &str) {
+        self.network.lock().faults = Faults::default();
+        self.network.lock().nodes.storage.faults.clear();
+        for _ in 0..6 {
+            if !self.alice.list_outbox().unwrap().is_empty() {
+                self.network.publish_directory(&[]);
+                run_client(&self.alice, mode, 4 * MINUTE).await;
+            }
+        }
+        assert_eq!(self.lost_phone.receive_texts(Immediate).await, [""; 0], "the lost phone got the message: {case}");
+        assert_eq!(self.bob.receive_texts(Immediate).await, ["secret"], "{case}");
+    }
+}
+
+/// Follows for `duration`, or polls once and returns after at least `duration`.
+async fn run_client(user: &User, mode: Option<PollMode>, duration: Duration) {
+    match mode {
+        Some(mode) => drop(tokio::join!(user.poll(mode, POLL_TIMEOUT), sleep(duration)).0.unwrap()),
+        None => drop(timeout(duration, user.follow()).await.unwrap_err()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_combination_of_delays_and_faults_lets_the_outbox_overtake_a_notice() {
+    for seed in 0..96 {
+        let (mut rng, mode) = (StdRng::seed_from_u64(seed), MODES[seed as usize % MODES.len()]);
+        let mut state = PendingMove::new([rng.random_range(0..3), rng.random_range(0..4)], seed).await;
+        state.holders.shuffle(&mut rng);
+        let PendingMove { network, alice, holders, .. } = &state;
+        if rng.random_bool(0.3) {
+            alice.create_mailbox("second").unwrap();
+        }
+        let handshake_delay = Duration::from_secs(if rng.random() { rng.random_range(1..16) } else { 0 });
+        let relays = network.genesis.directory.relays.iter();
+        network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, handshake_delay)).collect();
+        for (index, &relay) in holders[..rng.random_range(0..=5)].iter().enumerate() {
+            let state = &mut *network.lock();
+            match rng.random_range(0..5) {
+                0 if index < 2 => _ = state.nodes.storage.faults.insert(relay, StorageFault::ReturnsEmptyPages),
+                1 if index < 2 => _ = state.nodes.storage.faults.insert(relay, StorageFault::CorruptsFragments),
+                2 => _ = state.faults.silent_relays.insert(relay),
+                3 => _ = state.faults.storage_delays.insert(relay, Duration::from_secs(rng.random_range(1..40))),
+                _ => _ = state.nodes.storage.faults.insert(relay, StorageFault::RefusesFetches),
+            }
+        }
+        let max_link_period = *[Duration::from_secs(2), POLL_TIMEOUT, DAY].choose(&mut rng).unwrap();
+        let toggle_link = async {
+            loop {
+                sleep(max_link_period.mul_f64(rng.random())).await;
+                network.lock().faults.is_device_offline ^= true;
+            }
+        };
+        let run_twice = async {
+            run_client(alice, mode, MINUTE).await;
+            run_client(alice, mode, MINUTE).await;
+        };
+        tokio::select! {
+            biased;
+            () = toggle_link => {}
+            () = run_twice => {}
+        }
+        state.assert_redirection(mode, &format!("mode={mode:?}, seed={seed}")).await;
+    }
+}
+
+/// Returns Alice with a pending message for Bob, who has not moved, and the first relays of her current address.
+async fn queue_message() -> (TestNetwork, User, Vec<RelayIndex>) {
+    let (network, alice, bob) = create_mutual_contacts();
+    let holders = bob.save_text("alice", "question").await;
+    alice.mint_tokens(1);
+    alice.enqueue_message("bob", b"text").unwrap();
+    (network, alice, holders)
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_faulty_relays_do_not_hold_the_outbox() {
+    use StorageFault::*;
+    let faults = [
+        RefusesFetches,
+        RefusesLowRanges,
+        CorruptsFragments,
+        FalsifiesIndexes,
+        InventsEnvelopes,
+        InventsEnvelopesAndStalls,
+        PagesEndlessly,
+        DropsAcknowledgements,
+    ];
+    let faults = faults.map(Some).into_iter().chain([None]);
+    for (mode, fault, is_empty) in iproduct!([Some(Routine), Some(Full), None], faults, [false, true]) {
+        let (network, alice, holders) = queue_message().await;
+        network.lock().nodes.fragments.retain(|_, _| !is_empty);
+        match fault {
+            Some(fault) => network.set_storage_fault(&holders[..2], fault),
+            None => network.set_silent_relays(&holders[..2]),
+        }
+        run_client(&alice, mode, POLL_TIMEOUT).await;
+        assert_eq!(alice.list_outbox().unwrap(), [], "mode={mode:?}, fault={fault:?}, is_empty={is_empty}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_times_out_after_an_hour_if_the_holders_or_all_receive_guards_keep_failing() {
+    for (mode, has_receive_guards) in iproduct!(MODES, [true, false]) {
+        let (network, alice, holders) = queue_message().await;
+        network.set_storage_fault(&holders, StorageFault::RefusesFetches);
+        let relays = network.genesis.directory.relays.iter();
+        let guards = relays.filter(|relay| !has_receive_guards && relay.class.direction == Direction::Receive);
+        network.lock().faults.shedding_guards = guards.map(|relay| relay.index).collect();
+        for (seed, expected_count) in (10..).zip([1, 1, 1, 0]) {
+            let alice = User::open(&network, alice.store.clone(), seed);
+            network.publish_directory(&[]);
+            // A routine poll that fills its timeout leaves the released message to the next one.
+            for _ in 0..2 {
+                run_client(&alice, mode, MINUTE).await;
+            }
+            let case = format!("mode={mode:?}, has_receive_guards={has_receive_guards}, seed={seed}");
+            assert_eq!(alice.list_outbox().unwrap().len(), expected_count, "{case}");
+            sleep(20 * MINUTE).await;
+        }
+        assert_eq!(alice.store.read(|transaction| transaction.count_records("outbox_holds")).unwrap(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_follower_ends_a_hold_after_a_listing_or_the_timeout() {
+    for (fault_duration, max_duration) in [(5 * MINUTE, 8 * MINUTE), (DAY, HOUR + 5 * MINUTE)] {
+        let (network, alice, holders) = queue_message().await;
+        network.set_storage_fault(&holders, StorageFault::RefusesFetches);
+        let end_fault = async {
+            sleep(fault_duration).await;
+            assert_eq!(alice.list_outbox().unwrap().len(), 1);
+            network.lock().nodes.storage.faults.clear();
+        };
+        timeout(max_duration, async { tokio::join!(alice.follow(), end_fault) }).await.unwrap_err();
+        assert_eq!(alice.list_outbox().unwrap(), [], "fault_duration={fault_duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_relays_of_an_unrelated_mailbox_do_not_hold_the_outbox() {
+    let (network, alice, holders) = queue_message().await;
+    let carol = User::new(&network, 3);
+    alice.create_mailbox("work").unwrap();
+    alice.add_contact_to_mailbox("carol", &carol.get_link(None).unwrap(), Some("work")).unwrap();
+    alice.mint_tokens(1);
+    alice.enqueue_message("carol", b"text").unwrap();
+    network.set_storage_fault(&holders[..3], StorageFault::RefusesFetches);
+    alice.run_poll(Full).await;
+    assert_eq!(Vec::from_iter(alice.list_outbox().unwrap().into_iter().map(|entry| entry.contact)), ["bob"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_without_a_connection_do_not_end_a_hold() {
+    for mode in MODES {
+        let state = PendingMove::new([0, 0], 0).await;
+        state.network.set_storage_fault(&state.holders, StorageFault::RefusesFetches);
+        for is_offline in [false, true, true, true, false] {
+            state.network.lock().faults.is_device_offline = is_offline;
+            run_client(&state.alice, mode, if is_offline { HOUR / 2 } else { MINUTE }).await;
+        }
+        state.assert_redirection(mode, &format!("mode={mode:?}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_outbox_waits_for_a_notice_whose_holders_are_unlisted() {
+    for mode in MODES {
+        let state = PendingMove::new([0, 0], 0).await;
+        state.network.set_silent_relays(&state.holders);
+        state.network.publish_directory(&state.holders);
+        for _ in 0..2 {
+            run_client(&state.alice, mode, 10 * MINUTE).await;
+            state.network.publish_directory(&[]);
+        }
+        state.network.publish_directory(&state.holders);
+        state.assert_redirection(mode, &format!("mode={mode:?}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone got the message")]
+async fn the_outbox_waits_for_a_notice_whose_holders_fail_for_over_an_hour() {
+    let state = PendingMove::new([0, 0], 0).await;
+    state.network.set_storage_fault(&state.holders, StorageFault::RefusesFetches);
+    for _ in 0..3 {
+        run_client(&state.alice, Some(Full), HOUR).await;
+    }
+    state.assert_redirection(Some(Full), "").await;
+}
