@@ -8,6 +8,7 @@
 - Privacy: No deferred relay is asked earlier. A released put gets a random delay of up to half the poll's timeout, or 10 s at a follower, and avoids the guards of a deferred visit's phase as a reply does. This was argued, not measured.
 - Rejected: `PollReport::is_complete` as the condition. It is false during an outage of the validators, for a week after a mass departure and for a fault in an unrelated mailbox, and one relay can postpone it to the end of a routine poll. A timeout by the clock alone would expire while the device is off, just before its catch-up.
 - Failed attempt: The first version let two relays that claim overload hold a follower's outbox, because a routine poll of an empty mailbox asks no substitute for them.
+- Departures: Relays that have left unrepaired hold a message for 1/24 epoch after the last departure. The first version used the hold's whole timeout, which with short epochs outlasted the drain of the simulator's seed 11104. With epochs of a day, that scenario delays retries by an hour.
 - The timers remain as the earliest time of a put. They are all that delays the user's own notices, which must not wait for a mailbox that a thief or a flood controls.
 - Tests: `the_outbox_waits_for_a_notice_whose_holders_refuse_fetches`, `a_catch_up_with_slow_connections_opens_a_notice_before_it_sends_the_outbox`, and the module `outbox_holds`, whose seeded test varies the mode, absence, connection time, holders' faults and a flapping link.
 - Open: After the timeout, the message goes to the lost phone. The client cannot distinguish relays that hide a notice from failed relays without one, so without a timeout three relays could stop its retries. `the_outbox_waits_for_a_notice_whose_holders_fail_for_over_an_hour` is expected to fail.

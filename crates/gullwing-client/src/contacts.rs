@@ -19,7 +19,7 @@ use itertools::Itertools as _;
 pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
 pub(crate) use self::backlog::ENDPOINT_LOGS;
 pub(crate) use self::endpoint::Endpoint;
-pub(crate) use self::finality::{REPLACEABLE_MOVES, finalize_moves};
+pub(crate) use self::finality::{REPLACEABLE_MOVES, finalize_moves, record_round_starts};
 pub(crate) use self::move_order::MOVE_ORIGINS;
 pub(crate) use self::moves::{
     Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::contacts::{
     CONTACTS, ContactId, ENDPOINT_LOGS, MOVE_ORIGINS, RECENT_DEPARTURES, REPLACEABLE_MOVES, UNREVIEWED_MAILBOXES,
-    finalize_moves, report_unfollowed_moves,
+    finalize_moves, record_round_starts, report_unfollowed_moves,
 };
 use crate::conversation::{AcknowledgedMessages, Conversation, GAP_DEADLINES, LostMessage, record_revocations};
 use crate::event_log::append_events;
@@ -306,11 +306,17 @@ impl Client {
         Ok(events)
     }
 
-    /// Records that a follower has opened the backlog of every mailbox, in rounds from `start_time` on.
-    pub(crate) fn conclude_backlog(&self, start_time: Timestamp) -> Result<(), StoreError> {
+    /// Records that a follower has opened the backlog of every mailbox, in rounds with `round_starts`, of which
+    /// `start_time` is the earliest.
+    pub(crate) fn conclude_backlog(
+        &self,
+        start_time: Timestamp,
+        round_starts: &[(MailboxId, Timestamp)],
+    ) -> Result<(), StoreError> {
         if self.store().read(count_waiting_records)? > 0 {
             self.emit_events(self.store().write(|transaction| {
                 let events = self.process_waiting_records(transaction, Some(start_time..self.router().now()))?;
+                record_round_starts(transaction, round_starts)?;
                 append_events(self, transaction, events)
             })?);
         }
@@ -333,7 +339,9 @@ impl Client {
             if !report.is_directory_overdue {
                 LAST_COMPLETE_POLL.put(transaction, &(), &now)?;
             }
-            let messages = take_missing_messages(transaction, now - start_time.elapsed(), !report.pending.is_empty())?;
+            // Like a pending envelope, one at relays that an overdue directory lacks can still fill a gap.
+            let has_pending_envelopes = !report.pending.is_empty() || report.is_directory_overdue;
+            let messages = take_missing_messages(transaction, now - start_time.elapsed(), has_pending_envelopes)?;
             report.missing.extend(messages.iter().cloned());
             let mut events: Vec<_> = messages.into_iter().map(Event::Missing).collect();
             events.extend(self.process_waiting_records(transaction, None)?);

@@ -6,5 +6,6 @@ mod access_links;
 mod congestion;
 mod conversations;
 mod fixture;
+mod follower;
 mod outages;
 mod relay_failures;

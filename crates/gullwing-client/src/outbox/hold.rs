@@ -43,9 +43,14 @@ impl OutboxRecord {
 }
 
 impl Client {
-    /// Returns one hour for epochs of a day. Half of it outlasts any deferral.
+    /// Returns for how long failed relays are expected to return: one hour for epochs of a day.
+    fn get_relay_failure_timeout(&self) -> Duration {
+        self.parameters().calendar.epoch_duration() / 24
+    }
+
+    /// Half of the result outlasts any deferral.
     pub(super) fn get_hold_timeout(&self) -> Duration {
-        (self.parameters().calendar.epoch_duration() / 24).max(3 * receive::get_max_delay(self))
+        self.get_relay_failure_timeout().max(3 * receive::get_max_delay(self))
     }
 
     /// Returns whether the end of a listing may cause a put.
@@ -80,7 +85,7 @@ impl Client {
         }
         let timeout = self.get_hold_timeout();
         let mailbox_ids = messages.values().flat_map(|(mailbox_ids, _)| mailbox_ids).copied().collect();
-        let unlisted_ids = self.find_unlisted_mailboxes(mailbox_ids, start_time, timeout)?;
+        let unlisted_ids = self.find_unlisted_mailboxes(mailbox_ids, start_time, self.get_relay_failure_timeout())?;
         for (id, (mailbox_ids, duration)) in messages {
             if !mailbox_ids.is_disjoint(&unlisted_ids) {
                 held_messages.ids.insert(id);

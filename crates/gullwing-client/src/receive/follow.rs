@@ -131,6 +131,10 @@ impl Follower<'_> {
         Ok(periods.into_iter().flatten().reduce(|left, right| left.start.min(right.start)..left.end.min(right.end)))
     }
 
+    fn list_round_starts(&self) -> Vec<(MailboxId, Timestamp)> {
+        self.round_periods.lock().iter().filter_map(|(id, period)| Some((*id, period.as_ref()?.start))).collect()
+    }
+
     /// Ends each backlog as a complete poll would. After a suspension no period is current, so every mailbox is listed first.
     async fn follow_backlogs(&self) -> Result<Infallible, StoreError> {
         let mut unreviewed_since = None;
@@ -144,7 +148,7 @@ impl Follower<'_> {
                 && period.contains(&now)
                 && unreviewed_since.is_none_or(|time| time <= period.start)
             {
-                self.client.conclude_backlog(period.start)?;
+                self.client.conclude_backlog(period.start, &self.list_round_starts())?;
                 unreviewed_since = None;
             }
         }
@@ -196,9 +200,14 @@ impl Follower<'_> {
             let max_retry_delay = if round.has_old_directory() { interval.min(CHECK_INTERVAL) } else { interval };
             let retry_time = started_at + backoff.next_delay(&mut rng).min(max_retry_delay);
             let end_time = if needs_retry { retry_time } else { started_at + interval };
-            round
-                .receive_pushes(async { drop(timeout_at(end_time, self.wait_for_new_epoch(newest_epoch)).await) })
-                .await?;
+            let wait_for_change = async {
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_new_epoch(newest_epoch) => {}
+                    () = self.wait_for_publication(id), if !mailbox.is_published => {}
+                }
+            };
+            round.receive_pushes(async { drop(timeout_at(end_time, wait_for_change).await) }).await?;
             let restart_time = Instant::now() + draw_start_delay();
             start_time = retry_time.max(if needs_retry { restart_time } else { restart_time.min(end_time) });
         }
@@ -244,6 +253,14 @@ impl Follower<'_> {
             }
         }
         Ok(is_stale || round.needs_retry())
+    }
+
+    /// Returns once any process has published the mailbox `id`. Other tasks report a failure of the store.
+    async fn wait_for_publication(&self, id: MailboxId) {
+        let read_mailbox = || self.client.store().read(|transaction| MAILBOXES.get(transaction, &id));
+        while !matches!(read_mailbox(), Ok(Some(mailbox)) if mailbox.is_published) {
+            sleep(CHECK_INTERVAL).await;
+        }
     }
 
     /// Returns a random time after `epoch` has ceased to be the newest open one.

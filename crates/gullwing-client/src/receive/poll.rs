@@ -34,16 +34,17 @@ const MAX_CONNECTION_ALLOWANCE_FACTOR: u32 = 3;
 enum Pass {
     First,
     /// Searches a gap that the first pass found after the start of its last round. `max_delay` is what that pass has
-    /// left of the longest wait.
+    /// left of the longest wait, and its `is_directory_overdue` applies to the whole poll.
     Second {
         max_delay: Duration,
+        is_directory_overdue: bool,
     },
 }
 
 impl Pass {
     /// A longer delay is not shortened, because that would make the time of its visit predictable.
     fn get_max_delay(self) -> Duration {
-        if let Self::Second { max_delay } = self { max_delay } else { Duration::MAX }
+        if let Self::Second { max_delay, .. } = self { max_delay } else { Duration::MAX }
     }
 }
 
@@ -226,12 +227,11 @@ impl Client {
         }
         let max_delay = self.router().options().max_deferral_delay.saturating_sub(start_time.elapsed());
         redraw_due_times(self)?;
-        let (search, _) =
-            Box::pin(self.run_pass(mode, timeout.min(GAP_POLL_TIMEOUT), Pass::Second { max_delay })).await?;
+        let pass = Pass::Second { max_delay, is_directory_overdue: report.is_directory_overdue };
+        let (search, _) = Box::pin(self.run_pass(mode, timeout.min(GAP_POLL_TIMEOUT), pass)).await?;
         Ok(PollReport {
             pending: search.pending.clone(),
             retry_deadline: search.retry_deadline,
-            is_directory_overdue: report.is_directory_overdue,
             ..report.merge(search)
         })
     }
@@ -268,6 +268,9 @@ impl Client {
         let ((report, is_narrow), early_report) =
             try_join(run_rounds, self.run_early_visits(mode, limit, schedule)).await?;
         let mut report = report.merge(early_report);
+        if let Pass::Second { is_directory_overdue, .. } = pass {
+            report.is_directory_overdue = is_directory_overdue;
+        }
         report.pending = self.list_pending_messages()?;
         if report.is_complete {
             // No backlog is left, even if a follower's visit still waits for a relay.

@@ -186,13 +186,14 @@ async fn one_reply_brings_back_all_lost_messages_that_reuse_sequence_numbers() {
 
 #[tokio::test(start_paused = true)]
 async fn a_confirmed_message_that_is_reported_missing_is_repeated_only_on_request() {
-    let (_network, alice, bob) = create_mutual_contacts();
+    let (network, alice, bob) = create_mutual_contacts();
     let restored = bob.copy_identity(3);
     alice.save_text("bob", "first").await;
     let id = get_last_id(&alice);
     bob.run_poll(Full).await;
     exchange_reply(&alice, &bob).await;
     alice.save_text("bob", "second").await;
+    network.publish_directory(&[]);
     assert_eq!(list_missing_ids(&restored).await, [Some(id)]);
 
     let events = alice.record_events();
@@ -416,6 +417,7 @@ async fn a_poll_is_complete_only_with_the_report_of_its_gap_and_waits_at_most_10
         assert!(report.is_complete || is_deferred, "seed={seed}");
         assert_eq!((report.delivered.len(), report.missing.len()), (1, report.is_complete.into()), "seed={seed}");
         assert_eq!(report.retry_deadline.is_none(), report.is_complete, "seed={seed}");
+        network.publish_directory(&[]);
         assert_eq!(report.missing.len() + list_missing_ids(&bob).await.len(), 1, "seed={seed}");
         outcomes.insert((is_deferred, report.is_complete));
     }
@@ -996,13 +998,14 @@ async fn a_reply_confirms_exactly_the_delivered_messages_after_restores_and_loss
 
 #[tokio::test(start_paused = true)]
 async fn a_sender_is_told_of_a_missing_confirmed_message_from_before_its_own_move() {
-    let (_network, alice, bob) = create_mutual_contacts();
+    let (network, alice, bob) = create_mutual_contacts();
     let restored = bob.copy_identity(3);
     alice.save_text("bob", "first").await;
     bob.run_poll(Full).await;
     exchange_reply(&alice, &bob).await;
     retire_mailbox(&alice, "default", "new").await;
     alice.save_text("bob", "second").await;
+    network.publish_directory(&[]);
     assert_eq!(list_missing_ids(&restored).await.len(), 1);
     exchange_reply(&alice, &restored).await;
     assert_eq!(list_delivery_states(&alice), [Missing, Confirmed], "the sender was not told");
@@ -1018,6 +1021,7 @@ async fn a_loss_after_the_removal_of_a_conversation_revokes_no_earlier_confirmat
     bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
     lose_text(&network, &alice, "lost").await;
     alice.save_text("bob", "last").await;
+    network.publish_directory(&[]);
     assert_eq!(list_missing_ids(&bob).await.len(), 1);
     exchange_reply(&alice, &bob).await;
     assert_eq!(list_delivery_states(&alice)[0], Confirmed, "the confirmation was revoked");

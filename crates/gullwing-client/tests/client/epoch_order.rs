@@ -249,13 +249,20 @@ async fn a_follower_that_gets_no_push_of_the_earlier_move_follows_it() {
     assert!(contact.link == link, "the follower kept the later move");
 }
 
-/// A follower reports Bob's move and stops. After `delay`, it fetches a thief's backdated notice without a push.
-async fn check_backdated_notice(delay: Duration, is_backlog: bool) {
+/// A follower reports Bob's move and stops. After `delay`, it fetches a thief's backdated notice without a push. Only
+/// the mailbox of Bob's notice has had a round since the move.
+async fn check_backdated_notice(delay: Duration, is_backlog: bool, is_in_other_mailbox: bool) {
     let (network, alice, bob) = create_mutual_contacts();
     alice.create_mailbox("private").unwrap();
     // The scripted relays push nothing, so only the published mailbox has a round after the notice.
     alice.publish_mailbox("default", None).unwrap();
-    move_alice(&bob.copy_identity(3), "stolen").await;
+    let thief = bob.copy_identity(3);
+    if is_in_other_mailbox {
+        alice.move_contact("bob", "private").unwrap();
+        flush_outbox(&alice).await;
+        thief.run_poll(Full).await;
+    }
+    move_alice(&thief, "stolen").await;
     let backdated_notice = take_envelopes(&network);
     let wait_for_conclusion = async {
         sleep(Duration::from_secs(22)).await;
@@ -284,15 +291,22 @@ async fn check_backdated_notice(delay: Duration, is_backlog: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_becomes_final_although_the_follower_stops_before_its_next_round() {
+    for (is_backlog, is_in_other_mailbox) in iproduct!([true, false], [true, false]) {
+        check_backdated_notice(2 * TIMEOUT, is_backlog, is_in_other_mailbox).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backdated_notice_without_a_push_replaces_no_move_before_the_next_round() {
     for is_backlog in [true, false] {
-        check_backdated_notice(2 * TIMEOUT, is_backlog).await;
+        check_backdated_notice(Duration::from_secs(10), is_backlog, false).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a backdated notice replaced the owner's move")]
-async fn a_backdated_notice_without_a_push_replaces_no_move_before_the_next_round() {
-    check_backdated_notice(Duration::from_secs(10), false).await;
+async fn a_backdated_notice_replaces_no_move_before_the_next_round_of_its_own_mailbox() {
+    check_backdated_notice(Duration::from_secs(10), false, true).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -695,3 +695,25 @@ async fn a_holder_that_has_just_returned_ends_a_joint_departure_only_if_it_answe
         assert_eq!((report.is_complete, report.pending.is_empty()), (!is_silent, is_silent));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_with_an_overdue_directory_reports_no_message_as_missing() {
+    for (mode, is_lost) in itertools::iproduct!([Routine, Full], [false, true]) {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "first").await;
+        // Its holders are behind a partition, and only a newer directory lists them.
+        let fragments = std::mem::take(&mut network.lock().nodes.fragments);
+        alice.save_text("bob", "second").await;
+        for _ in 0..2 {
+            sleep(HOUR).await;
+            let report = bob.run_poll(mode).await;
+            assert!(report.is_directory_overdue && report.missing.is_empty(), "mode={mode:?}: {report:?}");
+        }
+        if !is_lost {
+            network.lock().nodes.fragments = fragments;
+        }
+        bob.import_directory(&network.publish_directory(&[]).encode_file()).unwrap();
+        let report = bob.run_poll(mode).await;
+        assert_eq!((report.delivered.len(), report.missing.len()), (usize::from(!is_lost), usize::from(is_lost)));
+    }
+}

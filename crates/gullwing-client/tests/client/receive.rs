@@ -10,6 +10,7 @@ use gullwing_client::{Event, MissingMessage, PollReport};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::network::DatagramDelivery::{Complete, Unsupported};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_conversation};
@@ -406,4 +407,31 @@ async fn holders_with_unreadable_slots_serve_their_whole_backlog_and_leave_the_p
     network.publish_directory(&[]);
     let report = bob.run_poll(gullwing_client::PollMode::Full).await;
     assert_eq!((report.delivered.len(), report.is_complete), (200, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_reports_a_silent_outage() {
+    for (datagrams, is_published, start_s) in itertools::iproduct!([Unsupported, Complete], [false, true], [0, 5, 70]) {
+        let (network, _alice, bob) = create_conversation();
+        network.lock().faults.datagrams = datagrams;
+        if is_published {
+            bob.publish_mailbox("default", None).unwrap();
+        }
+        let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
+        let toggle_outage = async {
+            sleep(Duration::from_secs(start_s)).await;
+            for (silent_relays, is_connected) in [(&relays[..], false), (&[], true)] {
+                network.set_silent_relays(silent_relays);
+                let start_time = Instant::now();
+                while bob.is_connected() != Some(is_connected) {
+                    assert!(start_time.elapsed() < TIMEOUT, "is_connected={is_connected}, start_s={start_s}");
+                    sleep(Duration::from_secs(1)).await;
+                }
+            }
+        };
+        tokio::select! {
+            result = bob.follow() => panic!("{result:?}"),
+            () = toggle_outage => {}
+        }
+    }
 }
