@@ -6,4 +6,4 @@
 - Fix: An overdue directory postpones the report of an unexpired gap, as a pending envelope does. Replies still ask the sender to repeat the message.
 - Cost: During an outage of the validators, a lost message is reported only when it expires or they return. A follower can then take another hour.
 - Failed attempt: Drawing no conclusion at all also stopped those requests, and the reports of expired messages.
-- Test: `a_poll_with_an_overdue_directory_reports_no_message_as_missing`. Four tests in `conversation_logs` had expected a report from such a poll, and now publish a directory before it.
+- Test: `a_poll_with_an_overdue_directory_reports_no_message_as_missing`. Four tests in `conversation_logs` and one in `delivery` had expected a report from such a poll, and now publish a directory before it.

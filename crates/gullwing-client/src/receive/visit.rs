@@ -5,6 +5,7 @@ mod commit;
 mod compact;
 mod cursor;
 mod deferred_work;
+mod listing;
 mod paging;
 mod selection;
 mod source;
@@ -24,7 +25,6 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{Response, ServedFragment};
 use gullwing_protocol::time::{Phase, Timestamp};
 use gullwing_transport::cell::Destination;
-use itertools::Itertools as _;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
@@ -34,7 +34,7 @@ use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::departures::{Departures, has_just_returned};
 use super::epoch_order::EpochOrder;
-use super::listings::{Listing, count_new_relays};
+use super::listings::count_new_relays;
 use super::plan::{Plan, Scope};
 use super::poll_gate::MAX_SERIAL_WAIT;
 use super::report::PollReport;
@@ -81,7 +81,7 @@ pub(crate) struct Visit<'a> {
     report: PollReport,
     /// Whether it makes the client's delivery queue wait.
     is_listing: bool,
-    /// Present while it has a [`Listing`].
+    /// Present while it has a [`Listing`](super::listings::Listing).
     listing_end_time: Option<Timestamp>,
     /// Whether it has received a push after its fetch.
     is_receiving_pushes: bool,
@@ -312,52 +312,6 @@ impl<'a> Visit<'a> {
             self.save_deferral()?;
         }
         self.save_progress()
-    }
-
-    fn update_listing(&mut self) {
-        let listings = &self.client.receive_state().listings;
-        if self.has_opened_all_envelopes() {
-            let listing = Listing {
-                start_time: self.opened_at,
-                device_end_time: *self.listing_end_time.get_or_insert_with(|| self.client.clock().now()),
-                placement: self.plan.placement.clone(),
-                has_departed_holders: self.find_departures().may_hide_messages,
-            };
-            listings.insert_listing(self.plan.address, listing);
-        } else if self.listing_end_time.take().is_some() {
-            listings.remove_listing(self.plan.address, self.opened_at);
-        }
-    }
-
-    /// Returns whether the active relays that are deferred, have failed or are still listing can neither hide a saved
-    /// envelope nor complete one that was seen. Fewer than k relays cannot make it false.
-    fn has_opened_all_envelopes(&self) -> bool {
-        let required_count = usize::from(self.plan.coding().required_count);
-        // A postponed candidate has listed the address after its cutoff.
-        let is_unlisted = |source: &Source| {
-            source.is_candidate
-                && !source.is_finished()
-                && !(source.is_postponed && matches!(source.state, SourceState::Unqueried | SourceState::Deferred))
-        };
-        let can_be_completed = |assembly: &Assembly| {
-            let is_holder = |source: &Source| assembly.relays.contains(&source.relay);
-            assembly.search_start.is_some()
-                && !assembly.is_opened()
-                && !assembly.is_cover()
-                && assembly.count_indexes().min(assembly.relays.iter().unique().count())
-                    + self.count_sources(|source| is_unlisted(source) && !is_holder(source))
-                    >= required_count
-        };
-        let has_enough_listings = match self.plan.scope {
-            Scope::Top(0) => false,
-            Scope::Top(_) => self.count_sources(Source::is_finished) >= self.get_min_top_count(),
-            Scope::All => self.count_sources(is_unlisted) + self.find_departures().recent_count < required_count,
-        };
-        has_enough_listings
-            && !self.is_resuming()
-            && !self.plan.deferral.as_ref().is_some_and(|deferral| deferral.may_hide_messages)
-            && !self.may_have_hidden_messages()
-            && !self.assembler.iter().any(can_be_completed)
     }
 
     async fn wait_for_event(&mut self) -> Option<routing::Event> {

@@ -90,6 +90,7 @@ async fn tells_both_ends_of_a_message_that_expired_unread() {
     let is_expiry =
         |event: &Event| matches!(event, Event::DeliveryChanged(message) if message.delivery == Some(Expired));
     assert_eq!(events.try_iter().filter(is_expiry).count(), 1);
+    network.publish_directory(&[]);
     assert_eq!(bob.run_poll(Full).await.missing.len(), 1);
 }
 

@@ -8,7 +8,7 @@ use itertools::iproduct;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::moves::retire_mailbox;
 use crate::network::{DAY, Faults, HOUR, TestNetwork};
@@ -52,11 +52,11 @@ impl PendingMove {
     async fn assert_redirection(&self, mode: Option<PollMode>, case: &str) {
         self.network.lock().faults = Faults::default();
         self.network.lock().nodes.storage.faults.clear();
-        for _ in 0..6 {
-            if !self.alice.list_outbox().unwrap().is_empty() {
-                self.network.publish_directory(&[]);
-                run_client(&self.alice, mode, 4 * MINUTE).await;
-            }
+        let start_time = Instant::now();
+        while !self.alice.list_outbox().unwrap().is_empty() && start_time.elapsed() < HOUR / 2 {
+            self.network.publish_directory(&[]);
+            run_client(&self.alice, mode, if mode.is_some() { Duration::ZERO } else { 4 * MINUTE }).await;
+            sleep(self.alice.draw_poll_delay(2 * MINUTE)).await;
         }
         assert_eq!(self.lost_phone.receive_texts(Immediate).await, [""; 0], "the lost phone got the message: {case}");
         assert_eq!(self.bob.receive_texts(Immediate).await, ["secret"], "{case}");
@@ -84,17 +84,24 @@ async fn no_combination_of_delays_and_faults_lets_the_outbox_overtake_a_notice()
         let handshake_delay = Duration::from_secs(if rng.random() { rng.random_range(1..16) } else { 0 });
         let relays = network.genesis.directory.relays.iter();
         network.lock().faults.handshake_delays = relays.map(|relay| (relay.index, handshake_delay)).collect();
-        for (index, &relay) in holders[..rng.random_range(0..=5)].iter().enumerate() {
+        let fault_count = rng.random_range(0..=5);
+        let max_link_period = *[Duration::from_secs(2), POLL_TIMEOUT, DAY].choose(&mut rng).unwrap();
+        // Liars without an honest response are the case of `the_outbox_waits_for_a_notice_whose_responding_holders_all_conceal_it`.
+        let max_liar_count = if fault_count < 5 && max_link_period == DAY { 2 } else { 0 };
+        for (index, &relay) in holders[..fault_count].iter().enumerate() {
             let state = &mut *network.lock();
             match rng.random_range(0..5) {
-                0 if index < 2 => _ = state.nodes.storage.faults.insert(relay, StorageFault::ReturnsEmptyPages),
-                1 if index < 2 => _ = state.nodes.storage.faults.insert(relay, StorageFault::CorruptsFragments),
+                0 if index < max_liar_count => {
+                    _ = state.nodes.storage.faults.insert(relay, StorageFault::ReturnsEmptyPages)
+                }
+                1 if index < max_liar_count => {
+                    _ = state.nodes.storage.faults.insert(relay, StorageFault::CorruptsFragments)
+                }
                 2 => _ = state.faults.silent_relays.insert(relay),
                 3 => _ = state.faults.storage_delays.insert(relay, Duration::from_secs(rng.random_range(1..40))),
                 _ => _ = state.nodes.storage.faults.insert(relay, StorageFault::RefusesFetches),
             }
         }
-        let max_link_period = *[Duration::from_secs(2), POLL_TIMEOUT, DAY].choose(&mut rng).unwrap();
         let toggle_link = async {
             loop {
                 sleep(max_link_period.mul_f64(rng.random())).await;
@@ -215,8 +222,9 @@ async fn polls_without_a_connection_do_not_end_a_hold() {
 
 #[tokio::test(start_paused = true)]
 async fn the_outbox_waits_for_a_notice_whose_holders_are_unlisted() {
-    for mode in MODES {
-        let state = PendingMove::new([0, 0], 0).await;
+    for (mode, holder_count) in iproduct!(MODES, 3..=5) {
+        let mut state = PendingMove::new([0, 0], 0).await;
+        state.holders.truncate(holder_count);
         state.network.set_silent_relays(&state.holders);
         state.network.publish_directory(&state.holders);
         for _ in 0..2 {
@@ -224,7 +232,7 @@ async fn the_outbox_waits_for_a_notice_whose_holders_are_unlisted() {
             state.network.publish_directory(&[]);
         }
         state.network.publish_directory(&state.holders);
-        state.assert_redirection(mode, &format!("mode={mode:?}")).await;
+        state.assert_redirection(mode, &format!("mode={mode:?}, holder_count={holder_count}")).await;
     }
 }
 
@@ -237,4 +245,41 @@ async fn the_outbox_waits_for_a_notice_whose_holders_fail_for_over_an_hour() {
         run_client(&state.alice, Some(Full), HOUR).await;
     }
     state.assert_redirection(Some(Full), "").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost phone got the message")]
+async fn the_outbox_waits_for_a_notice_whose_responding_holders_all_conceal_it() {
+    let state = PendingMove::new([0, 0], 0).await;
+    state.network.set_storage_fault(&state.holders[..2], StorageFault::ReturnsEmptyPages);
+    state.network.set_silent_relays(&state.holders[2..]);
+    run_client(&state.alice, Some(Full), MINUTE).await;
+    state.assert_redirection(Some(Full), "").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_failed_relays_of_an_empty_mailbox_do_not_hold_the_outbox() {
+    for (mode, is_unlisted) in iproduct!(MODES, [false, true]) {
+        let (network, alice, holders) = queue_message().await;
+        network.lock().nodes.fragments.clear();
+        network.lock().faults.is_silence_detected = true;
+        network.set_silent_relays(&holders[..4]);
+        network.publish_directory(if is_unlisted { &holders[..4] } else { &[] });
+        run_client(&alice, mode, MINUTE).await;
+        assert_eq!(alice.list_outbox().unwrap(), [], "mode={mode:?}, is_unlisted={is_unlisted}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_outbox_waits_for_a_pending_notice_between_two_searches() {
+    for (mode, index) in iproduct!(MODES, 0..5) {
+        let mut state = PendingMove::new([0, 0], 0).await;
+        state.holders.rotate_left(index);
+        state.network.set_storage_fault(&state.holders[..2], StorageFault::ReturnsEmptyPages);
+        state.network.lock().nodes.storage.faults.insert(state.holders[2], StorageFault::RefusesFetches);
+        for _ in 0..8 {
+            run_client(&state.alice, mode, POLL_TIMEOUT).await;
+        }
+        state.assert_redirection(mode, &format!("mode={mode:?}, index={index}")).await;
+    }
 }

@@ -21,7 +21,11 @@ impl Visit<'_> {
                 source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
             }
         }
-        if self.may_have_displaced_fragments() && matches!(self.plan.scope, Scope::Top(1..)) {
+        let may_have_displaced_fragments = self.may_have_displaced_fragments();
+        // A pending envelope may be the notice of a move.
+        if matches!(self.plan.scope, Scope::Top(1..))
+            && (may_have_displaced_fragments || (!self.plan.progress.pending.is_empty() && self.is_outbox_waiting()))
+        {
             self.plan.scope = Scope::All;
         }
         match self.plan.scope {
@@ -37,12 +41,16 @@ impl Visit<'_> {
         self.search_for_holders(now);
     }
 
+    fn is_outbox_waiting(&self) -> bool {
+        // The outbox reports a failure of the store.
+        self.client.may_have_held_messages().unwrap_or_default()
+    }
+
     /// Asks further first choices if the outbox needs the listing, which one refusal would otherwise prevent.
     fn replace_overloaded_sources(&mut self) {
         let missing_count = self.get_min_top_count().saturating_sub(self.count_sources(Source::is_usable));
         let count = missing_count.min(self.count_sources(|source| source.state == SourceState::Overloaded));
-        // The outbox reports a failure of the store.
-        if count > 0 && self.client.may_have_held_messages().unwrap_or_default() {
+        if count > 0 && self.is_outbox_waiting() {
             self.query_sources(count, |source| source.is_first_choice);
         }
     }
