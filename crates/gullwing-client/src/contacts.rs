@@ -139,6 +139,13 @@ impl Client {
                 (Some(contact), _) if contact.link.keys == link.keys => contact,
                 (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
                 (Some(mut contact), _) => {
+                    for endpoint in contact.endpoints.iter_mut().filter(|_| mailbox.is_some()) {
+                        // A pending message goes to the new link.
+                        if Conversation::load(transaction, endpoint.conversation_id)?.sent.pending_sequences.is_empty()
+                        {
+                            (endpoint.precedes_link, endpoint.is_accepted) = (true, false);
+                        }
+                    }
                     contact.replace_keys(transaction, link.keys, None, &mut events).map(|()| contact)?
                 }
                 (None, Some(stranger)) => stranger,
@@ -162,7 +169,9 @@ impl Client {
             }
             contact.link.voucher = link.voucher.or(contact.link.voucher);
             contact.claimant_ids.clear();
-            contact.endpoints.iter_mut().for_each(|endpoint| endpoint.withholds_successor = false);
+            for endpoint in &mut contact.endpoints {
+                (endpoint.withholds_successor, endpoint.has_exchanged_links) = (false, true);
+            }
             BLOCKED_MAILBOXES.delete(transaction, &mailbox_id)?;
             contact.save_with_name(transaction, &name)?;
             if events.is_empty() && contact.link.keys != link.keys {
@@ -272,11 +281,13 @@ pub(crate) fn build_contacts(
         // Only an envelope to the reply endpoint gives it an advertised key.
         let (is_link_known, mut has_unacknowledged_move) =
             (record.get_reply_endpoint().advertised_key.is_some(), false);
-        for endpoint in &record.endpoints {
-            let id = endpoint.get_mailbox();
-            has_unacknowledged_move |= endpoint.acknowledged_index < endpoint.count_moves()
-                || ((id == record.get_reply_mailbox() || !is_link_known)
-                    && MAILBOXES.get(transaction, &id)?.is_none_or(|mailbox| mailbox.last_epoch.is_some()));
+        for (index, endpoint) in record.endpoints.iter().enumerate() {
+            let may_be_in_use = index == record.get_reply_index() || !(is_link_known || endpoint.is_obsolete());
+            let is_retired =
+                MAILBOXES.get(transaction, &endpoint.get_mailbox())?.is_none_or(|mailbox| mailbox.last_epoch.is_some());
+            has_unacknowledged_move |= (may_be_in_use && is_retired)
+                || (endpoint.acknowledged_index < endpoint.count_moves()
+                    && (may_be_in_use || !endpoint.has_exchanged_links));
         }
         let mailbox = mailbox.map(|mailbox| mailbox.name).unwrap_or_default();
         let ContactRecord { name, link, is_blocked, claimant_ids, .. } = record;

@@ -25,16 +25,17 @@ define_bytes_type!(
     redacted MessageSeed, 16
 );
 
-/// The first bytes of a [`MessageId`].
+/// The first bytes of a salted hash of a [`MessageId`].
 pub type IdPrefix = [u8; 4];
 
 /// Starts the body of a control message that lists its predecessors. It makes the length differ from that of an id.
 const PREDECESSOR_LIST_TAG: u8 = 1;
 
 impl MessageId {
-    /// Returns the part of this id that a list of predecessors has.
-    pub fn get_prefix(&self) -> IdPrefix {
-        *self.0.first_chunk().expect("an id is longer than its prefix")
+    /// Returns this id's entry in the list of the notice `notice_id`. A thief lacks that id, so it cannot search for
+    /// another message with the same entry.
+    pub fn compute_prefix(&self, notice_id: MessageId) -> IdPrefix {
+        compute_truncated_hash("gullwing/v3/predecessor", &(notice_id, self))
     }
 }
 

@@ -84,14 +84,16 @@ impl Departure {
         )
     }
 
-    /// Returns whether the received messages form a chain from this departure's last message back to `reference`.
+    /// Returns whether the received messages form a chain from this departure's last message back to `reference`,
+    /// or its notice lists `reference`.
     pub(super) fn vouches_for(
         &self,
         transaction: &mut dyn Transaction,
         conversation: &Conversation,
         reference: MessageReference,
     ) -> Result<bool, StoreError> {
-        Ok(self.find_chain_message(transaction, conversation, reference.sequence)? == Some(reference))
+        Ok(self.find_chain_message(transaction, conversation, reference.sequence)? == Some(reference)
+            || self.lists_message(transaction, conversation.id, reference)?)
     }
 
     /// Returns the latest message up to `sequence` of that chain, unless a later one has not arrived.

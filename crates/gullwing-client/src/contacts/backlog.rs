@@ -69,6 +69,7 @@ impl ContactRecord {
         }
         if update.is_current_sender && self.expects_envelopes_at(mailbox_id) {
             let endpoint = self.get_or_insert_endpoint(mailbox_id);
+            endpoint.precedes_link = false;
             if update.written_at < endpoint.returned_at {
                 let first_index = endpoint.mailboxes.iter().position(|id| *id == mailbox_id);
                 endpoint.acknowledged_index = endpoint.acknowledged_index.max(first_index.unwrap_or(0));

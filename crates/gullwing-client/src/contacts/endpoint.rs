@@ -32,6 +32,11 @@ pub(crate) struct Endpoint {
     pub is_accepted: bool,
     /// Whether the contact got its name only by a rename after this mailbox's retirement, so that no unblock moves it.
     pub withholds_successor: bool,
+    /// Whether the user has since given the contact another link and mailbox, and that link has not written here. Unless
+    /// `is_accepted`, its owner may not know these mailboxes.
+    pub precedes_link: bool,
+    /// Whether the user has added the contact's link since the latest move.
+    pub has_exchanged_links: bool,
     pub advertised_key: Option<AdvertisedKey>,
     /// When the contact wrote its latest message here. The user's choice of this endpoint also advances it.
     pub last_written_at: Timestamp,
@@ -51,6 +56,8 @@ impl Endpoint {
             notice_epoch: Epoch::default(),
             is_accepted: false,
             withholds_successor: false,
+            precedes_link: false,
+            has_exchanged_links: false,
             advertised_key: None,
             last_written_at: Timestamp(0),
             retained_keys: Vec::new(),
@@ -59,6 +66,11 @@ impl Endpoint {
 
     pub(crate) fn count_moves(&self) -> usize {
         self.mailboxes.len() - 1
+    }
+
+    /// Returns whether only a link that the user has replaced is known to have had these mailboxes.
+    pub(crate) fn is_obsolete(&self) -> bool {
+        self.precedes_link && !self.is_accepted
     }
 
     /// Returns the mailbox that messages come from.

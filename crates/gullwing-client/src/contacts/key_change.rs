@@ -232,6 +232,7 @@ impl ContactRecord {
         merged_conversation.save(transaction)?;
         endpoint.merged_conversation_ids.extend(ids);
         endpoint.is_accepted |= source.is_accepted;
+        endpoint.precedes_link = false;
         endpoint.advertised_key = source.advertised_key;
         endpoint.last_written_at = endpoint.last_written_at.max(source.last_written_at);
         Ok(())

@@ -116,11 +116,11 @@ pub(super) fn reattribute_later_messages(
         let mut follows_move =
             departures.as_ref().is_none_or(|departures| departures.is_empty() && message.written_at > announced_at);
         let conversation = Conversation::load(transaction, contact.get_conversation_id_at(message.mailbox_id))?;
-        for departure in departures.into_iter().flatten() {
-            let reference = MessageReference { sequence, id };
-            if departure.is_in_notice_chain(transaction, &conversation, reference)? {
-                continue;
-            }
+        let reference = MessageReference { sequence, id };
+        // The chain from a later proof of the same move also has later messages, which may be lost.
+        if let Some(departure) = departures.into_iter().flatten().min_by_key(|departure| departure.last_sequence)
+            && !departure.is_in_notice_chain(transaction, &conversation, reference)?
+        {
             follows_move |= sequence > departure.last_sequence
                 || ((reuses_sequence
                     || sequence == departure.last_sequence

@@ -199,6 +199,7 @@ impl Conversation {
     pub(crate) fn list_id_prefixes(
         &self,
         transaction: &mut dyn Transaction,
+        notice_id: MessageId,
         last_sequence: u32,
         max_count: usize,
     ) -> Result<Vec<IdPrefix>, StoreError> {
@@ -208,7 +209,7 @@ impl Conversation {
             messages.push(message);
         }
         while messages.pop_if(|message| message.confirmed_from.is_some()).is_some() {}
-        Ok(messages.iter().map(|message| message.id.get_prefix()).collect())
+        Ok(messages.iter().map(|message| message.id.compute_prefix(notice_id)).collect())
     }
 
     /// Returns the `unsaved_ranges` of the header with `header_sequence`. `find_position` returns that of a pending message.

@@ -149,7 +149,9 @@ impl Client {
                 let endpoint = &contact.endpoints[index];
                 // A notice from a public mailbox that never answered would show that its owner knows the contact.
                 if endpoint.get_mailbox() == mailbox_id
-                    && (endpoint.is_accepted || !is_published || index == contact.get_reply_index())
+                    && (endpoint.is_accepted
+                        || !(is_published || endpoint.is_obsolete())
+                        || index == contact.get_reply_index())
                 {
                     self.announce_move(transaction, contact, index, successor_id)?;
                 }
@@ -175,7 +177,7 @@ impl Client {
             endpoint.returned_at = self.router().now();
         }
         endpoint.mailboxes.push(mailbox_id);
-        endpoint.withholds_successor = false;
+        (endpoint.withholds_successor, endpoint.has_exchanged_links) = (false, false);
         (endpoint.is_accepted, endpoint.move_sequence) = (true, last_message.map_or(0, |message| message.sequence));
         queue_move_notices(self, transaction, endpoint, true)?;
         contact.save(transaction)

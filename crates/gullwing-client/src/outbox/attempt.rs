@@ -311,7 +311,7 @@ impl Client {
                     let max_count =
                         get_predecessor_capacity(self.parameters().coding, earlier_senders.len(), range_count);
                     let last_sequence = header.previous.map_or(0, |previous| previous.sequence);
-                    let prefixes = conversation.list_id_prefixes(transaction, last_sequence, max_count)?;
+                    let prefixes = conversation.list_id_prefixes(transaction, id, last_sequence, max_count)?;
                     (MessageKind::Control, self.router().now(), encode_predecessors(&prefixes))
                 }
                 _ => (MessageKind::Control, self.router().now(), Vec::new()),

@@ -1,16 +1,21 @@
 //! Moves that follow a block, a rename, a removal or a withdrawal.
 
+use std::time::Duration;
+
 use gullwing_client::ContactChangeReason::{Conflict, Moved};
+use gullwing_client::DeliveryState::{Confirmed, Unconfirmed};
 use gullwing_client::PollMode::Full;
+use gullwing_client::Retirement;
 use itertools::iproduct;
 use tokio::time::sleep;
 
 use crate::contacts::list_changes;
 use crate::conversation_logs::{check_backlog_orders, move_to_mailbox};
+use crate::delivery::list_delivery_states;
 use crate::identity::receive_message;
-use crate::moves::{find_sender, flush_outbox, get_contact, retire_mailbox};
-use crate::network::DAY;
-use crate::user::create_mutual_contacts;
+use crate::moves::{find_sender, flush_outbox, get_contact, pad_text, retire_mailbox};
+use crate::network::{DAY, HOUR};
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
 #[tokio::test(start_paused = true)]
 async fn the_block_of_an_old_link_discards_no_message_of_an_unblocked_contact() {
@@ -125,4 +130,189 @@ async fn a_message_from_the_new_mailbox_keeps_its_name_with_the_number_of_a_with
         assert_eq!(find_sender(alice, "text").unwrap(), "bob", "seed={seed}");
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_notifies_a_corrected_link_only_of_a_mailbox_that_it_has_used() {
+    for usage in ["none", "pending", "resend", "incoming", "stranger"] {
+        let (network, alice, _) = create_mutual_contacts();
+        let (bob, id) = (User::new(&network, 3), alice.enqueue_message("bob", b"text").unwrap());
+        if usage != "pending" {
+            flush_outbox(&alice).await;
+        }
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        let write_to_default = async |expected_usage| {
+            if usage == expected_usage {
+                bob.save_text("alice", "has the link").await;
+                alice.run_poll(Full).await;
+            }
+        };
+        write_to_default("stranger").await;
+        bob.add_contact("work", &alice.create_mailbox("work").unwrap()).unwrap();
+        alice.add_contact_to_mailbox("bob", &bob.get_link(None).unwrap(), Some("work")).unwrap();
+        write_to_default("incoming").await;
+        if usage == "resend" {
+            alice.resend_message(id, TIMEOUT).await.unwrap();
+        }
+        bob.save_text("work", "selects the mailbox of replies").await;
+        alice.run_poll(Full).await;
+        let (link, is_used) = (retire_mailbox(&alice, "default", "new").await, usage != "none");
+        bob.run_poll(Full).await;
+        assert_eq!(get_contact(&bob, "alice").link == link, is_used, "usage={usage}");
+        assert_eq!(get_contact(&alice, "bob").has_unacknowledged_move, is_used, "usage={usage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exchange_of_links_clears_the_mark_of_a_contact_that_knew_two_mailboxes() {
+    for successor in ["new", "new-tips"] {
+        let (_network, alice, bob) = create_mutual_contacts();
+        bob.add_contact("tip-line", &alice.create_mailbox("tips").unwrap()).unwrap();
+        for name in ["tip-line", "alice"] {
+            bob.save_text(name, "text").await;
+            alice.run_poll(Full).await;
+        }
+        alice.create_mailbox("new-tips").unwrap();
+        retire_mailbox(&alice, "default", "new").await;
+        alice.retire_mailbox("tips", Some(successor), Retirement::Immediate).unwrap();
+        flush_outbox(&alice).await;
+        bob.run_poll(Full).await;
+        bob.save_text("alice", "acknowledges one move").await;
+        alice.run_poll(Full).await;
+        assert!(get_contact(&alice, "bob").has_unacknowledged_move);
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        assert!(!get_contact(&alice, "bob").has_unacknowledged_move, "successor={successor}");
+        retire_mailbox(&alice, successor, "last").await;
+        assert!(get_contact(&alice, "bob").has_unacknowledged_move);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_notice_vouches_for_a_reused_number_whose_successor_is_lost() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.copy_identity(3).save_text("alice", "other branch").await;
+    bob.save_text("alice", "owner").await;
+    let fragments = network.lock().nodes.fragments.clone();
+    bob.save_text("alice", "lost").await;
+    network.lock().nodes.fragments = fragments;
+    retire_mailbox(&bob, "default", "new").await;
+    check_backlog_orders(&network, &alice, async |alice, _, seed| {
+        let has_name = ["other branch", "owner"].map(|text| find_sender(alice, text).unwrap() == "bob");
+        assert_eq!(has_name, [false, true], "seed={seed}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "false conflict")]
+async fn a_notice_that_skips_a_mailbox_does_not_conflict_with_the_moves_through_it() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let restored = alice.copy_identity(3);
+    for mailbox in ["second", "third"] {
+        move_to_mailbox(&bob, mailbox).await;
+    }
+    let notices = network.lock().nodes.fragments.clone();
+    alice.run_poll(Full).await;
+    bob.mint_tokens(1);
+    for sender in [&alice, &restored] {
+        sender.save_text("bob", "text").await;
+        bob.run_poll(Full).await;
+    }
+    sleep(HOUR).await;
+    bob.run_poll(Full).await;
+    for (relay, fragments) in notices {
+        network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
+    }
+    let link = bob.get_link(Some("third")).unwrap();
+    check_backlog_orders(&network, &restored, async |alice, changes, seed| {
+        assert_eq!(get_contact(alice, "bob").link, link, "seed={seed}");
+        assert!(!changes.contains(&Conflict), "false conflict: seed={seed}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_proof_at_another_local_mailbox_disowns_no_message() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.copy_identity(3).save_text("alice", "other branch").await;
+    alice.run_poll(Full).await;
+    bob.save_text("alice", "owner").await;
+    retire_mailbox(&bob, "default", "new").await;
+    alice.run_poll(Full).await;
+    bob.save_text("alice", "lost").await;
+    network.lock().nodes.fragments.clear();
+    retire_mailbox(&alice, "default", "new").await;
+    bob.run_poll(Full).await;
+    bob.save_text("alice", "repeats the proof").await;
+    alice.run_poll(Full).await;
+    assert_eq!(find_sender(&alice, "owner").unwrap(), "bob");
+}
+
+/// Complements `outbox::an_attempt_commits_only_against_the_state_that_it_read` with the writers that keep a message.
+#[tokio::test(start_paused = true)]
+async fn a_long_message_survives_a_move_at_each_point_of_its_attempt() {
+    for (writer, delay_ms) in iproduct!(["move", "retire", "resend", "rename", "notice"], (10..1500).step_by(25)) {
+        let case = format!("writer={writer}, delay_ms={delay_ms}");
+        let (network, alice, bob) = create_mutual_contacts();
+        let other_process = User::open(&network, alice.store.clone(), 3);
+        if writer == "notice" {
+            move_to_mailbox(&bob, "new").await;
+        }
+        alice.mint_tokens(5);
+        let id = alice.enqueue_message("bob", pad_text("text").as_bytes()).unwrap();
+        let run_writer = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let create_mailbox = || other_process.create_mailbox("new").map(|_| "new").unwrap();
+            match writer {
+                "move" => other_process.move_contact("bob", create_mailbox()),
+                "retire" => other_process.retire_mailbox("default", Some(create_mailbox()), Retirement::Immediate),
+                "resend" => other_process.resend_message(id, TIMEOUT).await.map(drop),
+                "rename" => other_process.rename_contact("bob", "robert"),
+                _ => other_process.poll(Full, TIMEOUT).await.map(drop),
+            }
+        };
+        let run_attempt = async {
+            // A poll must start first to open the notice during the attempt.
+            sleep(Duration::from_millis(700)).await;
+            alice.transmit_message(id, TIMEOUT).await
+        };
+        tokio::try_join!(run_attempt, run_writer).unwrap();
+        flush_outbox(&alice).await;
+        let message = receive_message(&bob).await;
+        assert!(message.contact == "alice" && message.body == pad_text("text").as_bytes(), "{case}");
+        let is_misdirected = writer == "notice" && message.mailbox == "default";
+        assert!(is_misdirected || list_delivery_states(&alice) == [Unconfirmed], "{case}");
+        bob.save_text("alice", "reply").await;
+        alice.run_poll(Full).await;
+        assert_eq!(list_delivery_states(&alice), [Confirmed], "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the contact kept the lost phone's link")]
+async fn a_retirement_reaches_a_contact_that_was_moved_after_the_backup() {
+    let (_network, alice, phone) = create_mutual_contacts();
+    phone.create_mailbox("work").unwrap();
+    let bob = phone.copy_identity(3);
+    move_to_mailbox(&phone, "work").await;
+    alice.run_poll(Full).await;
+    let links = [retire_mailbox(&bob, "default", "new").await, retire_mailbox(&bob, "work", "new-work").await];
+    alice.run_poll(Full).await;
+    assert!(links.contains(&get_contact(&alice, "bob").link), "the contact kept the lost phone's link");
+}
+
+/// The first repeated notice is that of `an_old_copy_that_moves_to_a_mailbox_which_its_owner_has_since_left_is_a_conflict`.
+#[tokio::test(start_paused = true)]
+async fn the_lost_phone_procedure_repeats_two_moves_without_a_conflict() {
+    let (network, alice, phone) = create_mutual_contacts();
+    let mailboxes = ["work", "travel"].map(|name| phone.create_mailbox(name).map(|_| name).unwrap());
+    let (bob, events) = (phone.copy_identity(3), alice.record_events());
+    for (sender, mailbox) in iproduct!([&phone, &bob], mailboxes) {
+        move_to_mailbox(sender, mailbox).await;
+        network.publish_directory(&[]);
+        assert!(alice.run_poll(Full).await.is_complete);
+    }
+    let link = retire_mailbox(&bob, "travel", "new").await;
+    alice.run_poll(Full).await;
+    assert_eq!((get_contact(&alice, "bob").link, list_changes(&events)), (link, vec![Moved; 3]));
 }

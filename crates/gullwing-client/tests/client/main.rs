@@ -7,6 +7,7 @@ mod compact;
 mod connectivity;
 mod contact_changes;
 mod contacts;
+mod convergence;
 mod conversation_logs;
 mod cover;
 mod delivery;

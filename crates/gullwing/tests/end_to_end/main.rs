@@ -16,6 +16,7 @@ mod output_faults;
 mod receive_faults;
 mod relay_operation;
 mod relay_refusals;
+mod safety;
 mod send_faults;
 mod storage_faults;
 mod upgrade;
