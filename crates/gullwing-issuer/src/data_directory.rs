@@ -82,10 +82,11 @@ fn ignore_error<T>(result: Result<T, FileError>, kind: ErrorKind) -> Result<Opti
 /// Creates an issuer's identity and configuration in `data_directory`. Never overwrites an identity.
 pub fn init_issuer(data_directory: &Path, addresses: &NodeAddresses) -> Result<NodeDescriptor, IssuerError> {
     check_node_addresses(&addresses.listen, &addresses.advertised, &addresses.metrics)?;
-    files::create_node_directory(data_directory, &IssuerConfig::new(addresses.clone()).to_commented_toml())?;
+    files::create_node_identity(data_directory)?;
     for name in [KEY_DIRECTORY_NAME, VOUCHER_DIRECTORY_NAME] {
         files::create_private_directory(&data_directory.join(name))?;
     }
+    files::create_node_directory(data_directory, &IssuerConfig::new(addresses.clone()).to_commented_toml())?;
     describe_issuer(data_directory)
 }
 

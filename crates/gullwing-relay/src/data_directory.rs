@@ -11,8 +11,8 @@ use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
     CONFIG_FILE_NAME, FileError, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, check_files_absent, create_file,
-    create_key_file, create_node_directory, lock_directory, read_genesis, read_identity, read_key_file,
-    read_secret_file, read_toml, replace_file,
+    create_key_file, create_node_directory, create_node_identity, lock_directory, read_genesis, read_identity,
+    read_key_file, read_secret_file, read_toml, replace_file,
 };
 use gullwing_transport::host::Host;
 use gullwing_transport::onion::build_descriptor;
@@ -55,14 +55,21 @@ pub fn init_relay(
     let config = RelayConfig::new(addresses.clone());
     config.validate()?;
     // Every check precedes the first write, so a refused call leaves nothing that blocks the next.
-    operator_key_file.map(read_key_file).transpose()?;
-    check_files_absent(data_directory, &[OPERATOR_KEY_FILE_NAME])?;
-    create_node_directory(data_directory, &config.to_commented_toml())?;
+    let operator_key = operator_key_file.map(read_key_file).transpose()?;
     let operator_key_path = data_directory.join(OPERATOR_KEY_FILE_NAME);
-    match operator_key_file {
-        Some(path) => create_file(&operator_key_path, &read_secret_file(path)?)?,
-        None => _ = create_key_file(&operator_key_path)?,
+    // An interrupted call has written `identity.key` first.
+    let has_operator_key = read_identity(data_directory).is_ok()
+        && read_key_file(&operator_key_path)
+            .is_ok_and(|stored_key| operator_key.is_none_or(|key| key.public_key() == stored_key.public_key()));
+    if !has_operator_key {
+        check_files_absent(data_directory, &[OPERATOR_KEY_FILE_NAME])?;
+        create_node_identity(data_directory)?;
+        match operator_key_file {
+            Some(path) => create_file(&operator_key_path, &read_secret_file(path)?)?,
+            None => _ = create_key_file(&operator_key_path)?,
+        }
     }
+    create_node_directory(data_directory, &config.to_commented_toml())?;
     describe_relay(data_directory)
 }
 

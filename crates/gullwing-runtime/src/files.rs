@@ -118,11 +118,22 @@ pub fn create_key_file(path: &Path) -> Result<SigningKey, FileError> {
     Ok(key)
 }
 
-/// Creates `data_directory` with a new identity key and with `config` as its settings. Never overwrites a file.
-pub fn create_node_directory(data_directory: &Path, config: &str) -> Result<(), FileError> {
-    check_files_absent(data_directory, &[IDENTITY_FILE_NAME, CONFIG_FILE_NAME])?;
+/// Creates the `data_directory` of a new node with an identity key, unless an interrupted creation has left one.
+pub fn create_node_identity(data_directory: &Path) -> Result<(), FileError> {
+    check_files_absent(data_directory, &[CONFIG_FILE_NAME])?;
+    let path = data_directory.join(IDENTITY_FILE_NAME);
+    if path.exists() {
+        check_files_absent(data_directory, &[STATE_DIRECTORY_NAME])?;
+        return read_key_file(&path).map(drop);
+    }
     create_private_directory(data_directory)?;
-    create_key_file(&data_directory.join(IDENTITY_FILE_NAME))?;
+    create_key_file(&path).map(drop)
+}
+
+/// Calls [`create_node_identity`], and stores `config` as the settings. That completes the node, so a role creates its
+/// other files first. Never overwrites a file.
+pub fn create_node_directory(data_directory: &Path, config: &str) -> Result<(), FileError> {
+    create_node_identity(data_directory)?;
     create_file(&data_directory.join(CONFIG_FILE_NAME), config.as_bytes())
 }
 

@@ -201,6 +201,26 @@ fn writes_the_default_configuration_once_and_shares_an_operator_key() {
 }
 
 #[test]
+fn completes_an_interrupted_creation_and_overwrites_no_key() {
+    let (directory, addresses) = (tempfile::tempdir().unwrap(), build_addresses("relay.invalid:3"));
+    let [path, other_path] = ["first", "second"].map(|name| directory.path().join(name));
+    let [created, _] = [&path, &other_path].map(|path| init_relay(path, &addresses, None).unwrap());
+    for missing_names in [&["config.toml"][..], &["config.toml", "operator.key"]] {
+        missing_names.iter().for_each(|name| std::fs::remove_file(path.join(name)).unwrap());
+        let completed = init_relay(&path, &addresses, None).unwrap();
+        assert_eq!(completed.node, created.node);
+        assert_eq!(completed.operator != created.operator, missing_names.contains(&"operator.key"));
+    }
+
+    std::fs::remove_file(path.join("config.toml")).unwrap();
+    let error = init_relay(&path, &addresses, Some(&other_path.join("operator.key"))).unwrap_err();
+    assert!(error.to_string().contains("operator.key: the data directory already holds a node"), "{error}");
+    std::fs::create_dir(path.join("state")).unwrap();
+    let error = init_relay(&path, &addresses, None).unwrap_err();
+    assert!(error.to_string().contains("state: the data directory already holds a node"), "{error}");
+}
+
+#[test]
 fn creates_nothing_for_an_invalid_advertised_address() {
     let directory = tempfile::tempdir().unwrap();
     for address in ["0.0.0.0:3", "relay.invalid", "a\"b:3"] {
