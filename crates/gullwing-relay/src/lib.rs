@@ -40,5 +40,5 @@ pub use self::data_directory::{
     request_retirement, run_relay,
 };
 pub use self::error::RelayError;
-pub use self::node::{RelayInputs, StoreWrapper, claim_receipts, run_node};
+pub use self::node::{RelayInputs, StoreWrapper, claim_receipts, publish_hand_over, run_node};
 pub use self::pacer::ThreadSleep;

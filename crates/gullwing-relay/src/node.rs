@@ -25,6 +25,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub use self::hand_over::publish_hand_over;
 use crate::admission::AdmissionControl;
 use crate::claims::{ClaimsContext, ClaimsStatus, VerifyingStore, finish_claims, run_claims};
 use crate::config::RelayConfig;

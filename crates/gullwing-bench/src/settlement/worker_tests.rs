@@ -19,6 +19,7 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_relay::claims::{ClaimsContext, ClaimsStatus, finish_claims, run_claims};
+use gullwing_relay::publish_hand_over;
 use gullwing_relay::store::{SlotStore, Store, StoreLimits};
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -353,6 +354,32 @@ async fn erases_expired_records_while_it_claims_for_a_stopped_relay() {
     scenario.publish_claim().await;
     scenario.assert_settled_credit(FULL_CREDIT).await;
     assert_eq!(scenario.open_store().await.get_statistics().used_bytes, 0);
+}
+
+/// The clock stands still, so no directory lists the statement.
+#[tokio::test]
+async fn repeats_a_hand_over_statement_that_the_ledger_has_lost() {
+    let mut scenario = Scenario::start().await;
+    let (identity, ledger) = (derive_key(RELAY_SEED), scenario.ledger.clone());
+    let (_sender, directory) = watch::channel(DirectoryView::from_genesis(&scenario.genesis));
+    let retirement =
+        Transaction::sign(Action::RetireRelay { relay: derive_id(RELAY_SEED) }, &identity, ledger.network_id());
+    let _relay =
+        AbortOnDropHandle::new(tokio::spawn(async move { publish_hand_over(&identity, &ledger, directory).await }));
+    let has_statement = |answer: &Answer| answer.relays[0].node.onion_key == OnionKey::WITHDRAWN;
+    scenario.ledger.submit_transaction(&retirement).await.unwrap();
+    scenario.wait_until(Duration::ZERO, has_statement).await;
+    sleep(Duration::from_secs(1)).await;
+
+    scenario._validator.abort();
+    (&mut scenario._validator).await.unwrap_err();
+    while std::net::TcpListener::bind(&scenario.genesis.validators[0].address).is_err() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    (scenario._validator, scenario.ledger) = spawn_validator(&scenario.genesis, &scenario.clock);
+    scenario.wait_until(Duration::ZERO, |answer| !has_statement(answer)).await;
+    scenario.ledger.submit_transaction(&retirement).await.unwrap();
+    scenario.wait_until(Duration::ZERO, has_statement).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! The last step of a retirement: the statement by which clients know that the relay took no fragment with it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_ledger::report::{Query, RelayState};
@@ -10,24 +11,39 @@ use gullwing_protocol::directory::{DirectoryView, OnionKey, RelayEntry};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 /// Returns once `directory` shows that the relay with `identity` has handed over, or does not list it.
-pub(super) async fn publish_hand_over(
+pub async fn publish_hand_over(
     identity: &SigningKey,
     ledger: &LedgerClient,
     mut directory: watch::Receiver<Arc<DirectoryView>>,
 ) {
     let (id, retry_delay) = (NodeId(identity.public_key()), get_heartbeat_interval(directory.borrow().parameters()));
+    certify_statement(identity, ledger, retry_delay).await;
+    // A restart of the ledger undoes a statement that no directory lists.
+    let maintain_statement = async {
+        loop {
+            sleep(retry_delay).await;
+            certify_statement(identity, ledger, retry_delay).await;
+        }
+    };
+    tokio::select! {
+        () = maintain_statement => {}
+        // The sender lives as long as the relay.
+        _ = directory.wait_for(|view| view.find_relay(&id).is_none_or(RelayEntry::has_handed_over)) => {}
+    }
+}
+
+async fn certify_statement(identity: &SigningKey, ledger: &LedgerClient, retry_delay: Duration) {
     loop {
         match submit_statement(identity, ledger).await {
             Ok(true) => break,
             Ok(false) => {}
             Err(error) => tracing::debug!(%error, "cannot publish the hand-over"),
         }
-        tokio::time::sleep(retry_delay).await;
+        sleep(retry_delay).await;
     }
-    // The sender lives as long as the relay.
-    let _ = directory.wait_for(|view| view.find_relay(&id).is_none_or(RelayEntry::has_handed_over)).await;
 }
 
 /// Returns whether the certified state needs no statement any more.
