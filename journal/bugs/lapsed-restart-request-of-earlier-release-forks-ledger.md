@@ -9,5 +9,7 @@
 - **Tests:** `reports_lost_blocks_after_a_restart_request_of_an_earlier_release_lapses`, `a_validator_with_an_abandoned_request_of_an_earlier_release_votes_once_the_others_continue`.
 
 **Open.** Until then such a validator counts as down, so a bare quorum that includes it needs another validator or another `restart-ledger`. Letting it vote is
-the bug above. A vote on the word of f + 1 peers with known watermarks was not tried: one of them could lie and cause the fork.
+the bug above. An attempt resolved the watermark once the rest of a quorum reported known ones at or below the validator's height. The bare quorum resumed, but
+`an_abandoned_request_of_an_earlier_release_and_one_dishonest_validator_cause_no_fork` finalized a second block at height 1. The running validators of those two tests have
+the same files, so any rule that resumes in one forks in the other.
 `a_bare_quorum_resumes_despite_an_abandoned_request_of_an_earlier_release` is expected to fail.

@@ -21,6 +21,8 @@ Model reviews found these. Each test is expected to fail. A row or entry that na
 **Invented traffic has no fix.** A voucher holder can run an honest sender, recipient and relay, and really deliver each message. The ledger, the issuer and every other
 relay then see what they see when three strangers do so, and L2 requires payment in that case. Telling them apart means linking a sender or recipient to
 an operator, which B3 and B5 exclude. No credit is minted, and the sponsor loses at most the quota that it gave away.
+The tests show the conflict: `pays_nothing_for_the_receipts_that_a_voucher_holder_signs_for_its_own_relay` and `is_paid_once_despite_power_losses_at_every_stage` claim
+the receipts of the same `Scenario::start`, and expect 0 and 270 units.
 
 **Reuse has no safe fix.** A prefetched token is signed before its message exists, so it is valid for every group. Let a partition separate two groups while the validators are down.
 The second group then receives the same bytes whether or not the first has accepted the token. A1 requires it to accept in one case, so it does in both.

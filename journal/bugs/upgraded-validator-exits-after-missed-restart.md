@@ -22,6 +22,14 @@ one run and reverted another validator in the other. A model tester saw all four
 A model tester found two gaps in the first version. A validator with blocks of both histories asked its peers once and exited, and now waits. The watermark counted only
 without any block. Tests: `a_validator_with_blocks_of_both_histories_waits_for_the_others`, `validators_that_downloaded_the_lost_history_follow_one_complete_copy`.
 
-**Open.** A dishonest validator can name the later restart and send the lost history, as it could under 0.2.0, until the first block after the upgrade. Stored certificates
+## A validator that misreports its history
+
+- **Fix:** A validator that has applied the restart refuses a downloaded snapshot with an earlier restart time, before it saves it. Blocks and handovers of the lost history were
+  already refused, so it is no longer reverted.
+- **Cost:** It exits instead. On such a chain, a downloaded snapshot is decoded twice.
+- **Test:** `a_validator_that_misreports_its_history_reverts_no_other_during_the_upgrade`.
+
+**Open.** That check does not prevent the stop, because the consensus library stores each valid certificate before the application sees its block. A dishonest validator
+can name the later restart and send the lost history, as it could under 0.2.0, until the first block after the upgrade. Stored certificates
 do not name their history, and the others need them to agree on the block that ends the chain. A resharing under 0.2.0, before the upgrade, ends the chain too.
 `a_validator_that_misreports_its_history_stops_no_other_during_the_upgrade` is expected to fail.

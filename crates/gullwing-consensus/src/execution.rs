@@ -141,6 +141,7 @@ impl Executor {
 
     fn install_download(&self, snapshot: Snapshot, state: &[u8]) -> io::Result<()> {
         if snapshot.id.position.height > self.progress.get().applied.height {
+            block_on(self.application.check_downloaded_state(state))?;
             self.store.save_snapshot(&snapshot.encode_file())?;
             self.restore_snapshot(snapshot, state)?;
             self.progress.update(|progress| progress.snapshot_transfer_count += 1);

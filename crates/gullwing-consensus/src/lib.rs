@@ -55,6 +55,10 @@ pub trait Application: Send + Sync + 'static {
     async fn encode_state(&self) -> Option<Vec<u8>>;
     /// Replaces the state by the result of [`Application::encode_state`] at `height`.
     async fn restore_state(&self, height: u64, state: &[u8]) -> io::Result<()>;
+    /// Fails if a downloaded `state`, although it is certified, cannot follow the applied blocks. It may block the thread.
+    async fn check_downloaded_state(&self, _state: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
     /// Returns whether this validator once applied a block that its state now lacks. It then does not vote.
     async fn has_lost_blocks(&self) -> bool {
         false

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use gullwing_consensus::{Application, Committee, Status, ThresholdSignature};
-use gullwing_ledger::Rules;
 use gullwing_ledger::membership::Membership;
+use gullwing_ledger::{Ledger, Rules};
 use gullwing_protocol::genesis::GroupSignature;
 use gullwing_protocol::time::Timestamp;
 use parking_lot::Mutex;
@@ -192,6 +192,18 @@ impl Application for Term {
         let height = self.service.ledger.read().await.height();
         *self.height_offset.lock() = height - chain_height;
         self.raise_watermark(height, self.service.ledger.read().await.get_rules())
+    }
+
+    /// A restart of release 0.2.0 left the certificates of the lost history valid.
+    async fn check_downloaded_state(&self, state: &[u8]) -> io::Result<()> {
+        let restart_time = self.service.ledger.read().await.get_restart_time();
+        if self.predates_version_3 && restart_time > self.first_restart_time {
+            let ledger = Ledger::decode_snapshot(&self.service.inputs.genesis, state).map_err(io::Error::other)?;
+            if ledger.get_restart_time() < restart_time {
+                return Err(io::Error::other("a validator sent a snapshot of a history that a restart has superseded"));
+            }
+        }
+        Ok(())
     }
 
     async fn has_lost_blocks(&self) -> bool {

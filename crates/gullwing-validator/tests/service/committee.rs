@@ -120,11 +120,14 @@ impl TestCommittee {
         join_all(tasks.into_iter().map(|(_, task)| task)).await;
     }
 
+    pub fn has_exited(&self, index: usize) -> bool {
+        self.validators[index].task.as_ref().unwrap().1.is_finished()
+    }
+
     /// Returns the body of a monitoring page, or an empty string if the validator does not listen yet.
     pub async fn fetch_page(&self, index: usize, path: &str) -> String {
-        let validator = &self.validators[index];
-        assert!(!validator.task.as_ref().unwrap().1.is_finished(), "validator {index} exited");
-        fetch_monitoring_page(&validator.metrics_address, path).await
+        assert!(!self.has_exited(index), "validator {index} exited");
+        fetch_monitoring_page(&self.validators[index].metrics_address, path).await
     }
 
     /// Returns a number in `/status`.

@@ -500,6 +500,29 @@ async fn a_handover_of_the_lost_history_does_not_undo_a_restart_of_an_earlier_re
     committee.stop_validators(ALL).await;
 }
 
+/// Validator 0 has pruned its first blocks, so validator 1 downloads its snapshot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_that_misreports_its_history_reverts_no_other_during_the_upgrade() {
+    let mut committee = create_two_histories(46).await;
+    let paths = [0, 1].map(|index| committee.get_path(index, RESTART_TIME_PATH));
+    committee.start_validators(&[1]);
+    wait_until("the history is identified", async || paths[1].exists()).await;
+    fs::copy(&paths[1], &paths[0]).unwrap();
+    let read_snapshot = |committee: &TestCommittee, index| fs::read(committee.get_path(index, "state/snapshot")).ok();
+    let own_snapshot = read_snapshot(&committee, 1);
+    committee.start_validators(&[0]);
+    let is_reverted = || read_snapshot(&committee, 1) != own_snapshot;
+    wait_until("the snapshot is downloaded", async || committee.has_exited(1) || is_reverted()).await;
+    assert!(!is_reverted(), "validator 1 adopted the lost history");
+    committee.stop_after_first_exit().await;
+
+    committee.erase_states(&[1]);
+    committee.start_validators(&ALL[1..]);
+    committee.wait_for_block(&ALL[1..]).await;
+    assert_eq!(committee.fetch_summary().await.treasury, committee.genesis.treasury - 1);
+    committee.stop_validators(ALL).await;
+}
+
 /// A known issue: the certificates of release 0.2.0 do not name their history.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "validator 1 exited")]
@@ -629,4 +652,24 @@ async fn a_bare_quorum_resumes_despite_an_abandoned_request_of_an_earlier_releas
     committee.wait_for_block(quorum).await;
     committee.stop_validators(quorum).await;
     assert!(result.is_ok(), "the ledger needed another restart");
+}
+
+/// Validators 0 to 2 have the files of `a_bare_quorum_resumes_despite_an_abandoned_request_of_an_earlier_release`, but
+/// validator 2 conceals the blocks that it has certified with validators 0 and 3.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_abandoned_request_of_an_earlier_release_and_one_dishonest_validator_cause_no_fork() {
+    let (mut committee, quorum) = (TestCommittee::new().await, &ALL[..3]);
+    committee.start_validators(&[0, 2, 3]);
+    committee.wait_for_block(&[0, 2, 3]).await;
+    committee.stop_validators(ALL).await;
+    committee.erase_states(&[0, 2]);
+    for name in ["watermark", "credits", "network.directory"] {
+        [0, 2].iter().for_each(|&index| drop(fs::remove_file(committee.get_path(index, name))));
+    }
+    fs::write(committee.get_path(0, "watermark"), "gullwing-watermark-v1 0 0").unwrap();
+    committee.start_validators(quorum);
+    committee.wait_for_health(&[0], "waiting for a quorum to restart the ledger").await;
+    let result = tokio::time::timeout(Duration::from_secs(15), committee.wait_for_field(&[1], "height", 1)).await;
+    committee.stop_validators(quorum).await;
+    assert!(result.is_err(), "two blocks were finalized at height 1");
 }
