@@ -47,9 +47,11 @@ impl CertifiedCredits {
         &self.header.summary
     }
 
-    /// Returns whether `other` has the same payments and retirements, at any height.
+    /// Returns whether `other` has the same payments, retirements and issuer checkpoints, at any height.
     pub fn has_equal_report(&self, other: &Self) -> bool {
-        self.header.credits_hash == other.header.credits_hash
+        let [checkpoints, other_checkpoints] =
+            [self, other].map(|credits| credits.summary().issuers.iter().map(|issuer| issuer.checkpoint));
+        self.header.credits_hash == other.header.credits_hash && checkpoints.eq(other_checkpoints)
     }
 
     /// Verifies that the validators have certified this value.

@@ -69,13 +69,19 @@ impl State {
         total
     }
 
-    /// Adopts each relay's total and retirement, after [`Self::repeat_payments`] and [`Self::import_relays`].
+    /// Adopts each relay's total and retirement and each issuer's checkpoint, after [`Self::repeat_payments`] and
+    /// [`Self::import_relays`].
     pub(crate) fn import_credits(&mut self, credits: &CertifiedCredits) {
         for (id, credit) in &credits.report.relays {
             if let Some(relay) = self.registry.relays.get_mut(id) {
                 relay.import_credit(credit);
             } else if credit.retired_at.is_some() && self.registry.removed_ids.insert(*id) {
                 self.removed_relays.insert(*id, *credit);
+            }
+        }
+        for issuer in &credits.summary().issuers {
+            if self.issuers.get(&issuer.index).is_some_and(|node| node.id == issuer.node.id) {
+                self.issuer_checkpoints.extend(issuer.checkpoint.map(|checkpoint| (issuer.index, checkpoint)));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use gullwing_ledger::report::{CertifiedCredits, Query, RelayState};
-use gullwing_ledger::transaction::{Action, Decision};
+use gullwing_ledger::transaction::{Action, Decision, IssuerCheckpoint};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_ledger::{Ledger, Rejection};
 use gullwing_protocol::directory::PlacementGroup;
@@ -351,6 +351,24 @@ fn a_restart_keeps_a_key_that_is_newer_than_its_credits() {
 }
 
 #[test]
+fn a_restart_keeps_the_newest_checkpoint_of_an_issuer() {
+    let (mut lost, mut backups) = (Network::new(build_plan(24)), Vec::new());
+    let [first, second] = [1, 2].map(|byte| IssuerCheckpoint([byte; _]));
+    for (previous, checkpoint) in [(None, first), (Some(first), second)] {
+        let saved_credits = lost.certify_credits();
+        lost.advance_time(MINUTE);
+        assert!(saved_credits.has_equal_report(&lost.certify_credits()));
+        backups.push(lost.clone());
+        lost.apply_action(Party::Issuer(0), Action::Checkpoint { previous, checkpoint }).unwrap();
+        assert!(!saved_credits.has_equal_report(&lost.certify_credits()), "a validator would not save the checkpoint");
+    }
+    for mut network in backups {
+        network.restart_after_loss(&lost);
+        assert_eq!(network.query_state(Query::Summary).summary.issuers[0].checkpoint, Some(second));
+    }
+}
+
+#[test]
 fn refuses_credits_with_any_changed_byte() {
     let network = record_settlement_states().0.pop().unwrap();
     let (view, bytes) = (network.ledger.directory(), borsh::to_vec(&network.certify_credits()).unwrap());
@@ -411,4 +429,17 @@ fn a_restart_without_credits_keeps_the_retirement_of_an_unlisted_relay() {
     let reports = network.query_state(Query::Relays(KeyPrefix::from_key(relay.derive_id().0))).relays;
     let state = reports.into_iter().next().map(|report| report.state);
     assert_eq!(state, Some(RelayState::Retired), "the restart undid the retirement");
+}
+
+/// A known issue: only the credits have the checkpoints of lost blocks.
+#[test]
+#[should_panic(expected = "the restart undid the checkpoint")]
+fn a_restart_without_credits_keeps_the_checkpoint_of_an_issuer() {
+    let mut network = Network::new(build_plan(24));
+    let (mut lost, checkpoint) = (network.clone(), IssuerCheckpoint([1; _]));
+    lost.apply_action(Party::Issuer(0), Action::Checkpoint { previous: None, checkpoint }).unwrap();
+    lost.advance_time(HOUR);
+    network.ledger.apply_restart_block(lost.ledger.timestamp(), Some(lost.ledger.directory().directory()), None);
+    let issuers = network.query_state(Query::Summary).summary.issuers;
+    assert_eq!(issuers[0].checkpoint, Some(checkpoint), "the restart undid the checkpoint");
 }
