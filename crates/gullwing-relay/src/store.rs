@@ -240,8 +240,8 @@ pub trait Store: Send + Sync + 'static {
     /// Moves every receipt of `key_id` to its append-only log, and returns the log's record count.
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError>;
 
-    /// Returns the undamaged records at `positions` of the log of `key_id`, followed by the journal. A crash can repeat
-    /// a record, and a restart can reorder those of the journal.
+    /// Returns the undamaged records at `positions` of the log of `key_id`, followed by the journal. A disk error can
+    /// repeat a record, and a restart can reorder those of the journal.
     fn read_receipts(
         &self,
         key_id: &IssuerKeyId,

@@ -3,14 +3,14 @@
 use std::io;
 use std::ops::Range;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_runtime::disk::Disk;
 
 use super::StoreError;
-use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record};
+use super::format::{CHECKSUM_LENGTH, RecordFile, decode_record, encode_record};
 
 pub(super) const TOMBSTONE_RECORD_LENGTH: usize = 136;
 pub(super) const RESERVATION_RECORD_LENGTH: usize = 16;
@@ -89,6 +89,17 @@ impl RecordLog {
         let mut records = Vec::new();
         self.scan_records(positions, |position, record| records.extend(record.map(|record| (position, record))));
         records
+    }
+
+    /// Durably writes `records` again, each at the position from which it was read.
+    pub(crate) async fn rewrite_records(&self, records: &[(u64, impl BorshSerialize)]) -> Result<(), StoreError> {
+        let Some(file) = self.file.as_ref().filter(|_| !records.is_empty()) else { return Ok(()) };
+        for (position, record) in records {
+            let mut bytes = vec![0; self.record_length];
+            encode_record(record, &mut bytes)?;
+            file.write_records(&bytes, *position)?;
+        }
+        Ok(file.sync_data().await?)
     }
 
     /// Appends `records` durably. On an error the record count is unchanged, so a retry writes the same range again:

@@ -1,12 +1,14 @@
 //! The reconstruction of the store's state from its files, after a shutdown, a crash or damage.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_runtime::disk::Disk;
 
 use super::admission::{Admission, IssuerTag};
+use super::checkpoint::decode_journaled_receipt;
 use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
 use super::index_file::IndexFile;
@@ -17,6 +19,7 @@ use super::record_log::{
 use super::repair_times::RepairTimes;
 use super::slot_file::{JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord};
 use super::slot_scan::{REGION_LENGTH, SlotSummary};
+use super::slot_store::CHECKPOINT_RECORD_COUNT;
 use super::state::State;
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{StoreError, StoreLimits};
@@ -132,6 +135,7 @@ pub(super) async fn recover_state(
     }
     file.sync_data().await?;
     disk.sync_directory().await?;
+    state.skip_logged_receipts().await;
     Ok(state)
 }
 
@@ -272,6 +276,33 @@ impl State {
             .find(|record| (record.evidence, record.has_receipt) > (tombstone.evidence, tombstone.has_receipt))
             .unwrap_or(tombstone);
         self.get_tombstone_table(newest.group.epoch).write_record(&newest, IssuerTag::default());
+    }
+
+    /// Takes each replayed receipt that its log already has out of the journal's receipts. No tombstone log records
+    /// such a receipt if its checkpoint was interrupted, or if its tombstone had expired.
+    async fn skip_logged_receipts(&mut self) {
+        for (key_id, table) in self.receipts.iter_mut().filter(|(_, table)| !table.journal_slots.is_empty()) {
+            // Only the last two checkpoints can have left their slots.
+            let tail_length = (table.journal_slots.len() + 2 * CHECKPOINT_RECORD_COUNT) as u64;
+            let positions = table.log.record_count().saturating_sub(tail_length)..table.log.record_count();
+            let records = table.log.read_records::<ReceiptRecord>(positions).into_iter();
+            let mut tail: HashMap<_, _> = records.map(|entry| (entry.1.manifest.token.compute_id(), entry)).collect();
+            let (mut logged_slots, mut logged_records) = (BTreeSet::new(), Vec::new());
+            self.slots.scan_slots(&table.journal_slots, |slot_number, bytes| {
+                if let Some(receipt) = decode_journaled_receipt(bytes)
+                    && let Some(entry) = tail.remove(&receipt.manifest.token.compute_id())
+                    && entry.1 == receipt
+                {
+                    logged_slots.insert(slot_number);
+                    logged_records.push(entry);
+                }
+            });
+            // The log's last append may not be durable, and the next checkpoint releases the slots.
+            match table.log.rewrite_records(&logged_records).await {
+                Ok(()) => table.journal_slots.retain(|slot_number| !logged_slots.contains(slot_number)),
+                Err(error) => tracing::warn!(%key_id, %error, "cannot synchronize logged receipts; repeating them"),
+            }
+        }
     }
 
     fn erase_deleted_fragments(&mut self, record: &TombstoneRecord) {

@@ -31,7 +31,7 @@ use super::tombstone_table::TombstoneTable;
 use super::{GroupId, Page, PutOutcome, Replica, Store, StoreError, StoreLimits, StoreStatistics, TombstoneSource};
 
 /// A checkpoint is due when this many records wait for it, or after `CHECKPOINT_INTERVAL`.
-const CHECKPOINT_RECORD_COUNT: usize = 1024;
+pub(super) const CHECKPOINT_RECORD_COUNT: usize = 1024;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of expired fragments after which their erasure is committed. It bounds the delay of concurrent puts.
 const EXPIRY_BATCH_LENGTH: usize = 1024;

@@ -404,6 +404,64 @@ async fn errors_at_any_disk_operation_cost_only_the_affected_records() {
     }
 }
 
+/// Returns a store whose journal has the receipt of each of `envelopes`.
+async fn create_acknowledged_store(envelopes: &[Envelope]) -> (FaultyDisk, SlotStore) {
+    let (disk, store) = create_faulty_store(envelopes).await;
+    envelopes.iter().for_each(|envelope| assert!(envelope.acknowledge_at(&store).unwrap()));
+    store.commit().await.unwrap();
+    (disk, store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_at_any_operation_of_a_checkpoint_neither_repeats_nor_loses_a_receipt() {
+    let (envelopes, key_id) = (seal_envelopes(1, 8), get_issuer_key_id());
+    for (now, seed) in itertools::iproduct!([get_expiry(), GENESIS.directory.timestamp], 0..3) {
+        for first_failure in 0.. {
+            let case = format!("now={now:?} seed={seed} first_failure={first_failure}");
+            let ((disk, store), mut operation_indexes) = (create_acknowledged_store(&envelopes).await, 0..);
+            store.run_maintenance(now).await.unwrap();
+            disk.set_rule(move |_, _| (operation_indexes.next() >= Some(first_failure)).then_some(EIO));
+            let is_complete = store.flush_receipts(&key_id).await.is_ok();
+
+            let store = open_store(&disk.inner).await;
+            assert_eq!(store.list_receipt_keys(), [(key_id, 8)], "{case}");
+            // The second checkpoint erases the journal slots.
+            for _ in 0..2 {
+                run_due_maintenance(&store, now).await.unwrap();
+            }
+            store.commit().await.unwrap();
+            let store = open_store(&disk.inner.copy_after_power_loss(&mut StdRng::seed_from_u64(seed))).await;
+            assert_eq!(store.list_receipt_keys(), [(key_id, 8)], "{case}");
+            assert_eq!(store.read_receipts(&key_id, 0..8).unwrap().len(), 8, "{case}");
+            if is_complete {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_repeats_no_receipt_that_was_logged_after_its_tombstone_expired() {
+    let ((disk, store), key_id) = (create_acknowledged_store(&seal_envelopes(1, 8)).await, get_issuer_key_id());
+    store.run_maintenance(get_expiry()).await.unwrap();
+    assert_eq!(store.flush_receipts(&key_id).await.unwrap(), 8);
+    assert_eq!(open_store(&disk.inner).await.list_receipt_keys(), [(key_id, 8)]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "each receipt is counted once")]
+async fn a_journal_slot_that_becomes_readable_after_a_restart_repeats_no_receipt() {
+    let envelopes = seal_envelopes(1, 8);
+    let slot_offset = create_faulty_store(&envelopes).await.0.find_shard_offset(&envelopes[7]);
+    let (disk, store) = create_acknowledged_store(&envelopes).await;
+    store.flush_receipts(&get_issuer_key_id()).await.unwrap();
+    disk.set_bad_block(SLOT_FILE_NAME, slot_offset);
+    let store = disk.open_store().await.unwrap();
+    disk.clear_rule();
+    run_due_maintenance(&store, GENESIS.directory.timestamp).await.unwrap();
+    assert_eq!(store.get_statistics().receipt_count, 8, "each receipt is counted once");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_unwritable_block_under_deleted_fragments_fails_no_commit() {
     let (envelopes, later_envelopes) = (seal_envelopes(1, 12), seal_envelopes(2, 1));
