@@ -33,8 +33,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A call that has reached no validator after this long asks the relays for the committee meanwhile.
 const SEARCH_DELAY: Duration = Duration::from_secs(1);
-/// How long a command waits for validators that are catching up.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a command waits for validators that are catching up. It covers a validator that abstains when another
+/// fails: 10 s until it votes, and 4 s for each block request or view that times out.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Validators whose state is older than this many directory intervals may have left the committee.
 const STALE_INTERVAL_COUNT: u64 = 4;
 /// Relays are asked for a directory version that is this late. A client's poll is incomplete if its guards lag by 45 s.

@@ -72,6 +72,14 @@ impl Administrator {
         Ok(self.fetch_committee().await?.recently_decided.contains(&proposal.compute_id()))
     }
 
+    /// Returns whether `decision` admits an issuer that the ledger already has. A restart of the ledger keeps a listed
+    /// issuer, but not the record of its admission.
+    async fn is_issuer_admitted(&self, decision: &Decision) -> Result<bool, LedgerError> {
+        let Decision::AdmitIssuer(node) = decision else { return Ok(false) };
+        let answer = self.ledger.query_recent_state(Query::Summary, self.clock.now()).await?;
+        Ok(answer.summary.issuers.iter().any(|issuer| issuer.node == *node))
+    }
+
     async fn submit_action(&self, action: Action) -> Result<(), LedgerError> {
         self.ledger.submit_transaction(&Transaction::sign(action, &self.identity, self.ledger.network_id())).await
     }
@@ -88,7 +96,14 @@ impl Administrator {
         let mut submission_count = 0;
         // A faulty validator can acknowledge a vote and drop it. Each submission starts with another validator.
         loop {
-            self.submit_action(Action::Vote(proposal.clone())).await?;
+            match self.submit_action(Action::Vote(proposal.clone())).await {
+                Err(LedgerError::Rejected(Rejection::NodeIdInUse))
+                    if self.is_issuer_admitted(&proposal.decision).await? =>
+                {
+                    return Ok(VoteOutcome::Decided);
+                }
+                result => result?,
+            }
             submission_count += 1;
             let CommitteeReport { membership, open_proposals, recently_decided } = self.fetch_committee().await?;
             match open_proposals.iter().find(|open| open.id == id) {

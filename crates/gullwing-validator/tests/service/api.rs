@@ -207,6 +207,27 @@ async fn one_lagging_validator_does_not_confirm_a_superseded_vote() {
     }
 }
 
+/// Once a quorum needs an abstaining validator, it votes after 10 s, and after 4 s more for each block request that it
+/// has sent to the failed one.
+#[tokio::test]
+async fn a_vote_waits_for_the_end_of_an_abstention() {
+    let fixture = Fixture::new(1);
+    let resumption_time = std::time::Instant::now() + Duration::from_secs(18);
+    let address = &fixture.genesis.validators[0].address;
+    let links = build_network(0).listen(address, LinkProtocol::Ledger, None).await.unwrap();
+    tokio::spawn(links.for_each_concurrent(None, move |mut link| async move {
+        while let Some(Ok(bytes)) = link.stream.next().await {
+            let Frame::<Request> { request_id, .. } = borsh::from_slice(&bytes).unwrap();
+            let body = match std::time::Instant::now() < resumption_time {
+                true => Response::CatchingUp,
+                false => Response::Outcome { height: 1, result: Ok(()) },
+            };
+            link.sink.send(encode_value(&Frame { request_id, body }).into()).await.ok();
+        }
+    }));
+    fixture.submit_grant(0, 1).await.unwrap();
+}
+
 /// A network on which no name lookup returns. It counts them.
 #[derive(Clone, Default)]
 struct SilentResolver(Arc<std::sync::atomic::AtomicUsize>);

@@ -235,6 +235,8 @@ fn a_founded_network_carries_messages_paid_by_its_founding_issuer_and_by_an_admi
     deployment.start_node("issuer-new");
     let id = deployment.run_command("issuer-new", "network describe issuer")["issuers"][0]["node"]["id"].take();
     deployment.cast_votes(&VALIDATORS, "admit-issuer issuer-new.toml");
+    // Like an issuer that `restart-ledger` has kept, a founder is admitted without a recorded decision.
+    assert_eq!(deployment.run_command(VALIDATORS[0], "validator admit-issuer issuer-0.toml")["is_decided"], true);
     deployment.cast_votes(&VALIDATORS[1..], &format!("grant {} 100000000 --nonce 1", id.as_str().unwrap()));
     let mut funded_version = None;
     wait_until("the directory lists the new issuer's key", || {
