@@ -4,6 +4,7 @@ use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::is_token_valid;
+use gullwing_runtime::clock::Clock as _;
 use gullwing_runtime::define_metrics;
 use gullwing_runtime::ledger_health::LedgerHealth;
 use gullwing_runtime::monitoring::Monitor;
@@ -79,7 +80,7 @@ impl Service {
 
 impl Monitor for Service {
     fn check_health(&self) -> Result<(), String> {
-        let Status { epoch, keys, lost_debit_count, .. } = self.get_status();
+        let Status { keys, lost_debit_count, .. } = self.get_status();
         if let Some(error) = self.journal.lock_state().write_error() {
             return Err(format!("cannot write vouchers/accounts: {error}"));
         }
@@ -92,20 +93,30 @@ impl Monitor for Service {
         if lost_debit_count > 0 {
             return Err(describe_loss(lost_debit_count));
         }
+        let epoch = self.genesis.parameters.calendar.get_epoch(self.network_clock.now());
         let is_valid = |key_epoch: &Epoch| is_token_valid(*key_epoch, epoch, &self.genesis.parameters);
-        // Clients ask only for the newest valid key.
-        let epochs =
-            self.list_published_keys().into_iter().map(|key| key.epoch).chain(keys.iter().map(|key| key.epoch));
-        if let Some(key_epoch) = epochs.filter(is_valid).max().filter(|&key_epoch| self.is_key_lost(key_epoch)) {
+        // Clients ask only for the newest valid key in the directory.
+        let Some(key_epoch) = self.list_published_keys().into_iter().map(|key| key.epoch).filter(is_valid).max() else {
+            return Err(match keys.iter().any(|key| is_valid(&key.epoch)) {
+                true => format!("the directory lists no token key for epoch {epoch} yet"),
+                false => format!("no escrowed token key is valid in epoch {epoch}"),
+            });
+        };
+        if self.is_key_lost(key_epoch) {
             return Err(format!(
                 "token-keys/ lacks the published key of epoch {key_epoch}: restore that file, or wait for the next key"
             ));
         }
-        match keys.iter().rfind(|key| is_valid(&key.epoch)) {
-            None => Err(format!("no escrowed token key is valid in epoch {epoch}")),
+        if self.is_key_expired(key_epoch, self.clock.now())
+            && let Some(fault) = self.network_clock.describe_fault()
+        {
+            return Err(format!("the key of epoch {key_epoch} counts as expired: {fault}"));
+        }
+        match keys.iter().find(|key| key.epoch == key_epoch) {
+            None => Err(format!("no escrow is known for the key of epoch {key_epoch}")),
             // A client repeats a refused batch before it asks for fewer tokens.
             Some(key) if key.usage.count_available_tokens() < MAX_TOKENS_PER_REQUEST as u64 => {
-                Err(format!("the escrow of the key of epoch {} is exhausted", key.epoch))
+                Err(format!("the escrow of the key of epoch {key_epoch} is exhausted"))
             }
             Some(_) => Ok(()),
         }

@@ -166,6 +166,7 @@ async fn run_service(
         ledger.follow_directory(&directory_sender, retry_delay, log_error).await
     });
     if let Some(listener) = inputs.monitoring_listener {
+        tasks.spawn(Arc::clone(&service.network_clock).run_checks(escrow_worker.ledger.clone()));
         tasks.spawn(serve_monitoring(listener, service));
     }
     shutdown.run_until_cancelled(escrow_worker.run()).await;

@@ -13,6 +13,7 @@ use gullwing_protocol::token::{BlindedToken, IssuerKey, IssuerKeyId};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::ledger_health::LedgerMetrics;
+use gullwing_transport::corrected_clock::CorrectedClock;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, SetOnce, watch};
@@ -31,6 +32,8 @@ pub(crate) struct Service {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) identity: SigningKey,
     pub(crate) clock: Arc<dyn Clock>,
+    /// The time by which clients select a key. Only `/health` uses it.
+    pub(crate) network_clock: Arc<CorrectedClock>,
     pub(crate) credentials: Arc<dyn Credentials>,
     pub(crate) journal: Journal,
     pub(crate) directory: watch::Sender<Arc<DirectoryView>>,
@@ -53,6 +56,7 @@ impl Service {
             genesis: Arc::clone(&inputs.genesis),
             identity: inputs.identity.clone(),
             clock: Arc::clone(&inputs.clock),
+            network_clock: Arc::new(CorrectedClock::new(Arc::clone(&inputs.clock), &inputs.genesis.parameters)),
             credentials: Arc::clone(&inputs.credentials),
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
             directory: watch::Sender::new(DirectoryView::from_genesis(&inputs.genesis)),

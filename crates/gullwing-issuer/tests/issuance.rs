@@ -18,10 +18,11 @@ use gullwing_protocol::genesis::{
 };
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
-use gullwing_protocol::time::{Calendar, Epoch};
+use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token::{BlindedToken, IssuerKeyId, PendingToken, TokenVerifier};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
+use gullwing_runtime::clock::{Clock, SystemClock};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::{CONFIG_FILE_NAME, NETWORK_FILE_NAME, read_genesis, read_identity, read_toml};
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -107,6 +108,11 @@ impl TestIssuer {
 
     /// Replaces the genesis by one with a running validator, and with `balance` for the issuer.
     fn start_validator(&self, balance: u64) -> AbortOnDropHandle<()> {
+        // A checkpoint is then due every few seconds.
+        self.start_validator_with_interval(balance, 4_000)
+    }
+
+    fn start_validator_with_interval(&self, balance: u64, directory_interval_ms: u64) -> AbortOnDropHandle<()> {
         let (key, identity) = (SoloKey::generate(&mut rand::make_rng()), derive_identity(99));
         let network_path = self.directory.path().join(NETWORK_FILE_NAME);
         let mut genesis = read_genesis(&network_path).unwrap();
@@ -114,8 +120,7 @@ impl TestIssuer {
         (genesis.validators[0].id, genesis.validators[0].address) = (NodeId(identity.public_key()), address.clone());
         genesis.group_key = key.get_group_key();
         genesis.balances = vec![GenesisBalance { account: AccountId(self.node.id.0), balance }];
-        // A checkpoint is then due every few seconds.
-        genesis.parameters.directory_interval_ms = 4_000;
+        genesis.parameters.directory_interval_ms = directory_interval_ms;
         std::fs::write(network_path, genesis.to_toml()).unwrap();
         let Host { clock, sockets } = Host::default();
         let inputs = ServiceInputs {
@@ -240,6 +245,52 @@ async fn concurrent_requests_exceed_neither_quota_nor_escrow() {
         assert_eq!(results.iter().flatten().count() as u64, expected_count);
         assert!(results.iter().all(|result| result.is_ok() || *result == Err(refusal)));
     }
+}
+
+/// The system's clock plus a duration.
+struct AdvancedClock(Duration);
+
+impl Clock for AdvancedClock {
+    fn now(&self) -> Timestamp {
+        SystemClock.now() + self.0
+    }
+}
+
+async fn wait_for_health(issuer: &TestIssuer, expected_text: &str) {
+    let poll_health = async {
+        while !issuer.fetch_page("/health").await.contains(expected_text) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let result = timeout(TIMEOUT, poll_health).await;
+    assert!(result.is_ok(), "expected {expected_text:?} in {:?}", issuer.fetch_page("/health").await);
+}
+
+#[tokio::test]
+async fn is_unhealthy_while_the_current_key_has_expired_by_its_own_clock() {
+    let issuer = TestIssuer::new();
+    let network_path = issuer.directory.path().join(NETWORK_FILE_NAME);
+    let mut genesis = read_genesis(&network_path).unwrap();
+    // This key is valid by the issuer's clock, but no client requests it yet.
+    genesis.directory.issuers[0].keys.push(create_token_key(issuer.directory.path(), CURRENT_EPOCH + 1).unwrap());
+    std::fs::write(network_path, genesis.to_toml()).unwrap();
+    let _validator = issuer.start_validator(0);
+    let host = Host { clock: Arc::new(AdvancedClock(Duration::from_hours(7 * 24))), ..Host::default() };
+    tokio::select! {
+        result = run_issuer(issuer.directory.path(), host, CancellationToken::new()) => panic!("exited: {result:?}"),
+        () = wait_for_health(&issuer, "the key of epoch 7 counts as expired: the system clock is") => {}
+    }
+}
+
+#[tokio::test]
+async fn is_unhealthy_until_the_directory_lists_its_escrowed_key() {
+    let issuer = TestIssuer::new();
+    let network_path = issuer.directory.path().join(NETWORK_FILE_NAME);
+    let mut genesis = read_genesis(&network_path).unwrap();
+    genesis.directory.issuers[0].keys.retain(|key| key.epoch != CURRENT_EPOCH);
+    std::fs::write(network_path, genesis.to_toml()).unwrap();
+    let (_validator, _node) = (issuer.start_validator_with_interval(1 << 30, 3_600_000), issuer.start_node());
+    wait_for_health(&issuer, "the directory lists no token key for epoch 7 yet").await;
 }
 
 #[tokio::test]

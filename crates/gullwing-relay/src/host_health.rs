@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use gullwing_protocol::fragment::Fragment;
+use gullwing_transport::corrected_clock::CorrectedClock;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::corrected_clock::CorrectedClock;
 use crate::store::{PutOutcome, Store, StoreDecorator, StoreError, StoreStatistics};
 
 /// A store with less free capacity counts as full.

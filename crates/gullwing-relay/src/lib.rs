@@ -12,7 +12,6 @@ mod channels;
 pub mod claims;
 pub mod config;
 mod context;
-mod corrected_clock;
 mod data_directory;
 mod directory_server;
 mod error;

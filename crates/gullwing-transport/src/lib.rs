@@ -6,6 +6,7 @@
 //! The load generator substitutes the sockets; the simulator, the network.
 
 pub mod cell;
+pub mod corrected_clock;
 pub mod datagram;
 pub mod descriptor_budget;
 mod dialer;

@@ -7,13 +7,20 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytesize::ByteSize;
+use futures::{SinkExt as _, StreamExt as _};
+use gullwing_ledger::api;
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_relay::config::RelayConfig;
 use gullwing_relay::{RelayInputs, init_relay, read_config};
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::{Disk, File};
 use gullwing_runtime::memory_disk::MemoryDisk;
+use gullwing_transport::link::{LinkProtocol, Network as _};
+use gullwing_transport::tls::TlsNetwork;
 use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -147,6 +154,36 @@ async fn a_clock_that_is_ahead_of_the_certified_time_expires_and_closes_nothing(
     let mut owner = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_eq!(owner.fetch_fragments(&mailbox.key).await, envelope.fragments[..1]);
     network.target.store_envelope(&mailbox).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_with_the_time_of_the_validators_in_its_cached_directory() {
+    let mut network = TestNetwork::start().await;
+    let (relay, calendar, epoch) = (network.target.create_mailbox().storage, network.calendar, network.target.epoch);
+    let (identity, address) = (SigningKey::from_seed(&[99; 32]), String::from("192.0.2.1:1"));
+    let validator_network = TlsNetwork::for_node(network.sockets.clone(), &identity);
+    let links = validator_network.listen(&address, LinkProtocol::Ledger, None).await.unwrap();
+    tokio::spawn(links.for_each_concurrent(None, move |mut link| async move {
+        while let Some(Ok(bytes)) = link.stream.next().await {
+            if let api::Frame { request_id, body: api::Request::GetTime } = borsh::from_slice(&bytes).unwrap() {
+                let response = api::Frame { request_id, body: api::Response::Time(calendar.get_start(epoch)) };
+                link.sink.send(encode_value(&response).into()).await.ok();
+            }
+        }
+    }));
+    let validator = ValidatorEntry { id: NodeId(identity.public_key()), consensus_address: address.clone(), address };
+    network.certify_directory(&relay, |directory| directory.settings.validators = vec![validator]).await;
+
+    network.set_time(calendar.get_start(epoch + 2));
+    let (sender, mut start_times) = tokio::sync::mpsc::unbounded_channel();
+    let report_start_time = |inputs: &mut RelayInputs| {
+        inputs.run_replication = Box::new(move |context| {
+            sender.send(context.clock.now()).unwrap();
+            Box::pin(gullwing_relay::replication::run_replication(context))
+        });
+    };
+    network.restart_relay(&relay, report_start_time).await;
+    assert_eq!(calendar.get_epoch(start_times.recv().await.unwrap()), epoch);
 }
 
 async fn fetch_health(address: SocketAddr) -> String {

@@ -1,4 +1,4 @@
-//! The relay's calendar: the host's clock, unless a majority of the validators contradicts it.
+//! A node's calendar: the host's clock, unless a majority of the validators contradicts it.
 //!
 //! Clients follow their guards' time, and storage relays accept puts by their own. If many hosts shared a wrong clock,
 //! messages would be saved under an epoch that nobody polls. A certified directory cannot show that a clock is ahead,
@@ -14,13 +14,14 @@ use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
-use gullwing_transport::ledger_client::LedgerClient;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ledger_client::LedgerClient;
+
 /// The largest error that is left uncorrected, unless half of the calendar's grace is less.
 const MAX_TOLERANCE: Duration = Duration::from_secs(10);
-/// For how long a starting relay waits for the validators before it serves by the host's clock.
+/// For how long a starting node waits for the validators before it serves by the host's clock.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time between the checks of a host clock that was right and has not jumped.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
@@ -35,7 +36,8 @@ impl Reading {
     }
 }
 
-pub(crate) struct CorrectedClock {
+/// The host's clock, or the validators' time while that clock is wrong.
+pub struct CorrectedClock {
     host_clock: Arc<dyn Clock>,
     tolerance: Duration,
     retry_interval: Duration,
@@ -52,7 +54,8 @@ impl Clock for CorrectedClock {
 }
 
 impl CorrectedClock {
-    fn new(host_clock: Arc<dyn Clock>, parameters: &Parameters) -> Self {
+    /// Returns a clock that follows `host_clock` until the first check of [`Self::run_checks`].
+    pub fn new(host_clock: Arc<dyn Clock>, parameters: &Parameters) -> Self {
         Self {
             host_clock,
             tolerance: MAX_TOLERANCE.min(parameters.calendar.grace() / 2),
@@ -63,14 +66,14 @@ impl CorrectedClock {
     }
 
     /// Returns the clock after its first check, or after [`STARTUP_TIMEOUT`].
-    pub(crate) async fn start(host_clock: Arc<dyn Clock>, parameters: &Parameters, ledger: &LedgerClient) -> Arc<Self> {
+    pub async fn start(host_clock: Arc<dyn Clock>, parameters: &Parameters, ledger: &LedgerClient) -> Arc<Self> {
         let clock = Arc::new(Self::new(host_clock, parameters));
         timeout(STARTUP_TIMEOUT, clock.check_host_clock(ledger.fetch_times())).await.ok();
         clock
     }
 
     /// Repeats the check until the future is dropped.
-    pub(crate) async fn run_checks(self: Arc<Self>, ledger: LedgerClient) {
+    pub async fn run_checks(self: Arc<Self>, ledger: LedgerClient) {
         loop {
             let is_valid = |reading: Reading| {
                 let error = Duration::from_millis(reading.get_current_time().0.abs_diff(self.host_clock.now().0));
@@ -103,7 +106,7 @@ impl CorrectedClock {
     }
 
     /// Describes the error of the host's clock, if it is wrong.
-    pub(crate) fn describe_fault(&self) -> Option<String> {
+    pub fn describe_fault(&self) -> Option<String> {
         let (time, host_time) = (self.correction.lock().as_ref()?.get_current_time(), self.host_clock.now());
         let relation = if host_time > time { "ahead of" } else { "behind" };
         Some(format!("the system clock is {} s {relation} the validators' time", time.0.abs_diff(host_time.0) / 1000))
@@ -112,8 +115,9 @@ impl CorrectedClock {
 
 #[cfg(test)]
 mod tests {
+    use gullwing_protocol::time::Calendar;
+
     use super::*;
-    use crate::test_fixture::build_test_genesis;
 
     struct FixedClock;
 
@@ -125,7 +129,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn follows_a_majority_of_the_validators_and_no_minority() {
-        let clock = CorrectedClock::new(Arc::new(FixedClock), &build_test_genesis().parameters);
+        let clock =
+            CorrectedClock::new(Arc::new(FixedClock), &Parameters::new(Calendar::new(Timestamp(0), 86_400_000)));
         for (times_s, expected_s, expected_offset) in [
             ([Some(100), Some(100), None, None], 500, None),
             ([Some(0), Some(100), Some(100), None], 100, Some("400 s ahead of")),
