@@ -126,7 +126,7 @@ impl MovePath {
         if !has_current_mailbox || (branches.is_empty() && !may_be_misordered) {
             return Ok(());
         }
-        if may_be_misordered && self.can_follow_moves(transaction)? {
+        if may_be_misordered && self.can_follow_moves(transaction, branches.is_empty())? {
             self.follow_moves(transaction, events)?;
         } else if current_id != mailbox_id {
             return Ok(());
@@ -268,9 +268,17 @@ impl MovePath {
     }
 
     /// Returns whether every move is in the contact's conversation, and no mailbox is that of an unrelated contact.
-    fn can_follow_moves(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
-        for (_, proof) in &self.moves {
-            if !proof.restore_conversation(transaction, &mut self.contact.clone())? {
+    /// If the path `is_uncontested`, the time of a proof decides nothing, so its repeat at another local mailbox counts too.
+    fn can_follow_moves(&self, transaction: &mut dyn Transaction, is_uncontested: bool) -> Result<bool, StoreError> {
+        for (source_id, proof) in &self.moves {
+            let mut is_in_conversation = proof.restore_conversation(transaction, &mut self.contact.clone())?;
+            for other in list_proofs(transaction, *source_id)? {
+                is_in_conversation = is_in_conversation
+                    || (is_uncontested
+                        && (other.keys, other.departure.move_count) == (proof.keys, proof.departure.move_count)
+                        && other.restore_conversation(transaction, &mut self.contact.clone())?);
+            }
+            if !is_in_conversation {
                 return Ok(false);
             }
         }

@@ -102,7 +102,7 @@ async fn every_arrival_order_gives_the_same_messages_link_and_reply_mailbox() {
 }
 
 /// Returns `move_count` random targets among `mailboxes` for consecutive moves from `default`.
-fn draw_moves(rng: &mut StdRng, mailboxes: &[&'static str], move_count: usize) -> Vec<&'static str> {
+pub fn draw_moves(rng: &mut StdRng, mailboxes: &[&'static str], move_count: usize) -> Vec<&'static str> {
     let targets = std::iter::repeat_with(|| mailboxes[rng.random_range(0..mailboxes.len())]);
     std::iter::once("default").chain(targets).dedup().skip(1).take(move_count).collect()
 }

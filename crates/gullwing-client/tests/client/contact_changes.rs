@@ -7,13 +7,16 @@ use gullwing_client::DeliveryState::{Confirmed, Unconfirmed};
 use gullwing_client::PollMode::Full;
 use gullwing_client::Retirement;
 use itertools::iproduct;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 use tokio::time::sleep;
 
+use crate::arrival_order::draw_moves;
 use crate::contacts::list_changes;
 use crate::conversation_logs::{check_backlog_orders, move_to_mailbox};
 use crate::delivery::list_delivery_states;
 use crate::identity::receive_message;
-use crate::moves::{find_sender, flush_outbox, get_contact, pad_text, retire_mailbox};
+use crate::moves::{find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes};
 use crate::network::{DAY, HOUR};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
@@ -315,4 +318,36 @@ async fn the_lost_phone_procedure_repeats_two_moves_without_a_conflict() {
     let link = retire_mailbox(&bob, "travel", "new").await;
     alice.run_poll(Full).await;
     assert_eq!((get_contact(&alice, "bob").link, list_changes(&events)), (link, vec![Moved; 3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_moves_that_are_repeated_at_a_second_mailbox_are_no_conflict() {
+    let paths = [&["work", "field", "default", "new"][..], &["work", "field", "default", "press", "default", "new"]];
+    for seed in 0..16 {
+        let (mut rng, names) = (StdRng::seed_from_u64(seed), ["default", "work", "field", "new"]);
+        let random_path = draw_moves(&mut rng, &names, 3 + seed as usize % 5);
+        let mailboxes = paths.get(seed as usize % 4).copied().unwrap_or(&random_path);
+        let (network, alice, bob) = create_mutual_contacts();
+        let (bob, mut envelopes) = (bob.copy_identity(10 + seed), Vec::new());
+        for (index, mailbox) in mailboxes.iter().enumerate() {
+            move_to_mailbox(&bob, mailbox).await;
+            if index == 2 {
+                bob.save_text("alice", &pad_text("long")).await;
+            }
+            envelopes.extend(take_envelopes(&network));
+        }
+        retire_mailbox(&alice, "default", "new").await;
+        bob.mint_tokens(mailboxes.len());
+        tokio::time::timeout(HOUR / 3, bob.follow()).await.unwrap_err();
+        for (relay, fragments) in envelopes.into_iter().flatten() {
+            network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
+        }
+        let link = bob.get_link(mailboxes.last().copied()).unwrap();
+        check_backlog_orders(&network, &alice, async |alice, changes, order| {
+            let context = format!("mailboxes={mailboxes:?}, seed={seed}, order={order}, changes={changes:?}");
+            assert!(get_contact(alice, "bob").link == link && !changes.contains(&Conflict), "not followed: {context}");
+            assert_eq!(find_sender(alice, "long").unwrap(), "bob", "{context}");
+        })
+        .await;
+    }
 }
