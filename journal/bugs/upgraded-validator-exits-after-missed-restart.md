@@ -25,7 +25,7 @@ without any block. Tests: `a_validator_with_blocks_of_both_histories_waits_for_t
 ## A validator that misreports its history
 
 - **Fix:** A validator that has applied the restart refuses a downloaded snapshot with an earlier restart time, before it saves it. Blocks and handovers of the lost history were
-  already refused, so it is no longer reverted.
+  already refused, and a download waits for the replay, so it is no longer reverted.
 - **Cost:** It exits instead. On such a chain, a downloaded snapshot is decoded twice.
 - **Test:** `a_validator_that_misreports_its_history_reverts_no_other_during_the_upgrade`.
 

@@ -27,7 +27,9 @@ impl Recovery {
         loop {
             let before = self.progress.get();
             tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-            if before.finalized_view > before.applied.view
+            // The application checks a download against the stored blocks, so their replay must be complete.
+            if before.has_replayed
+                && before.finalized_view > before.applied.view
                 && self.progress.get().applied == before.applied
                 && let Err(error) = self.transfer_snapshot().await
             {
