@@ -67,7 +67,7 @@ A model counted the bytes on the link of 800 kbit/s by cell type. Normal use tak
 | Minutes 7 and 8 | Replication, up to 330 |
 
 So no single limit ends it. About 70 combinations of longer dial, probe, request and silence timeouts, slower replication and follower retries, no directory
-recovery, and admission control without its five guaranteed clients were run. Requests that wait 3 s longer prevented the congestion without a trigger, but would delay every
+recovery, and admission control without its five guaranteed clients were run. With the other timeouts, requests that wait 3 s longer prevented the congestion without a trigger, but would delay every
 failover by as much. After a full queue, the best minute of any combination had 87% of the calls, and the test needs 90%. Only one limit was kept.
 
 - Cause: after 5 s without a guard, a client began a directory recovery of eight or more concurrent dials, and each late status renewed the budget for another.

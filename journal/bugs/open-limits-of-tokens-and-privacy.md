@@ -42,6 +42,10 @@ guard that some clients falsely accuse. Every probe from a listed node succeeds 
 anonymous and unlimited in number. So a rule that unlists the first lets anyone unlist an honest guard, and thereby move its clients to other guards. Only a probe from an address
 that the guard cannot tell from a client's separates them. The program cannot create one: `probe_socks5_proxy` uses one that the operator has. Clients leave such a guard by themselves (A4).
 
+A simulation tested whether middles could tell by the cells that each guard forwards, with 40 clients and four seeds. In 5 minutes honest guards forwarded 94 to 476, a guard that served
+only probes 2 to 6, and one that also served a single client 45 to 51. Two or three clients of its own would therefore hide it, and an idle honest guard would be unlisted, so no such rule
+was built. All 800 calls of each run succeeded.
+
 ## Why a token names its issuer
 
 A relay verifies a token without any other node (A1), and must refuse it once its issuer is suspended (L12). So it can run its check on a stored token with each issuer marked as

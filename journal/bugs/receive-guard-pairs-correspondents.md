@@ -1,6 +1,6 @@
 # A shared receive guard pairs correspondents, and an active one recognizes cover (open)
 
-Model reviews found both. Apart from one attempt, these are arguments.
+Model reviews found both. Apart from the attempts below, these are arguments.
 
 **Pairing.** Either two contacts never share a receive guard, or its view must not depend on their messages.
 
@@ -15,6 +15,11 @@ Model reviews found both. Apart from one attempt, these are arguments.
 No other option exists. If a client's guard is independent of its contacts, two clients with the same rule share one of G guards with probability at least 1/G. If it depends on them, a hostile
 contact learns something about it, and among G + 1 mutual contacts two still share one. That guard counts each client's bytes. A poll must return every saved message, and senders can save
 any number, so no bounded padding makes the count independent of a conversation. Only a further hop before the guard, such as Tor, hides whose bytes they are.
+
+An attempt replaced pushes by a poll every 40 s. In `a_shared_receive_guard_pairs_correspondents_no_better_than_chance`, correct guesses fell from 39 to 20%, where chance is 5%.
+Padding every page to two or eight envelopes left 20 and 25%, so it was not kept. That test is no fair measure of it, though: its observer includes the send guards of a network of 24 relays.
+Without them it found nothing above chance, even in unchanged code (one run, whose number of trials was not recorded). So it probably shows [shared send guards](late-guards-move-send-to-other-half.md),
+and only `gullwing-bench shared-guard` measures receive guards separately.
 
 **Cover.** An attempt requested cover again if fewer than k of its relays had responded. In `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message`,
 cover then caused 18 fetches and a message 16, because a message's fragments are stored between polls. Storing incomplete cover too would pass that test, but not stop an active guard.
