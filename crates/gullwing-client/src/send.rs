@@ -74,7 +74,7 @@ pub enum SendError {
     /// The message cannot be sealed. No token was spent.
     #[error(transparent)]
     Seal(#[from] SealError),
-    /// The message was saved, withdrawn or given another recipient during the attempt.
+    /// The message was saved, withdrawn, given another recipient or sealed again during the attempt.
     #[error("the message is no longer queued for this recipient")]
     NotQueued,
     /// The relays acknowledged the message under an epoch that has opened only by their own clocks.

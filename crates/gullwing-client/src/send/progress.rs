@@ -52,7 +52,7 @@ fn deserialize_first_put_time(reader: &mut impl io::Read) -> io::Result<Option<T
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct EnvelopeProgress {
     pub fragments: Vec<Fragment>,
-    /// The fragment index that each relay was last sent.
+    /// The fragment index that each relay was last assigned. It is stored before the put.
     pub assignments: Vec<(RelayIndex, u8)>,
     /// By fragment index, the relay that counts for it. No relay appears twice.
     pub holders: Vec<Option<NodeId>>,
@@ -78,8 +78,10 @@ impl EnvelopeProgress {
     }
 
     pub(crate) fn assign_fragment(&mut self, fragment_index: u8, relay: RelayIndex) {
-        self.assignments.retain(|&(other_relay, _)| other_relay != relay);
-        self.assignments.push((relay, fragment_index));
+        match self.assignments.iter_mut().find(|(other_relay, _)| *other_relay == relay) {
+            Some((_, index)) => *index = fragment_index,
+            None => self.assignments.push((relay, fragment_index)),
+        }
     }
 }
 
@@ -110,15 +112,21 @@ impl Progress {
         }
     }
 
+    /// Replaces the assignments by those of `source`, which has the same seal. Returns whether they differed.
+    pub(crate) fn copy_assignments(&mut self, source: &Self) -> bool {
+        self.first_put_time = source.first_put_time.or(self.first_put_time);
+        let mut is_changed = false;
+        for (envelope, source) in self.envelopes.iter_mut().zip(&source.envelopes) {
+            is_changed |= envelope.assignments != source.assignments;
+            envelope.assignments.clone_from(&source.assignments);
+        }
+        is_changed
+    }
+
     /// Adds the assignments and acknowledgements that another process has stored for the same seal.
     pub(crate) fn merge_progress(&mut self, stored: Self) {
-        self.first_put_time = stored.first_put_time.or(self.first_put_time);
+        self.copy_assignments(&stored);
         for (envelope, stored) in self.envelopes.iter_mut().zip(stored.envelopes) {
-            for (relay, fragment_index) in stored.assignments {
-                if envelope.get_assignment(relay).is_none() {
-                    envelope.assign_fragment(fragment_index, relay);
-                }
-            }
             for (fragment_index, holder) in (0..).zip(stored.holders) {
                 holder.into_iter().for_each(|holder| envelope.record_acknowledgement(fragment_index, holder));
             }

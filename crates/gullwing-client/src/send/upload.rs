@@ -1,9 +1,13 @@
 //! The assignment of a sealed message's fragments to storage relays.
+//!
+//! An assignment is stored before its put is submitted, in the transaction that reads the earlier ones. So every attempt
+//! knows which index a relay may have, also after a crash and beside another process.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
@@ -59,6 +63,8 @@ pub(super) struct Upload<'a> {
     /// See [`list_unknown_relays`].
     unknown_relays: BTreeMap<RelayIndex, Instant>,
     puts: BTreeMap<RequestId, Put>,
+    /// The indexes of the envelopes that may need further puts.
+    due_envelopes: BTreeSet<usize>,
     /// The envelope indexes and relays of the puts that failed in this attempt.
     failures: BTreeSet<(usize, RelayIndex)>,
     /// The envelope indexes and relays of the puts that have left no fragment: the relay refused, or the guard had
@@ -103,6 +109,7 @@ impl<'a> Upload<'a> {
             router,
             store,
             message,
+            due_envelopes: (0..progress.envelopes.len()).collect(),
             progress,
             coding,
             exchange,
@@ -125,10 +132,10 @@ impl<'a> Upload<'a> {
             self.progress.envelopes.iter().flat_map(|envelope| &envelope.holders).any(Option::is_some);
         // The calendar clock also advances while the process or the device is suspended.
         let staleness_time = self.router.now() + self.directory.parameters().directory_interval();
-        self.submit_envelopes();
+        self.submit_missing_fragments()?;
         while !self.is_saved()
             && !self.is_epoch_closed()
-            && let Some(event) = self.wait_for_event().await
+            && let Some(event) = self.wait_for_event().await?
         {
             self.handle_event(event);
             if allows_reseal
@@ -182,11 +189,18 @@ impl<'a> Upload<'a> {
         })
     }
 
-    /// Returns the exchange's next event. Meanwhile it hedges at each reserved relay that is released.
-    async fn wait_for_event(&mut self) -> Option<Event> {
-        while let Some(&release_time) = self.release_times.last() {
+    /// Returns the exchange's next event. Meanwhile it submits the due puts, and hedges at each reserved relay that is
+    /// released.
+    async fn wait_for_event(&mut self) -> Result<Option<Event>, SendError> {
+        loop {
+            // The substitutes for simultaneous events share a transaction.
+            if let Some(event) = self.exchange.next_event().now_or_never().flatten() {
+                return Ok(Some(event));
+            }
+            self.submit_missing_fragments()?;
+            let Some(&release_time) = self.release_times.last() else { return Ok(self.exchange.next_event().await) };
             if let Ok(event) = timeout_at(release_time, self.exchange.next_event()).await {
-                return event;
+                return Ok(event);
             }
             self.release_times.pop();
             // The exchange does not call a put late while several silent relays owe a response. With k acknowledgements,
@@ -195,13 +209,8 @@ impl<'a> Upload<'a> {
                 let holders = self.progress.envelopes[put.position.envelope_index].holders.iter().flatten();
                 put.is_late |= holders.count() >= self.coding.required_count.into();
             }
-            (0..self.progress.envelopes.len()).for_each(|envelope_index| self.submit_substitutes(envelope_index));
+            (0..self.progress.envelopes.len()).for_each(|envelope_index| self.schedule_substitutes(envelope_index));
         }
-        self.exchange.next_event().await
-    }
-
-    fn submit_envelopes(&mut self) {
-        (0..self.progress.envelopes.len()).for_each(|envelope_index| self.submit_missing_fragments(envelope_index));
     }
 
     /// Returns whether a relay and the clock agree that only a new seal can be saved.
@@ -239,15 +248,17 @@ impl<'a> Upload<'a> {
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
         }
-        self.submit_substitutes(position.envelope_index);
+        self.schedule_substitutes(position.envelope_index);
     }
 
-    fn submit_substitutes(&mut self, envelope_index: usize) {
+    fn schedule_substitutes(&mut self, envelope_index: usize) {
         // After a refusal of a token, the other responses decide whether spare relays should see this seal at all.
         let is_token_undecided = !self.relays_refusing_token.is_empty()
             && self.puts.values().any(|put| put.position.envelope_index == envelope_index && !put.is_late);
         if !is_token_undecided && !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {
-            self.submit_missing_fragments(envelope_index);
+            self.due_envelopes.insert(envelope_index);
+        } else {
+            self.due_envelopes.remove(&envelope_index);
         }
     }
 
@@ -280,29 +291,70 @@ impl<'a> Upload<'a> {
         self.last_error = error;
     }
 
-    /// Submits a put for each unacknowledged fragment of an envelope whose puts are all late or failed.
-    fn submit_missing_fragments(&mut self, envelope_index: usize) {
+    /// Submits the puts that `due_envelopes` need, after storing their assignments.
+    fn submit_missing_fragments(&mut self) -> Result<(), SendError> {
+        let positions: Vec<_> = std::mem::take(&mut self.due_envelopes)
+            .into_iter()
+            .cartesian_product(0..self.coding.fragment_count)
+            .map(|(envelope_index, fragment_index)| FragmentPosition { envelope_index, fragment_index })
+            .filter(|&position| self.needs_put(position))
+            .collect();
+        if positions.is_empty() {
+            return Ok(());
+        }
         // The guard's report may have changed since the last put.
-        let mut candidates = None;
-        for fragment_index in 0..self.coding.fragment_count {
-            let position = FragmentPosition { envelope_index, fragment_index };
-            if !self.progress.envelopes[envelope_index].is_acknowledged(fragment_index)
-                && self.puts.values().all(|put| put.position != position || put.is_late)
-                && let Some(relay) =
-                    self.select_relay(position, candidates.get_or_insert_with(|| self.rank_candidates()))
-            {
-                let envelope = &mut self.progress.envelopes[envelope_index];
+        let candidates = self.rank_candidates();
+        if positions.iter().all(|&position| self.select_relay(position, &candidates, &[], true).is_none()) {
+            return Ok(());
+        }
+        let new_puts = self.store.write(|transaction| {
+            let mut stored = PROGRESS
+                .get(transaction, &self.message.id)?
+                .filter(|stored| stored.get_first_manifest() == self.progress.get_first_manifest())
+                .ok_or(SendError::NotQueued)?;
+            self.progress.copy_assignments(&stored);
+            let new_puts = self.assign_fragments(positions, &candidates);
+            if stored.copy_assignments(&self.progress) {
+                PROGRESS.put(transaction, &self.message.id, &stored)?;
+            }
+            Ok::<_, SendError>(new_puts)
+        })?;
+        for put @ Put { position, relay, .. } in new_puts {
+            let fragments = &self.progress.envelopes[position.envelope_index].fragments;
+            let request = Request::Put(Box::new(fragments[usize::from(position.fragment_index)].clone()));
+            self.puts.insert(self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone()), put);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the fragment at `position` is unacknowledged, and its puts are all late or failed.
+    fn needs_put(&self, position: FragmentPosition) -> bool {
+        !self.progress.envelopes[position.envelope_index].is_acknowledged(position.fragment_index)
+            && self.puts.values().all(|put| put.position != position || put.is_late)
+    }
+
+    /// Assigns each of `positions` for which one of `candidates` is available, and returns the puts in that order.
+    fn assign_fragments(&mut self, mut positions: Vec<FragmentPosition>, candidates: &[Candidate]) -> Vec<Put> {
+        let mut new_puts = Vec::new();
+        // A relay gets a second index only if the first pass has not needed it for its own.
+        for allows_second_index in [false, true] {
+            positions.retain(|&position| {
+                let Some(relay) = self.select_relay(position, candidates, &new_puts, allows_second_index) else {
+                    return true;
+                };
+                let envelope = &mut self.progress.envelopes[position.envelope_index];
                 if envelope.get_assignment(relay.index).is_none()
                     && !self.exchange.list_reported_relays(&[relay.index]).is_empty()
                 {
-                    self.unstored_puts.insert((envelope_index, relay.index));
+                    self.unstored_puts.insert((position.envelope_index, relay.index));
                 }
-                envelope.assign_fragment(fragment_index, relay.index);
-                let request = Request::Put(Box::new(envelope.fragments[usize::from(fragment_index)].clone()));
-                let request_id = self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone());
-                self.puts.insert(request_id, Put { position, relay, is_late: false });
-            }
+                envelope.assign_fragment(position.fragment_index, relay.index);
+                new_puts.push(Put { position, relay, is_late: false });
+                false
+            });
         }
+        new_puts.sort_by_key(|put| (put.position.envelope_index, put.position.fragment_index));
+        new_puts
     }
 
     fn rank_candidates(&self) -> Vec<Candidate> {
@@ -311,14 +363,22 @@ impl<'a> Upload<'a> {
     }
 
     /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a
-    /// relay whose other fragment does not count gets this one too.
+    /// relay whose other fragment does not count gets this one too, if `allows_second_index`. `new_puts` count as
+    /// submitted.
     ///
     /// Only a relay without a fragment of the envelope can repair it, and a put that is late or has failed is often
     /// stored nonetheless. So a fragment that a relay may already have goes to no reserved relay.
-    fn select_relay(&self, position: FragmentPosition, candidates: &[Candidate]) -> Option<Candidate> {
+    fn select_relay(
+        &self,
+        position: FragmentPosition,
+        candidates: &[Candidate],
+        new_puts: &[Put],
+        allows_second_index: bool,
+    ) -> Option<Candidate> {
         let FragmentPosition { envelope_index, fragment_index } = position;
         let envelope = &self.progress.envelopes[envelope_index];
-        let envelope_puts = || self.puts.values().filter(|put| put.position.envelope_index == envelope_index);
+        let envelope_puts =
+            || self.puts.values().chain(new_puts).filter(|put| put.position.envelope_index == envelope_index);
         let mut idle_relays = candidates.iter().copied().filter(|relay| {
             !envelope.is_holder(relay.id)
                 && !self.failures.contains(&(envelope_index, relay.index))
@@ -331,7 +391,10 @@ impl<'a> Upload<'a> {
         };
         let may_be_duplicate = is_hedge || envelope.assignments.iter().any(may_have_fragment);
         let allows_unused = !may_be_duplicate || unused_count > self.release_times.len();
-        let last_resort = idle_relays.clone().next().filter(|_| !is_hedge && (allows_unused || unused_count == 0));
+        let last_resort = idle_relays
+            .clone()
+            .next()
+            .filter(|_| allows_second_index && !is_hedge && (allows_unused || unused_count == 0));
         idle_relays
             .find(|relay| envelope.get_assignment(relay.index).map_or(allows_unused, |index| index == fragment_index))
             .or(last_resort)

@@ -82,7 +82,12 @@ impl Device {
     }
 
     pub fn restart_with(self, options: RoutingOptions) -> Self {
-        Self::open(self.network, self.clock, self.store, self.router.fork_rng(), options)
+        self.start_process(options)
+    }
+
+    /// Returns another process with the same store.
+    pub fn start_process(&self, options: RoutingOptions) -> Self {
+        Self::open(self.network.clone(), self.clock.clone(), self.store.clone(), self.router.fork_rng(), options)
     }
 
     pub fn set_clock_error_ms(&self, error_ms: i64) {

@@ -12,7 +12,7 @@ use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId};
 use gullwing_protocol::request::{FragmentForm, Request, ServedFragment};
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Destination;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::device::{Device, find_route};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
@@ -218,6 +218,78 @@ async fn four_acknowledgements_stay_pending_and_resume_after_a_restart_with_the_
     device.save_message(0).await;
     assert_eq!(device.wallet.get_token_count().unwrap(), 1);
     assert!(network.lock().nodes.fragments.values().all(|fragments| fragments.len() == 1));
+}
+
+/// Stops an attempt after `delay` without running its destructors, as SIGKILL does, and restarts `device`.
+async fn kill_attempt(device: Device, delay: Duration) -> Device {
+    let mut attempt = Box::pin(device.send_bytes(0, 10));
+    _ = timeout(delay, &mut attempt).await;
+    std::mem::forget(attempt);
+    device.router.suspend();
+    device.restart()
+}
+
+fn count_most_fragments_per_relay(network: &TestNetwork) -> usize {
+    network.lock().nodes.fragments.values().map(Vec::len).max().unwrap_or(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_retry_of_a_killed_attempt_gives_no_relay_a_second_index() {
+    let route = find_route().await;
+    for (delay_ms, departed_rank, has_hedge) in itertools::iproduct!((250..1000).step_by(100), 0..5, [false, true]) {
+        let network = TestNetwork::new();
+        network.lock().faults.storage_delays.extend(has_hedge.then_some((route.preference_list[2], HOUR)));
+        let device = kill_attempt(Device::new(&network, 1), Duration::from_millis(delay_ms)).await;
+        network.lock().faults.storage_delays.clear();
+        sleep(Duration::from_secs(60)).await;
+        network.publish_directory(&[route.preference_list[departed_rank]]);
+        device.router.synchronize().await.unwrap();
+        device.save_message(0).await;
+        assert_eq!(
+            count_most_fragments_per_relay(&network),
+            1,
+            "delay_ms={delay_ms}, departed_rank={departed_rank}, has_hedge={has_hedge}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_without_an_unused_relay_gives_no_relay_a_second_index() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    let device = kill_attempt(Device::new(&network, 1), Duration::from_millis(500)).await;
+    let directory = device.router.get_directory();
+    let get_phase = |relay| directory.get_relay(relay).unwrap().class.phase;
+    let holders = &route.preference_list[1..5];
+    let relays = directory.directory().relays.iter().map(|relay| relay.index);
+    let departed_relays: Vec<_> =
+        relays.filter(|relay| get_phase(*relay) == get_phase(holders[0]) && !holders.contains(relay)).collect();
+    sleep(Duration::from_secs(60)).await;
+    network.publish_directory(&departed_relays);
+    device.router.synchronize().await.unwrap();
+    let result = device.send_bytes(0, 10).await;
+    assert!(matches!(result, Err(SendError::Unacknowledged { acknowledged_count: 4, .. })), "{result:?}");
+    assert_eq!(count_most_fragments_per_relay(&network), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_attempts_with_different_rankings_give_no_relay_a_second_index() {
+    let route = find_route().await;
+    for (delay_ms, departed_rank) in itertools::iproduct!((350..1000).step_by(100), 0..5) {
+        let network = TestNetwork::new();
+        let delays = route.preference_list[3..].iter().map(|&relay| (relay, Duration::from_secs(3)));
+        network.lock().faults.storage_delays.extend(delays);
+        let device = Device::new(&network, 1);
+        let second_process = device.start_process(Default::default());
+        let run_second_attempt = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let directory = network.publish_directory(&[route.preference_list[departed_rank]]);
+            second_process.router.synchronize().await.unwrap();
+            assert_eq!(second_process.router.get_directory().version(), directory.version());
+            second_process.save_message(0).await
+        };
+        tokio::join!(device.save_message(0), run_second_attempt);
+        assert_eq!(count_most_fragments_per_relay(&network), 1, "delay_ms={delay_ms}, departed_rank={departed_rank}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

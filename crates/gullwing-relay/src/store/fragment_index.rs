@@ -71,6 +71,14 @@ impl GroupIndex {
         self.by_mailbox.partition_point(|&slot| entries[slot as usize].mailbox_key() < key)
     }
 
+    /// Returns whether `is_spare` is a change for `entry`, which is in `by_token`.
+    fn set_spare(&mut self, entry: &mut Entry, is_spare: bool) -> bool {
+        let (old_weight, old_flags) = (entry.weight(), entry.flags);
+        entry.flags = if is_spare { entry.flags | SPARE } else { entry.flags & !SPARE };
+        self.by_token.replace_weight(old_weight, entry.weight());
+        entry.flags != old_flags
+    }
+
     fn remove(&mut self, entries: &[Entry], slot: u32) -> bool {
         let key = entries[slot as usize].mailbox_key();
         let start = self.find_mailbox_position(entries, key);
@@ -144,10 +152,25 @@ impl FragmentIndex {
         self.uncommitted_slots.push((slot, keys.group));
     }
 
-    /// Adds to their groups' inventories the new fragments whose slot `is_durable`.
-    pub(crate) fn mark_committed(&mut self, is_durable: impl Fn(u32) -> bool) {
+    /// Adds to their groups' inventories the new fragments whose slot `is_durable`. Returns those of their tokens that
+    /// have several fragments, for [`Self::sort_token_slots`].
+    pub(crate) fn mark_committed(&mut self, is_durable: impl Fn(u32) -> bool) -> Vec<(GroupId, TokenPrefix)> {
+        let mut tokens = Vec::new();
         for (slot, id) in self.uncommitted_slots.extract_if(.., |(slot, _)| is_durable(*slot)) {
             self.groups.entry(id).or_default().by_token.insert(&self.entries, slot);
+            tokens.push((id, self.entries[slot as usize].prefix));
+        }
+        tokens.retain(|&(_, prefix)| self.list_token_slots(prefix).nth(1).is_some());
+        tokens
+    }
+
+    /// Sorts the committed slots of a token by `get_key`. The relay counts for the first.
+    pub(crate) fn sort_token_slots<K: Ord>(&mut self, id: GroupId, prefix: TokenPrefix, get_key: impl Fn(u32) -> K) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        let slots = group.by_token.get_equal_range_mut(&self.entries, prefix.0);
+        slots.sort_by_cached_key(|&slot| get_key(slot));
+        for (position, slot) in Vec::from(slots).into_iter().enumerate() {
+            group.set_spare(&mut self.entries[slot as usize], position > 0);
         }
     }
 
@@ -162,16 +185,14 @@ impl FragmentIndex {
         self.entries.get(slot as usize).is_some_and(|entry| entry.flags & RECOVERED != 0)
     }
 
-    pub(crate) fn finish_loading(&mut self) {
-        for group in self.groups.values_mut() {
+    /// Returns the tokens that have several fragments, for [`Self::sort_token_slots`].
+    pub(crate) fn finish_loading(&mut self) -> Vec<(GroupId, TokenPrefix)> {
+        let mut tokens = Vec::new();
+        for (&id, group) in &mut self.groups {
             group.by_token.sort(&self.entries);
             group.by_mailbox = group.by_token.ids().to_vec();
-            for (&previous_slot, &slot) in group.by_mailbox.iter().tuple_windows() {
-                if self.entries[previous_slot as usize].prefix == self.entries[slot as usize].prefix {
-                    group.by_token.replace_weight(self.entries[slot as usize].weight(), 0);
-                    self.entries[slot as usize].flags |= SPARE;
-                }
-            }
+            let prefixes = group.by_mailbox.iter().map(|&slot| self.entries[slot as usize].prefix);
+            tokens.extend(prefixes.dedup_with_count().filter(|&(count, _)| count > 1).map(|(_, prefix)| (id, prefix)));
             // The sort is stable, so each mailbox stays in token order.
             group.by_mailbox.sort_by_cached_key(|&slot| self.entries[slot as usize].mailbox_tag);
         }
@@ -184,6 +205,7 @@ impl FragmentIndex {
             prefetch_buckets(&self.slots_by_token, batch.iter().map(|&(_, hash)| hash));
             batch.into_iter().for_each(|(slot, hash)| self.insert_token_entry(slot, hash));
         }
+        tokens
     }
 
     /// Removes the fragment in `slot`, and returns its group. `group` is unknown for a damaged slot, in which case
@@ -284,10 +306,6 @@ impl FragmentIndex {
     pub(crate) fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool {
         let Some(group) = self.groups.get_mut(&id) else { return false };
         let Some(&slot) = group.by_token.get_range(&self.entries, prefix.into()).first() else { return false };
-        let entry = &mut self.entries[slot as usize];
-        let (old_weight, old_flags) = (entry.weight(), entry.flags);
-        entry.flags = if is_spare { entry.flags | SPARE } else { entry.flags & !SPARE };
-        group.by_token.replace_weight(old_weight, entry.weight());
-        entry.flags != old_flags
+        group.set_spare(&mut self.entries[slot as usize], is_spare)
     }
 }

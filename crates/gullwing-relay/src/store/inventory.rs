@@ -152,6 +152,12 @@ impl OrderedSet {
         &self.ids[self.find_bounds(elements, range)]
     }
 
+    /// Returns the ids of the elements with `key`, which the caller may reorder.
+    pub(crate) fn get_equal_range_mut(&mut self, elements: &[impl Element], key: u64) -> &mut [u32] {
+        let bounds = self.find_bounds(elements, KeyRange { first: key, last: key });
+        &mut self.ids[bounds]
+    }
+
     /// Inserts `id` after the elements with the same key.
     pub(crate) fn insert(&mut self, elements: &[impl Element], id: u32) {
         let element = &elements[id as usize];

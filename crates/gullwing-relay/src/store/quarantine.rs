@@ -144,7 +144,7 @@ impl State {
             self.slots.erase_slot(slot_number);
         } else {
             self.fragments.insert(slot_number, &keys);
-            self.fragments.mark_committed(|number| number == slot_number);
+            self.mark_committed(|number| number == slot_number);
         }
         true
     }

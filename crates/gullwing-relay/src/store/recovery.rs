@@ -170,7 +170,8 @@ impl State {
             reader.rewrite_empty_slots(region, slots);
             self.load_region(region, slots, &self.find_logged_deletions(region, slots));
         })?;
-        self.fragments.finish_loading();
+        let tokens = self.fragments.finish_loading();
+        self.select_counted_fragments(tokens);
         if region_count > 0 {
             self.apply_recent_tombstones();
         }

@@ -88,6 +88,17 @@ impl Slot {
             .collect()
     }
 
+    /// Returns 0, or for a fragment that has never had grants, a number above those of its token's earlier fragments.
+    /// It occupies the first grant's field.
+    pub(crate) fn get_sequence_number(&self) -> u8 {
+        if self.0[RECORD_LENGTH] == 0 { self.0[RECORD_LENGTH + 1] } else { 0 }
+    }
+
+    /// The slot must have no grants.
+    pub(crate) fn set_sequence_number(&mut self, sequence_number: u8) {
+        self.0[RECORD_LENGTH + 1] = sequence_number;
+    }
+
     pub(crate) fn set_grants(&mut self, grants: &[Grant]) {
         let trailer = &mut self.0[RECORD_LENGTH..];
         trailer.fill(0);

@@ -100,7 +100,7 @@ impl SlotStore {
             file.sync_data().await?;
             let mut state = self.state.lock();
             let writes = state.slots.finish_commit();
-            state.fragments.mark_committed(|slot_number| writes.contains_key(&slot_number));
+            state.mark_committed(|slot_number| writes.contains_key(&slot_number));
         }
         Ok(())
     }

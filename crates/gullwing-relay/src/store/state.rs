@@ -43,6 +43,8 @@ impl ReceiptTable {
 
 pub(super) struct StoredFragment {
     pub slot_number: u32,
+    /// See [`Slot::get_sequence_number`].
+    pub sequence_number: u8,
     pub token_id: TokenId,
     pub fragment: Fragment,
 }
@@ -101,7 +103,12 @@ impl State {
             && let token_id = fragment.manifest.public.token.compute_id()
             && self.fragments.get_prefix(slot_number) == (&token_id).into()
         {
-            return Some(StoredFragment { slot_number, token_id, fragment });
+            return Some(StoredFragment {
+                slot_number,
+                sequence_number: slot.get_sequence_number(),
+                token_id,
+                fragment,
+            });
         }
         self.damaged_record_count += 1;
         self.fragments.remove(slot_number, None);
@@ -148,13 +155,33 @@ impl State {
             return Err(StoreError::TooManyFragments { max_count: MAX_TOKEN_FRAGMENT_COUNT });
         }
         check_admission(self, fragment)?;
-        let slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
+        let mut slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
+        let last_number = stored_fragments.iter().map(|stored| stored.sequence_number).max();
+        slot.set_sequence_number(last_number.map_or(0, |number| number.saturating_add(1)));
         let slot_number = self.slots.allocate_slot()?;
         self.slots.write_slot(slot_number, slot);
         let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
         self.fragments.insert(slot_number, &keys);
         self.admission.add_fragment(&keys);
         Ok(PutOutcome::Stored)
+    }
+
+    /// Adds to their groups' inventories the new fragments whose slot `is_durable`.
+    pub(crate) fn mark_committed(&mut self, is_durable: impl Fn(u32) -> bool) {
+        let tokens = self.fragments.mark_committed(is_durable);
+        self.select_counted_fragments(tokens);
+    }
+
+    /// Makes the relay count for the fragment that it stored first, of each of `tokens`. Peers record that index in their
+    /// grants and bar a relay that shows another, so the choice depends only on the slots' contents.
+    pub(crate) fn select_counted_fragments(&mut self, tokens: Vec<(GroupId, TokenPrefix)>) {
+        for (group, prefix) in tokens {
+            self.fragments.sort_token_slots(group, prefix, |slot_number| match self.slots.read_slot(slot_number) {
+                // Releases up to 0.2.0 wrote no sequence numbers, but only a fragment that has counted has grants.
+                Ok(slot) => (slot.get_sequence_number(), slot.get_grants().is_empty(), slot_number),
+                Err(_) => (u8::MAX, true, slot_number),
+            });
+        }
     }
 
     /// The admission check of a sender's put. A repair only needs capacity: other relays have accepted its envelope.

@@ -10,7 +10,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_relay::store::{
-    Replica as _, SlotStore, Store as _, StoreError, StoreLimits, list_stored_receipts, list_stored_tokens,
+    Grant, Inventory, KeyRange, Replica as _, SlotStore, Store as _, StoreError, StoreLimits, list_stored_receipts,
+    list_stored_tokens,
 };
 use gullwing_runtime::disk::{Disk, File};
 use gullwing_runtime::memory_disk::MemoryDisk;
@@ -504,6 +505,87 @@ async fn a_put_whose_block_fails_before_the_commit_moves_to_another_slot() {
     for store in [&store, &restarted_store] {
         assert_eq!(read_mailbox(store, &envelopes[0].address).fragments, envelopes[0].fragments[..1]);
     }
+}
+
+/// Returns a store with indexes 0 and 1 of `envelope`. Index 1 was stored later, in a lower slot.
+async fn create_store_with_two_indexes(envelope: &Envelope) -> (FaultyDisk, SlotStore) {
+    let others = seal_envelopes(2, 1);
+    let (disk, store) = create_faulty_store(&[]).await;
+    let mut other_fragment = others[0].fragments[0].clone();
+    other_fragment.manifest.public.group.0 += 1;
+    for number in 0..16 {
+        other_fragment.manifest.public.token.one_time_key[0] = number;
+        store.put_fragment(&other_fragment).unwrap();
+    }
+    store.put_fragment(&envelope.fragments[0]).unwrap();
+    store.erase_fragments((&other_fragment.manifest.public).into());
+    store.commit().await.unwrap();
+    let store = disk.open_store().await.unwrap();
+    store.put_fragment(&envelope.fragments[1]).unwrap();
+    store.commit().await.unwrap();
+    assert_eq!(list_stored_tokens(&disk.inner).unwrap(), [(envelope.id, 1), (envelope.id, 0)]);
+    (disk, store)
+}
+
+/// Asserts that `store` counts for index 0 of `envelope` with `grants`, also after a restart.
+async fn assert_first_index_counts(disk: &FaultyDisk, store: &SlotStore, envelope: &Envelope, grants: &[Grant]) {
+    let restarted_store = open_store(&disk.inner.copy_after_power_loss(&mut StdRng::seed_from_u64(0))).await;
+    let compute_digest = |store: &SlotStore| store.compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL).sum;
+    let expected_digest = compute_digest(&create_store(std::slice::from_ref(envelope)).await.1);
+    for store in [store, &restarted_store] {
+        let held = store.read_held_fragment(GROUP, (&envelope.id).into()).unwrap().unwrap();
+        assert_eq!((held.fragment.index, held.index_mask, held.grants.as_slice()), (0, 0b11, grants));
+        assert_eq!(compute_digest(store), expected_digest);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_of_two_indexes_counts_after_a_restart() {
+    let envelope = &seal_envelopes(1, 1)[0];
+    let (disk, store) = create_store_with_two_indexes(envelope).await;
+    assert_first_index_counts(&disk, &store, envelope, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_index_with_grants_counts_in_slots_of_an_earlier_release() {
+    let (envelope, grants) = (&seal_envelopes(1, 1)[0], [Grant { operator_tag: [1; 3], index: 4 }]);
+    let (disk, store) = create_store_with_two_indexes(envelope).await;
+    store.set_grants(GROUP, (&envelope.id).into(), &grants).unwrap();
+    store.commit().await.unwrap();
+    // Index 1 is in slot 16. Earlier releases wrote no sequence number.
+    let offset = 64 + 16 * 1344 + 1244 + 1;
+    assert_eq!(disk.inner.read_files()[SLOT_FILE_NAME][offset], 1);
+    let file = disk.inner.open_file(SLOT_FILE_NAME).unwrap();
+    file.write_all_at(&[0], offset as u64).unwrap();
+    file.sync_data().await.unwrap();
+    assert_first_index_counts(&disk, &store, envelope, &grants).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_of_two_indexes_counts_after_its_slot_was_unreadable() {
+    let envelope = &seal_envelopes(1, 1)[0];
+    let (disk, store) = create_store_with_two_indexes(envelope).await;
+    let offset = disk.find_shard_offset(envelope);
+    disk.set_rule(move |_, operation| {
+        matches!(operation, Operation::Read(range) if range.contains(&offset)).then_some(EIO)
+    });
+    assert_eq!(read_mailbox(&store, &envelope.address).fragments, envelope.fragments[1..2]);
+    disk.clear_rule();
+    run_due_maintenance(&store, GENESIS.directory.timestamp).await.unwrap();
+    assert_first_index_counts(&disk, &store, envelope, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_of_two_indexes_counts_after_its_relocation() {
+    let (envelope, grants) = (&seal_envelopes(1, 1)[0], [Grant { operator_tag: [1; 3], index: 4 }]);
+    let (disk, store) = create_store_with_two_indexes(envelope).await;
+    let offset = disk.find_shard_offset(envelope);
+    disk.set_rule(move |_, operation| {
+        matches!(operation, Operation::Write(range) if range.contains(&offset)).then_some(EIO)
+    });
+    store.set_grants(GROUP, (&envelope.id).into(), &grants).unwrap();
+    store.commit().await.unwrap();
+    assert_first_index_counts(&disk, &store, envelope, &grants).await;
 }
 
 #[tokio::test(start_paused = true)]
