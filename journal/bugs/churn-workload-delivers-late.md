@@ -59,3 +59,9 @@ during its rounds only for withheld deletions.
 | `late_deletion` | 0, 0, 235 | 204, 0, 0 |
 | Wait for the host's CPUs, s | 28, 1, 206 | 121, 2, 1 |
 | kB per device | 419, 429, 403 | 408, 422, 415 |
+
+| With `--settle`, three alternating runs, alone on 32 cores | 5404910 | 39259b9 |
+| --- | --- | --- |
+| `lost` | 0, 0, 0 | 1, 0, 0 |
+| `late_deletion` | 0, 0, 0 | 5, 0, 0 |
+| Relay CPU, s | 959, 965, 958 | 1,116, 1,063, 1,138 |
