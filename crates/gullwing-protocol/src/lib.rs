@@ -18,6 +18,7 @@ pub mod envelope;
 pub mod fragment;
 pub mod genesis;
 pub mod hash;
+pub mod identity;
 pub mod kem;
 pub mod key_chain;
 pub mod mailbox;

@@ -5,6 +5,7 @@ mod compact;
 mod decoders;
 mod envelope;
 mod fixture;
+mod identity;
 mod repair;
 mod specification;
 mod text_codes;

@@ -1,0 +1,98 @@
+//! The mailbox at which one generation of an identity receives.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Certificate, Credentials, Endorsement};
+use crate::mailbox::MailboxKeys;
+use crate::signature::{Signature, verify_signature};
+
+const ROUTE_LABEL: &str = "gullwing/v4/route";
+
+/// A mailbox, and its rank among those that one generation has named.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Route {
+    /// A higher revision replaces a lower one.
+    pub revision: u32,
+    /// The mailbox. A route does not prove that its signer holds it.
+    #[borsh(deserialize_with = "MailboxKeys::deserialize_trusted")]
+    pub mailbox: MailboxKeys,
+}
+
+/// A route with all that authenticates it, so that it can travel over any channel. The order is arbitrary, and only
+/// serves to break ties.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignedRoute {
+    pub(crate) certificate: Certificate,
+    pub(crate) endorsement: Option<Endorsement>,
+    pub(crate) route: Route,
+    /// Absent in an implicit route. It covers `endorsement`, so nobody can attach another identity as a predecessor.
+    pub(crate) signature: Option<Signature>,
+}
+
+impl SignedRoute {
+    /// Returns the implicit route: generation 0 of the mailbox with `keys` receives there, with revision 0.
+    pub fn from_mailbox(keys: &MailboxKeys) -> Self {
+        let route = Route { revision: 0, mailbox: *keys };
+        Self { certificate: Certificate::from_mailbox(keys), endorsement: None, route, signature: None }
+    }
+
+    /// Returns the signer's certificate.
+    pub fn certificate(&self) -> &Certificate {
+        &self.certificate
+    }
+
+    /// Returns the endorsement of the signer's identity.
+    pub fn endorsement(&self) -> Option<&Endorsement> {
+        self.endorsement.as_ref()
+    }
+
+    /// Returns the route.
+    pub fn route(&self) -> &Route {
+        &self.route
+    }
+
+    /// Returns whether this is a result of [`Self::from_mailbox`].
+    pub fn is_implicit(&self) -> bool {
+        self.signature.is_none()
+    }
+
+    /// Verifies everything but the certificate and the endorsement.
+    pub(crate) fn is_route_valid(&self) -> bool {
+        let Self { certificate, endorsement, route, signature } = self;
+        route.mailbox.is_valid()
+            && match signature {
+                None => *self == Self::from_mailbox(&route.mailbox),
+                Some(signature) => {
+                    let statement = (certificate, endorsement, route);
+                    verify_signature(&certificate.device_key().0, ROUTE_LABEL, &statement, signature).is_ok()
+                }
+            }
+    }
+
+    /// Verifies all keys and signatures.
+    pub fn is_valid(&self) -> bool {
+        self.certificate.is_valid_with(self.endorsement()) && self.is_route_valid()
+    }
+}
+
+impl std::fmt::Debug for SignedRoute {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SignedRoute({:?}, revision={})", self.certificate, self.route.revision)
+    }
+}
+
+impl Credentials {
+    /// Signs `route`, unless it is the implicit one. The result is deterministic.
+    pub fn sign_route(&self, route: Route) -> SignedRoute {
+        let Self { secret, certificate, endorsement } = self;
+        let is_implicit = (certificate.generation(), route.revision) == (0, 0)
+            && *certificate == Certificate::from_mailbox(&route.mailbox);
+        let sign = || secret.0.sign_statement((ROUTE_LABEL, (certificate, endorsement, route)));
+        SignedRoute {
+            certificate: *certificate,
+            endorsement: *endorsement,
+            route,
+            signature: (!is_implicit).then(sign),
+        }
+    }
+}
