@@ -9,6 +9,7 @@ use std::path::Path;
 
 use borsh::BorshDeserialize as _;
 use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_runtime::store::BACKUP_CATALOG;
 
 use crate::cipher::{Cipher, KeyHeader, run_key_derivation};
 use crate::data_directory::GENESIS;
@@ -24,7 +25,7 @@ use crate::{
 };
 
 const MAGIC: &[u8] = b"gullwing-backup\n";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 const IDENTITY_TABLES: &[&str] = &[
     GENESIS.name(),
@@ -63,16 +64,18 @@ fn list_tables() -> impl Iterator<Item = &'static str> {
 }
 
 fn read_snapshot(transaction: &mut dyn Transaction) -> Result<Snapshot, StoreError> {
-    let read_table = |table: &'static str| {
-        let records = transaction.list_records(table, usize::MAX)?;
-        Ok((table.to_owned(), records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()))
+    let declared_tables = BACKUP_CATALOG.list(transaction)?.into_iter().map(|(table, ())| table);
+    let read_table = |table: String| {
+        let records = transaction.list_records(&table, usize::MAX)?;
+        Ok((table, records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()))
     };
-    list_tables().map(read_table).collect()
+    declared_tables.chain(list_tables().map(str::to_owned)).map(read_table).collect()
 }
 
 fn write_snapshot(transaction: &mut dyn Transaction, snapshot: &Snapshot) -> Result<(), StoreError> {
-    for table in list_tables() {
-        for (key, value) in snapshot.get(table).into_iter().flatten() {
+    for (table, records) in snapshot {
+        BACKUP_CATALOG.put(transaction, table, &())?;
+        for (key, value) in records {
             transaction.put_record(table, key, value)?;
         }
     }

@@ -7,8 +7,9 @@ mod blocking;
 mod memory;
 mod sqlite;
 
-pub(crate) use gullwing_runtime::store::Table;
-pub use gullwing_runtime::store::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
+pub use gullwing_runtime::store::{
+    AccessMode, Index, Order, PartitionedTable, Store, StoreError, Table, Transaction, Value, WriteOperation,
+};
 
 pub(crate) use self::blocking::run_blocking;
 pub use self::memory::MemoryStore;

@@ -1,12 +1,16 @@
 //! A transactional store of records, which holds all of a client's persistent state.
 
-use std::marker::PhantomData;
+mod index;
+mod partitioned_table;
+mod table;
+
 use std::path::PathBuf;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::hash::encode_value;
 use zeroize::Zeroizing;
 
+pub use self::index::{Index, Order};
+pub use self::partitioned_table::PartitionedTable;
+pub use self::table::{BACKUP_CATALOG, Record, Table};
 use crate::files::FileError;
 
 /// A failure of the local store.
@@ -107,15 +111,15 @@ pub trait Store: Send + Sync + 'static {
 /// An open transaction. Dropping it without [`Transaction::commit`] rolls it back.
 pub trait Transaction {
     /// Returns the value of `key`.
-    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError>;
+    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError>;
     /// Inserts a record, or replaces its value and keeps its position in insertion order.
-    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError>;
+    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError>;
     /// Deletes a record, and returns whether it existed.
-    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError>;
+    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError>;
     /// Returns the first `limit` keys and values in insertion order.
-    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError>;
+    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError>;
     /// Returns the number of records in `table`.
-    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError>;
+    fn count_records(&mut self, table: &str) -> Result<usize, StoreError>;
     /// Applies all changes atomically and durably.
     fn commit(self: Box<Self>) -> Result<(), StoreError>;
 }
@@ -157,88 +161,5 @@ impl dyn Store {
         if let Err(error) = self.purge_deleted_records() {
             tracing::warn!(%error, "the change is saved, but the data that it replaced is not overwritten yet");
         }
-    }
-}
-
-/// A table whose keys and values are Borsh encodings of `K` and `V`.
-pub struct Table<K, V> {
-    name: &'static str,
-    record: PhantomData<fn() -> (K, V)>,
-}
-
-impl<K: BorshSerialize + BorshDeserialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
-    /// Declares the table `name`.
-    pub const fn new(name: &'static str) -> Self {
-        Self { name, record: PhantomData }
-    }
-
-    /// Returns the table's name.
-    pub const fn name(&self) -> &'static str {
-        self.name
-    }
-
-    /// Returns the value of `key`.
-    pub fn get(&self, transaction: &mut dyn Transaction, key: &K) -> Result<Option<V>, StoreError> {
-        transaction.get_record(self.name, &encode_value(key))?.map(|value| self.decode(&value)).transpose()
-    }
-
-    /// Returns the record whose key `index` stores under `index_key`.
-    pub fn get_by_index<I: BorshSerialize + BorshDeserialize>(
-        &self,
-        transaction: &mut dyn Transaction,
-        index: &Table<I, K>,
-        index_key: &I,
-    ) -> Result<Option<V>, StoreError> {
-        index.get(transaction, index_key)?.map_or(Ok(None), |key| self.get(transaction, &key))
-    }
-
-    /// Returns whether `key` has a record.
-    pub fn contains(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
-        Ok(transaction.get_record(self.name, &encode_value(key))?.is_some())
-    }
-
-    /// Inserts a record, or replaces its value.
-    pub fn put(&self, transaction: &mut dyn Transaction, key: &K, value: &V) -> Result<(), StoreError> {
-        transaction.put_record(self.name, &encode_value(key), &Zeroizing::new(encode_value(value)))
-    }
-
-    /// Deletes a record, and returns whether it existed.
-    pub fn delete(&self, transaction: &mut dyn Transaction, key: &K) -> Result<bool, StoreError> {
-        transaction.delete_record(self.name, &encode_value(key))
-    }
-
-    /// Returns all records in insertion order.
-    pub fn list(&self, transaction: &mut dyn Transaction) -> Result<Vec<(K, V)>, StoreError> {
-        self.list_first(transaction, usize::MAX)
-    }
-
-    /// Returns all values in insertion order.
-    pub fn list_values(&self, transaction: &mut dyn Transaction) -> Result<Vec<V>, StoreError> {
-        Ok(self.list(transaction)?.into_iter().map(|(_, value)| value).collect())
-    }
-
-    /// Deletes the records that satisfy `predicate`, and returns their keys.
-    pub fn delete_matching(
-        &self,
-        transaction: &mut dyn Transaction,
-        predicate: impl Fn(&K, &V) -> bool,
-    ) -> Result<Vec<K>, StoreError> {
-        let records = self.list(transaction)?.into_iter().filter(|(key, value)| predicate(key, value));
-        records.map(|(key, _)| self.delete(transaction, &key).map(|_| key)).collect()
-    }
-
-    /// Returns the `limit` oldest records.
-    pub fn list_first(&self, transaction: &mut dyn Transaction, limit: usize) -> Result<Vec<(K, V)>, StoreError> {
-        let records = transaction.list_records(self.name, limit)?;
-        records.iter().map(|(key, value)| Ok((self.decode(key)?, self.decode(value)?))).collect()
-    }
-
-    /// Returns the number of records.
-    pub fn count(&self, transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
-        transaction.count_records(self.name)
-    }
-
-    fn decode<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
-        borsh::from_slice(bytes).map_err(|error| StoreError::Corrupt(format!("table {}: {error}", self.name)))
     }
 }

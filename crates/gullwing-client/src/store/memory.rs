@@ -18,7 +18,8 @@ impl Clone for MemoryStore {
     }
 }
 
-type RecordKey = (&'static str, Arc<[u8]>);
+type TableId = usize;
+type RecordKey = (TableId, Arc<[u8]>);
 
 #[derive(Clone)]
 struct Record {
@@ -30,11 +31,17 @@ struct Record {
 #[derive(Clone, Default)]
 struct Records {
     by_key: BTreeMap<RecordKey, Record>,
-    by_position: BTreeMap<(&'static str, u64), Arc<[u8]>>,
+    by_position: BTreeMap<(TableId, u64), Arc<[u8]>>,
+    table_ids: BTreeMap<Box<str>, TableId>,
     last_position: u64,
 }
 
 impl Records {
+    /// The tables that were never written share the id of the next new one, which has no records yet.
+    fn get_table_id(&self, table: &str) -> TableId {
+        self.table_ids.get(table).copied().unwrap_or(self.table_ids.len())
+    }
+
     /// Sets or removes the record of `key`, and returns the previous one.
     fn replace_record(&mut self, key: &RecordKey, record: Option<Record>) -> Option<Record> {
         let previous = self.by_key.remove(key);
@@ -48,7 +55,7 @@ impl Records {
         previous
     }
 
-    fn list_keys(&self, table: &'static str) -> impl Iterator<Item = &Arc<[u8]>> {
+    fn list_keys(&self, table: TableId) -> impl Iterator<Item = &Arc<[u8]>> {
         self.by_position.range((table, 0)..=(table, u64::MAX)).map(|(_, key)| key)
     }
 }
@@ -65,12 +72,16 @@ struct MemoryTransaction<'a> {
 }
 
 impl Transaction for MemoryTransaction<'_> {
-    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+        let table = self.records.get_table_id(table);
         Ok(self.records.by_key.get(&(table, key.into())).map(|record| record.value.to_vec().into()))
     }
 
-    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        let key = (table, key.into());
+    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        let key = (self.records.get_table_id(table), key.into());
+        if key.0 == self.records.table_ids.len() {
+            self.records.table_ids.insert(table.into(), key.0);
+        }
         self.records.last_position += 1;
         let position = self.records.by_key.get(&key).map_or(self.records.last_position, |record| record.position);
         let previous = self.records.replace_record(&key, Some(Record { position, value: value.into() }));
@@ -78,21 +89,22 @@ impl Transaction for MemoryTransaction<'_> {
         Ok(())
     }
 
-    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError> {
-        let key = (table, key.into());
+    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
+        let key = (self.records.get_table_id(table), key.into());
         let previous = self.records.replace_record(&key, None);
         let existed = previous.is_some();
         self.undo_log.push((key, previous));
         Ok(existed)
     }
 
-    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+        let table = self.records.get_table_id(table);
         let keys = self.records.list_keys(table).take(limit);
         Ok(keys.map(|key| (key.to_vec(), self.records.by_key[&(table, key.clone())].value.to_vec().into())).collect())
     }
 
-    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError> {
-        Ok(self.records.list_keys(table).count())
+    fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
+        Ok(self.records.list_keys(self.records.get_table_id(table)).count())
     }
 
     fn commit(mut self: Box<Self>) -> Result<(), StoreError> {

@@ -21,7 +21,7 @@ use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
 const FILE_NAME: &str = "client.db";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// How long a transaction waits for one in another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -272,14 +272,14 @@ impl SqliteTransaction<'_> {
 }
 
 impl Transaction for SqliteTransaction<'_> {
-    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
         let key_tag = self.cipher.compute_tag(&(table, key));
         let mut statement = self.connection.prepare_cached("SELECT ciphertext FROM records WHERE key_tag = ?1")?;
         let ciphertext: Option<Vec<u8>> = statement.query_row([key_tag], |row| row.get(0)).optional()?;
         ciphertext.map(|ciphertext| Ok(self.open_record(table, key_tag, &ciphertext)?.1)).transpose()
     }
 
-    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         let key_tag = self.cipher.compute_tag(&(table, key));
         let ciphertext = self.cipher.seal_value(&encode_value(&(table, key_tag)), &(key, value));
         let mut statement = self.connection.prepare_cached(
@@ -290,12 +290,12 @@ impl Transaction for SqliteTransaction<'_> {
         Ok(())
     }
 
-    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError> {
+    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
         let mut statement = self.connection.prepare_cached("DELETE FROM records WHERE key_tag = ?1")?;
         Ok(statement.execute([self.cipher.compute_tag(&(table, key))])? > 0)
     }
 
-    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
         let mut statement = self
             .connection
             .prepare_cached("SELECT key_tag, ciphertext FROM records WHERE table_tag = ?1 ORDER BY position")?;
@@ -308,7 +308,7 @@ impl Transaction for SqliteTransaction<'_> {
             .collect()
     }
 
-    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError> {
+    fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
         let mut statement = self.connection.prepare_cached("SELECT count(*) FROM records WHERE table_tag = ?1")?;
         let row_count: u32 = statement.query_row([self.cipher.compute_tag(&table)], |row| row.get(0))?;
         Ok(row_count as usize)

@@ -135,15 +135,15 @@ impl Store for NonFinalizingStore {
 }
 
 impl Transaction for NonFinalizingTransaction<'_> {
-    fn get_record(&mut self, table: &'static str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
         self.inner.get_record(table, key)
     }
 
-    fn put_record(&mut self, table: &'static str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         self.inner.put_record(table, key, value)
     }
 
-    fn delete_record(&mut self, table: &'static str, key: &[u8]) -> Result<bool, StoreError> {
+    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
         // `finalize_moves` starts with `recent_departures`.
         self.is_finalizing |= table == "recent_departures";
         if self.is_finalizing
@@ -154,11 +154,11 @@ impl Transaction for NonFinalizingTransaction<'_> {
         self.inner.delete_record(table, key)
     }
 
-    fn list_records(&mut self, table: &'static str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
         self.inner.list_records(table, limit)
     }
 
-    fn count_records(&mut self, table: &'static str) -> Result<usize, StoreError> {
+    fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
         self.inner.count_records(table)
     }
 

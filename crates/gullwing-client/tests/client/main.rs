@@ -18,6 +18,7 @@ mod fixtures;
 mod future_epochs;
 mod guard_samples;
 mod identity;
+mod indexes;
 mod long_messages;
 mod moves;
 mod network;
