@@ -80,6 +80,17 @@ impl RecoveryCode {
         self.derive_seed(0).build_credentials(&self.0.derive_secret("gullwing/v4/default-device"))
     }
 
+    /// Returns generation 1 of the identity that succeeds `predecessor`, which is not the default one. Each backup with
+    /// `predecessor` yields the same.
+    ///
+    /// # Panics
+    ///
+    /// Unless `predecessor` is of generation 0.
+    pub fn derive_successor(&self, predecessor: &Credentials) -> Credentials {
+        let device_seed = compute_hash("gullwing/v4/successor-device", &(&self.0, predecessor.certificate()));
+        self.derive_seed(0).build_credentials(&Secret::new(device_seed)).with_predecessor(predecessor)
+    }
+
     /// Returns the recovery key of the default identity.
     pub fn derive_default_recovery_key(&self) -> RecoveryKey {
         self.find_recovery_key(self.derive_default_credentials().certificate()).expect("seed 0 created the identity")

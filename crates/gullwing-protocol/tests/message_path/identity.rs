@@ -129,3 +129,13 @@ fn names_the_error_in_a_miscopied_code() {
         }
     }
 }
+
+#[test]
+fn the_code_and_a_backup_from_before_it_yield_the_same_successor() {
+    let code = RecoveryCode::generate(&mut StdRng::seed_from_u64(0));
+    let [first, repeated, other] = [1, 1, 2].map(|byte| {
+        *code.derive_successor(&Credentials::from_mailbox(&MailboxSecret::from_bytes([byte; 32]))).certificate()
+    });
+    assert!(first == repeated && first.identity_id() != other.identity_id());
+    assert!(code.find_recovery_key(&first).is_some());
+}
