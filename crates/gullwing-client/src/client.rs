@@ -1,33 +1,27 @@
-//! The construction of a [`Client`], and its tokens, directory and connections.
+//! The construction of a [`Client`], and its directory and connections.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use gullwing_protocol::genesis::{NetworkId, Parameters};
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::token::SpendableToken;
-use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
-use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
 use crate::migration::{is_migrated, migrate_records};
 use crate::outbox::ActiveSends;
-use crate::receive::state::ReceiveState;
+use crate::receive::ReceiveState;
 use crate::routing::{Environment, Router};
+use crate::scheduler::DeliveryQueue;
 use crate::send::Sender;
 use crate::store::Store;
 use crate::tokens::TokenWallet;
 use crate::{ClientError, Event};
-
-/// Longer timeouts are reduced to this one, which cannot overflow an [`Instant`].
-const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 
 type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -43,6 +37,7 @@ struct ClientState {
     sender: Sender,
     active_sends: ActiveSends,
     receive_state: ReceiveState,
+    delivery_queue: DeliveryQueue,
     connection_state: Mutex<Option<bool>>,
     event_handler: Mutex<Option<EventHandler>>,
     is_retaining_events: AtomicBool,
@@ -88,12 +83,13 @@ impl Client {
         let wallet = TokenWallet::open(router.clone(), store.clone());
         Ok(Self(Arc::new(ClientState {
             sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
+            receive_state: ReceiveState::new(router.clone(), store.clone(), clock.clone()),
             store,
             clock,
             router,
             wallet,
             active_sends: ActiveSends::default(),
-            receive_state: ReceiveState::default(),
+            delivery_queue: DeliveryQueue::default(),
             connection_state: Mutex::default(),
             event_handler: Mutex::default(),
             is_retaining_events: AtomicBool::new(false),
@@ -118,45 +114,10 @@ impl Client {
         self.router().suspend();
     }
 
-    /// Stores a voucher, from which tokens are fetched as needed. Each envelope costs one token.
-    pub fn add_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
-        Ok(self.wallet().add_voucher(*voucher)?)
-    }
-
-    /// Checks `voucher` with its issuer, stores it, and fetches tokens if few are left. An unknown or exhausted voucher
-    /// is not stored. If the issuer is unreachable, the call fails and the voucher is stored for later use.
-    pub async fn redeem_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
-        self.wallet().check_and_add_voucher(*voucher).await?;
-        self.refill_tokens().await?;
-        // A refill takes nothing from a small quota, and the first message should not depend on the issuer.
-        self.prefetch_tokens(1).await
-    }
-
-    /// Stores tokens that were obtained elsewhere.
-    pub fn import_tokens(&self, tokens: Vec<SpendableToken>) -> Result<(), ClientError> {
-        Ok(self.wallet().import_tokens(&tokens)?)
-    }
-
-    /// Returns the number of tokens that are valid now.
-    pub fn count_tokens(&self) -> Result<usize, ClientError> {
-        Ok(self.wallet().get_token_count()?)
-    }
-
     /// Returns the error of a guard that has recently refused this client's version of the wire protocol. It explains
     /// a poll that no relay answered.
     pub fn get_version_mismatch(&self) -> Option<gullwing_transport::link::VersionMismatch> {
         self.router().get_version_mismatch()
-    }
-
-    /// Redeems the stored vouchers until `token_count` tokens are held.
-    pub async fn prefetch_tokens(&self, token_count: usize) -> Result<(), ClientError> {
-        Ok(self.wallet().prefetch(token_count).await?)
-    }
-
-    /// Fetches a batch of tokens if few are left, so that sends do not depend on an issuer. A saved message starts
-    /// this in the background; await it before suspending or exiting.
-    pub async fn refill_tokens(&self) -> Result<(), ClientError> {
-        Ok(self.wallet().refill().await?)
     }
 
     /// Verifies and adopts a directory file, for a client that can reach none of the relays that it knows.
@@ -246,8 +207,8 @@ impl Client {
     pub(crate) fn receive_state(&self) -> &ReceiveState {
         &self.0.receive_state
     }
-}
 
-pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
-    Instant::now() + timeout.min(MAX_TIMEOUT)
+    pub(crate) fn delivery_queue(&self) -> &DeliveryQueue {
+        &self.0.delivery_queue
+    }
 }

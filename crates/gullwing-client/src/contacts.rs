@@ -107,7 +107,9 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     replace_list_member(transaction, contact.id, None)?;
     CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
     CONTACTS.delete(transaction, &contact.id)?;
-    delete_unused_link_tokens(transaction)
+    delete_unused_link_tokens(transaction, |transaction| {
+        Ok(CONTACTS.list_values(transaction)?.into_iter().filter_map(|contact| contact.link.voucher).collect())
+    })
 }
 
 impl Client {

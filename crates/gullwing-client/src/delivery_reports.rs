@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_delivery::receive::SEARCH_POLL_TIMEOUT;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::backoff::Backoff;
@@ -25,6 +26,7 @@ use crate::incoming::{
 use crate::mailboxes::{MailboxId, PENDING_RETIREMENTS, complete_retirements};
 use crate::migration::AWAITS_VERSION_1_MESSAGES;
 use crate::outbox::{MAX_AUTOMATIC_RESEND_COUNT, OUTBOX, queue_resend, withdraw_message};
+use crate::scheduler::receive_messages;
 use crate::status::LAST_COMPLETE_POLL;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, DeliveryState, Event, MissingMessage, PollMode, PollReport};
@@ -49,7 +51,6 @@ const UNREPORTED_REVERSIONS: Table<MessageId, ()> = Table::new("unreported_rever
 /// How often a following client looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_GAP_POLL_INTERVAL: Duration = Duration::from_secs(3600);
-pub(crate) const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The envelope that carried an acknowledgement.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -361,14 +362,6 @@ impl Client {
         Ok(())
     }
 
-    /// Returns whether a gap has become due since `start_time`. A poll from that time cannot report it, because its
-    /// messages may have been saved after their holders had answered.
-    pub(crate) fn has_new_gap(&self, start_time: Instant) -> Result<bool, StoreError> {
-        let deadlines = self.store().read(|transaction| GAP_DEADLINES.list_values(transaction))?;
-        let (now, elapsed) = (self.router().now(), start_time.elapsed());
-        Ok(deadlines.iter().any(|deadline| (now - elapsed..=now).contains(deadline)))
-    }
-
     /// Polls while a conclusion is due, because only a complete poll shows that a message is not on its way.
     pub(crate) async fn follow_delivery_reports(&self) -> Result<Infallible, StoreError> {
         let mut backoff = Backoff::new(GAP_CHECK_INTERVAL, MAX_GAP_POLL_INTERVAL);
@@ -380,7 +373,7 @@ impl Client {
                 backoff.reset();
                 poll_time = Instant::now();
             } else if due_count > 0 && poll_time <= Instant::now() {
-                Box::pin(self.receive_messages(PollMode::Routine, GAP_POLL_TIMEOUT)).await?;
+                Box::pin(receive_messages(self, PollMode::Routine, SEARCH_POLL_TIMEOUT)).await?;
                 poll_time = Instant::now() + backoff.next_delay(&mut self.router().fork_rng());
             }
         }

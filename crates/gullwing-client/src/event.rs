@@ -1,8 +1,7 @@
 //! What a client reports while it sends and receives.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use gullwing_delivery::inbox::{OverlapWait, PendingMessage};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::MessageId;
@@ -34,15 +33,6 @@ pub enum Event {
     },
     /// A poll waits before it asks relays that have just met the client in another role.
     Waiting(OverlapWait),
-}
-
-/// The wait of a poll for its deferred relays.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct OverlapWait {
-    /// The time until the last of them is asked.
-    pub duration: Duration,
-    /// Whether more messages may follow. Otherwise only receipts and deletions are left.
-    pub may_deliver_messages: bool,
 }
 
 /// A newly received message.
@@ -80,19 +70,6 @@ pub enum ContactChangeReason {
     Conflict,
     /// The user gave the contact another link.
     Replaced,
-}
-
-/// A message that cannot be rebuilt yet. Later polls try again.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct PendingMessage {
-    /// The id, if one of several envelopes has been opened. The counts are then of envelopes, otherwise of fragments.
-    pub id: Option<MessageId>,
-    /// The epoch in which it was sent.
-    pub epoch: Epoch,
-    /// How many have arrived intact.
-    pub available_count: usize,
-    /// How many are needed.
-    pub required_count: usize,
 }
 
 /// A message that is known to exist, and can no longer arrive unless its sender sends it again.

@@ -247,4 +247,10 @@ impl Client {
             Ok(EventPage { events, cursor: end_cursor, skipped_count: start_cursor - cursor })
         })
     }
+
+    /// Logs every committed delivery that this client does not withhold.
+    pub(crate) fn log_released_deliveries(&self) -> Result<(), StoreError> {
+        let withheld_ids = self.delivery_queue().list_withheld_ids();
+        self.log_deliveries(|id| !withheld_ids.contains(id))
+    }
 }

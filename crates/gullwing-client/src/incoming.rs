@@ -2,8 +2,8 @@
 
 mod reassembly;
 
+use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
 use gullwing_protocol::envelope::OpenedEnvelope;
-use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessageReference, MessageSeed};
 use gullwing_protocol::time::{Epoch, Timestamp};
@@ -24,7 +24,7 @@ use crate::delivery_reports::{
 use crate::event::{ContactChangeReason, Delivery, Event, MissingMessage};
 use crate::event_log::append_events;
 use crate::history::{HistoryRecord, MessageDirection, SenderOrder, find_delivery};
-use crate::mailboxes::{MailboxId, MailboxRecord};
+use crate::mailboxes::{MAILBOXES, MailboxId, MailboxRecord};
 use crate::outbox::{
     delete_expired_submissions, queue_confirmation, repeat_acknowledged_notice, repeat_notices_after_moves,
 };
@@ -55,24 +55,38 @@ pub(crate) const BACKUP_TABLES: &[&str] = &[
     PARTIAL_MESSAGES.name(),
 ];
 
-/// How an envelope was obtained.
-#[derive(Clone, Copy)]
-pub(crate) struct EnvelopeOrigin {
-    pub envelope_id: EnvelopeId,
-    /// The local mailbox whose key decrypted it. Only an answer to a notice is saved at another's address.
-    pub key_mailbox_id: MailboxId,
-    /// Whether a subscription got it after its listing.
-    pub is_pushed: bool,
+/// Applies `envelope`, which arrived in the mailbox `mailbox_id`, and adds the events to emit after the commit.
+pub(crate) fn accept_received_envelope(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    envelope: &ReceivedEnvelope<'_>,
+    events: &mut Vec<Event>,
+) -> Result<Acceptance, StoreError> {
+    // A concurrent poll may have erased the mailbox with its last epoch.
+    let Some(mailbox) = MAILBOXES.get(transaction, &mailbox_id)? else {
+        return Ok(Acceptance { has_delivered: false, is_complete: false, related_mailbox_ids: Vec::new() });
+    };
+    let new_events = accept_envelope(client, transaction, &mailbox, envelope)?;
+    let has_delivered = new_events.iter().any(|event| matches!(event, Event::Delivered(_)));
+    events.extend(new_events);
+    let OpenedEnvelope { part, sender, .. } = envelope.content;
+    // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
+    let contact =
+        find_owner(transaction, sender.into())?.filter(|contact| contact.link.keys == *sender && !contact.is_blocked);
+    let endpoint = contact.as_ref().and_then(|contact| contact.find_endpoint(mailbox_id));
+    let mailbox_ids = endpoint.map_or(&[][..], |endpoint| &endpoint.mailboxes);
+    let former_ids = &mailbox_ids[..mailbox_ids.iter().rposition(|id| *id == mailbox_id).unwrap_or(0)];
+    let is_complete = part.kind == MessageKind::Control || is_message_delivered(transaction, part.seed.derive_id())?;
+    Ok(Acceptance { has_delivered, is_complete, related_mailbox_ids: former_ids.to_vec() })
 }
 
-/// Applies `envelope`, which arrived in `mailbox` for `epoch`. Returns the events to emit after the commit.
-pub(crate) fn accept_envelope(
+/// Applies the envelope of `origin`, which arrived in `mailbox`. Returns the events to emit after the commit.
+fn accept_envelope(
     client: &Client,
     transaction: &mut dyn Transaction,
     mailbox: &MailboxRecord,
-    epoch: Epoch,
-    envelope: &OpenedEnvelope,
-    origin: EnvelopeOrigin,
+    origin @ &ReceivedEnvelope { epoch, content: envelope, .. }: &ReceivedEnvelope<'_>,
 ) -> Result<Vec<Event>, StoreError> {
     let (part, mut events) = (&envelope.part, Vec::new());
     let (expiry, received_at) = (client.parameters().calendar.get_expiry(epoch), client.router().now());
@@ -112,7 +126,7 @@ pub(crate) fn accept_envelope(
             &header.previous,
         )?;
     }
-    let parts = if is_content && !is_blocked { add_part(transaction, arrival, origin.envelope_id)? } else { None };
+    let parts = if is_content && !is_blocked { add_part(transaction, arrival, origin.id)? } else { None };
     let message = parts.map(PartialMessage::join_parts);
     let delivered_id = message.as_ref().map_or(Ok(None), |(_, body)| record_delivery(transaction, part.seed, body))?;
     let contact = match contact {

@@ -27,6 +27,7 @@
 //! Async methods use the network and need a Tokio runtime. Each commits its progress as it goes, so dropping its
 //! future or killing the process loses nothing. The other methods only run a short local transaction.
 
+mod api;
 mod backup;
 mod cipher;
 mod client;
@@ -45,12 +46,13 @@ mod migration;
 mod names;
 mod options;
 mod outbox;
-mod receive;
-pub mod send;
+mod scheduler;
 mod status;
 pub mod store;
-pub mod tokens;
 
+use gullwing_delivery::receive;
+pub use gullwing_delivery::receive::PollMode;
+pub use gullwing_delivery::{send, tokens};
 pub use gullwing_protocol::contact_link::ContactLink;
 pub use gullwing_protocol::genesis::{Genesis, NetworkId};
 pub use gullwing_protocol::message::MessageId;
@@ -70,6 +72,6 @@ pub use self::lists::BroadcastList;
 pub use self::mailboxes::{Mailbox, Retirement};
 pub use self::options::ClientOptions;
 pub use self::outbox::{EnvelopeReport, OutboxEntry, RecipientReport, SendOptions, SendReport, SendStatus};
-pub use self::receive::{PollMode, PollReport};
 pub use self::routing::{DirectoryCache, Environment, RoutingOptions};
+pub use self::scheduler::PollReport;
 pub use self::status::Status;

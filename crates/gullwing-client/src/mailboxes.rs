@@ -3,13 +3,12 @@
 mod retirement;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use gullwing_delivery::inbox::{MailboxId, MailboxSecrets};
 use gullwing_protocol::contact_link::ContactLink;
-use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::Directory;
 use gullwing_protocol::genesis::Parameters;
-use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::key_chain::KeyChain;
-use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
+use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::voucher::Voucher;
 use rand::rngs::StdRng;
@@ -31,17 +30,6 @@ pub(crate) const MAILBOX_SECRETS: Table<MailboxId, MailboxSecrets> = Table::new(
 /// The mailbox to which the contacts of the last default mailbox were moved.
 pub(crate) const DEFAULT_MAILBOX: Table<(), MailboxId> = Table::new("default_mailbox");
 
-define_bytes_type!(
-    /// The hash of a mailbox's public keys.
-    redacted MailboxId, 32
-);
-
-impl From<&MailboxKeys> for MailboxId {
-    fn from(keys: &MailboxKeys) -> Self {
-        Self(compute_hash("gullwing/v1/mailbox-id", keys))
-    }
-}
-
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct MailboxRecord {
     pub id: MailboxId,
@@ -53,12 +41,6 @@ pub(crate) struct MailboxRecord {
     pub last_epoch: Option<Epoch>,
     pub is_published: bool,
     voucher: Option<Voucher>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct MailboxSecrets {
-    pub secret: MailboxSecret,
-    pub key_chain: KeyChain,
 }
 
 /// A mailbox, as the application sees it.

@@ -3,7 +3,6 @@
 //! [`Store`] is the client's only access to persistent state. Applications use the encrypted [`SqliteStore`];
 //! simulated devices use [`MemoryStore`].
 
-mod blocking;
 mod memory;
 mod sqlite;
 
@@ -11,6 +10,5 @@ pub use gullwing_runtime::store::{
     AccessMode, Index, Order, PartitionedTable, Store, StoreError, Table, Transaction, Value, WriteOperation,
 };
 
-pub(crate) use self::blocking::run_blocking;
 pub use self::memory::MemoryStore;
 pub use self::sqlite::SqliteStore;

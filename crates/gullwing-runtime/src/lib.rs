@@ -4,6 +4,7 @@
 //! binary, the load generator and the simulator run the same code. Monotonic time is `tokio::time`.
 
 pub mod backoff;
+pub mod blocking;
 pub mod bootstrap;
 pub mod clock;
 pub mod config;

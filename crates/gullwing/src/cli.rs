@@ -150,7 +150,7 @@ pub fn run_command_line() -> ExitCode {
         Arguments::command().error(ErrorKind::ArgumentConflict, message).exit();
     }
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    crate::process::init_logging("error,gullwing=info,gullwing_client=warn");
+    crate::process::init_logging("error,gullwing=info,gullwing_client=warn,gullwing_delivery=warn");
     let options = ClientOptions { socks5_proxy: arguments.socks5_proxy, is_tcp_only: arguments.is_tcp_only };
     let context = Context::new(arguments.data_directory, options, Output { is_json: arguments.json });
     run_command(&context, arguments.command).unwrap_or_else(|error| {

@@ -22,7 +22,7 @@ const MAX_QUEUED_ANSWER_COUNT: usize = 8;
 
 /// Returns a random delay, below `limit`, for a reaction to a delivery. Without one their timing would relate the two.
 pub(super) fn draw_reaction_delay(client: &Client, limit: Duration) -> Duration {
-    receive::get_max_delay(client).min(limit).mul_f64(client.router().fork_rng().random_range(0.1..1.0))
+    receive::get_max_delay(client.receive_state()).min(limit).mul_f64(client.router().fork_rng().random_range(0.1..1.0))
 }
 
 fn draw_due_time(client: &Client) -> Timestamp {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::{OUTBOX, OutboxRecord, Payload};
 use crate::contacts::CONTACTS;
+use crate::scheduler::ClientInbox;
 use crate::store::{StoreError, Table};
 use crate::{Client, receive};
 
@@ -50,7 +51,7 @@ impl Client {
 
     /// Half of the result outlasts any deferral.
     pub(super) fn get_hold_timeout(&self) -> Duration {
-        self.get_relay_failure_timeout().max(3 * receive::get_max_delay(self))
+        self.get_relay_failure_timeout().max(3 * receive::get_max_delay(self.receive_state()))
     }
 
     /// Returns whether the end of a listing may cause a put.
@@ -85,7 +86,11 @@ impl Client {
         }
         let timeout = self.get_hold_timeout();
         let mailbox_ids = messages.values().flat_map(|(mailbox_ids, _)| mailbox_ids).copied().collect();
-        let unlisted_ids = self.find_unlisted_mailboxes(mailbox_ids, start_time, self.get_relay_failure_timeout())?;
+        let unlisted_ids = ClientInbox::new(self).create_receiver().find_unlisted_mailboxes(
+            mailbox_ids,
+            start_time,
+            self.get_relay_failure_timeout(),
+        )?;
         for (id, (mailbox_ids, duration)) in messages {
             if !mailbox_ids.is_disjoint(&unlisted_ids) {
                 held_messages.ids.insert(id);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::StreamExt as _;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use gullwing_delivery::compute_deadline;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::backoff::Backoff;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::automatic::draw_reaction_delay;
 use super::{OUTBOX, OutboxRecord, PENDING_REASONS, Payload, SendReport, SendStatus, read_saved_report};
-use crate::client::compute_deadline;
+use crate::scheduler::receive_messages;
 use crate::send::read_progress;
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, PollMode, receive};
@@ -226,7 +227,7 @@ impl Client {
     /// Returns the time until `record` is due. A longer one than can be drawn is from a clock that was ahead.
     pub(super) fn get_send_delay(&self, record: &OutboxRecord) -> Duration {
         let delay = record.due_at.map(|time| time.saturating_duration_since(self.router().now()));
-        delay.filter(|delay| *delay <= receive::get_max_delay(self)).unwrap_or_default()
+        delay.filter(|delay| *delay <= receive::get_max_delay(self.receive_state())).unwrap_or_default()
     }
 
     /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes. For
@@ -361,7 +362,7 @@ impl Client {
         for _ in 0..2 {
             self.wallet().synchronize_router().await?;
             start_time = Some(Instant::now());
-            if self.receive_messages(PollMode::Routine, NOTICE_POLL_TIMEOUT).await?.answer_count > 0 {
+            if receive_messages(self, PollMode::Routine, NOTICE_POLL_TIMEOUT).await?.answer_count > 0 {
                 break;
             }
         }

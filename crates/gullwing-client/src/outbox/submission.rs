@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use gullwing_delivery::compute_deadline;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId, MessageSeed, MessageTooLong};
 use gullwing_protocol::time::Epoch;
@@ -16,7 +17,6 @@ use super::{
     OUTBOX, OutboxRecord, Payload, RecipientReport, SendReport, SendStatus, queue_move_notices, read_saved_report,
     withdraw_message,
 };
-use crate::client::compute_deadline;
 use crate::contacts::{CONTACTS, ContactRecord, find_contact};
 use crate::conversation::Conversation;
 use crate::delivery_reports::CONFIRMATIONS;

@@ -4,13 +4,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use gullwing_runtime::blocking::run_blocking;
 use parking_lot::{Mutex, MutexGuard};
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rusqlite::Connection;
 use tokio::runtime::Handle;
 
 use super::{BUSY_TIMEOUT, execute_statement, roll_back_transaction};
-use crate::store::{StoreError, run_blocking};
+use crate::store::StoreError;
 
 /// The most transactions per commit. It bounds the wait of the first one.
 const MAX_GROUP_SIZE: usize = 32;

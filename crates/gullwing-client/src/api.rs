@@ -1,0 +1,4 @@
+//! The public methods of [`crate::Client`].
+
+mod receive;
+mod tokens;

@@ -1,0 +1,181 @@
+//! The client's side of the [`Inbox`] interface.
+
+use std::mem;
+
+use gullwing_delivery::inbox::{Acceptance, EnvelopeSink, Inbox, Mailbox, ReceiveEvent, ReceivedEnvelope};
+use gullwing_delivery::receive::Receiver;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use parking_lot::Mutex;
+
+use super::poll_report::PollReport;
+use super::reports::report_lost_envelopes;
+use crate::contacts::CONTACTS;
+use crate::conversation::GAP_DEADLINES;
+use crate::event::{Delivery, Event};
+use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, MailboxRecord, MailboxSecrets, erase_expired_keys};
+use crate::store::{StoreError, Transaction};
+use crate::{Client, incoming};
+
+/// The inbox of one poll or follower.
+pub(crate) struct ClientInbox<'a> {
+    pub(super) client: &'a Client,
+    /// The messages that a poll has delivered or found to be missing.
+    report: Option<Mutex<PollReport>>,
+}
+
+impl<'a> ClientInbox<'a> {
+    /// Creates an inbox that only emits events.
+    pub(crate) fn new(client: &'a Client) -> Self {
+        Self { client, report: None }
+    }
+
+    /// Creates an inbox that also collects its messages for [`Self::take_report`].
+    pub(super) fn for_poll(client: &'a Client) -> Self {
+        Self { client, report: Some(Mutex::default()) }
+    }
+
+    pub(crate) fn create_receiver(&self) -> Receiver<'_> {
+        Receiver::new(self.client.receive_state(), self)
+    }
+
+    /// Returns a report with only the messages that were collected since the last call.
+    pub(super) fn take_report(&self) -> PollReport {
+        self.report.as_ref().map(|report| mem::take(&mut *report.lock())).unwrap_or_default()
+    }
+
+    fn collect_event(&self, event: &Event) {
+        match (&self.report, event) {
+            (Some(report), Event::Delivered(delivery)) => report.lock().delivered.push(delivery.clone()),
+            (Some(report), Event::Missing(message)) => report.lock().missing.push(message.clone()),
+            _ => {}
+        }
+    }
+}
+
+impl Inbox for ClientInbox<'_> {
+    fn list_mailboxes(&self, transaction: &mut dyn Transaction) -> Result<Vec<Mailbox>, StoreError> {
+        let build_mailbox = |MailboxRecord { id, created_at, first_epoch, last_epoch, is_published, .. }| Mailbox {
+            id,
+            created_at,
+            first_epoch,
+            last_epoch,
+            is_published,
+        };
+        Ok(MAILBOXES.list_values(transaction)?.into_iter().map(build_mailbox).collect())
+    }
+
+    fn get_secrets(
+        &self,
+        transaction: &mut dyn Transaction,
+        id: MailboxId,
+    ) -> Result<Option<MailboxSecrets>, StoreError> {
+        MAILBOX_SECRETS.get(transaction, &id)
+    }
+
+    /// Returns the passed deadlines of gaps in sequence numbers, with each mailbox of their conversations.
+    fn list_due_searches(
+        &self,
+        transaction: &mut dyn Transaction,
+        now: Timestamp,
+    ) -> Result<Vec<(MailboxId, Timestamp)>, StoreError> {
+        let mut gaps = Vec::new();
+        for (id, deadline) in GAP_DEADLINES.list(transaction)?.into_iter().filter(|(_, deadline)| *deadline <= now) {
+            if let Some(contact) = CONTACTS.get(transaction, &id.contact_id)? {
+                gaps.extend(contact.get_conversation_endpoint(id).mailboxes.iter().map(|&mailbox| (mailbox, deadline)));
+            }
+        }
+        Ok(gaps)
+    }
+
+    fn open_sink(&self, mailbox_id: MailboxId) -> Box<dyn EnvelopeSink + '_> {
+        Box::new(MailboxSink { inbox: self, mailbox_id, events: Vec::new(), is_listing: false })
+    }
+
+    fn delete_expired_records(&self, transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+        erase_expired_keys(transaction, oldest_epoch)?;
+        incoming::delete_expired_records(self.client, transaction, oldest_epoch)
+    }
+
+    fn handle_event(&self, event: ReceiveEvent) -> Result<(), StoreError> {
+        let client = self.client;
+        match event {
+            ReceiveEvent::Pending(message) => client.emit_events([Event::Pending(message)]),
+            ReceiveEvent::Waiting(wait) => client.emit_events([Event::Waiting(wait)]),
+            ReceiveEvent::ClockCorrected => client.repeat_future_saves()?,
+            ReceiveEvent::ConnectionTested { is_connected } => client.record_connection_state(is_connected),
+            ReceiveEvent::RoundAnswered => client.complete_pending_retirements()?,
+            ReceiveEvent::MailboxesListed { is_directory_overdue, is_current } => {
+                if !is_directory_overdue {
+                    client.record_complete_visit()?;
+                }
+                if is_current {
+                    report_lost_envelopes(client)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+struct MailboxSink<'a> {
+    inbox: &'a ClientInbox<'a>,
+    mailbox_id: MailboxId,
+    /// The events of the envelopes that were accepted since the last report.
+    events: Vec<Event>,
+    /// Whether it makes the client's delivery queue wait.
+    is_listing: bool,
+}
+
+impl MailboxSink<'_> {
+    fn emit_deliveries(&self, deliveries: Vec<Delivery>, ends_listing: bool) {
+        let client = self.inbox.client;
+        let mut deliveries = client.delivery_queue().add_deliveries(self.mailbox_id, deliveries, ends_listing);
+        client.refresh_deliveries(&mut deliveries);
+        client.emit_events(deliveries.into_iter().map(Event::Delivered));
+    }
+}
+
+impl EnvelopeSink for MailboxSink<'_> {
+    fn accept_envelope(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        envelope: &ReceivedEnvelope<'_>,
+    ) -> Result<Acceptance, StoreError> {
+        incoming::accept_received_envelope(self.inbox.client, transaction, self.mailbox_id, envelope, &mut self.events)
+    }
+
+    fn has_unreported_delivery(&self) -> bool {
+        self.events.iter().any(|event| matches!(event, Event::Delivered(_)))
+    }
+
+    fn report_envelopes(&mut self) {
+        let mut deliveries = Vec::new();
+        for event in mem::take(&mut self.events) {
+            self.inbox.collect_event(&event);
+            match event {
+                Event::Delivered(delivery) => deliveries.push(delivery),
+                event => self.inbox.client.emit_events([event]),
+            }
+        }
+        self.emit_deliveries(deliveries, false);
+    }
+
+    fn start_listing(&mut self) {
+        self.is_listing = self.inbox.client.receive_state().is_following();
+        if self.is_listing {
+            self.inbox.client.delivery_queue().start_listing(self.mailbox_id);
+        }
+    }
+
+    fn end_listing(&mut self) {
+        if mem::take(&mut self.is_listing) {
+            self.emit_deliveries(Vec::new(), true);
+        }
+    }
+}
+
+impl Drop for MailboxSink<'_> {
+    fn drop(&mut self) {
+        self.end_listing();
+    }
+}

@@ -1,0 +1,42 @@
+//! The result of a poll.
+
+use gullwing_protocol::time::Timestamp;
+
+use crate::event::{Delivery, MissingMessage, PendingMessage};
+
+/// The result of [`crate::Client::poll`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PollReport {
+    /// The messages that this call committed, in the order of the history.
+    pub delivered: Vec<Delivery>,
+    /// The messages that cannot be rebuilt yet.
+    pub pending: Vec<PendingMessage>,
+    /// The messages that this call found to be lost.
+    pub missing: Vec<MissingMessage>,
+    /// Whether every message that was saved before the poll is delivered or pending. It is false for a routine poll
+    /// that asked only the first relays, which learn of a message at other relays some seconds after its save.
+    pub is_complete: bool,
+    /// Whether the poll used an overdue directory, so that a message may be at relays that it did not ask.
+    pub is_directory_overdue: bool,
+    /// If too few of the relays that the poll needed answered, or it is not routine and `is_directory_overdue`, when
+    /// the first message that it may have missed expires.
+    pub retry_deadline: Option<Timestamp>,
+    /// How many relays answered at all. If none did and there is a `retry_deadline`, the network is unreachable.
+    pub answer_count: usize,
+}
+
+impl PollReport {
+    /// Adds the report of a `later` part of the same poll.
+    pub(super) fn append(mut self, later: Self) -> Self {
+        self.delivered.extend(later.delivered);
+        self.missing.extend(later.missing);
+        Self {
+            pending: later.pending,
+            is_complete: self.is_complete && later.is_complete,
+            is_directory_overdue: self.is_directory_overdue || later.is_directory_overdue,
+            retry_deadline: later.retry_deadline,
+            answer_count: self.answer_count + later.answer_count,
+            ..self
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Polls and subscriptions.
+//!
+//! | Term | Meaning |
+//! | --- | --- |
+//! | Address | One mailbox in one epoch. It has its own circuit and its own stored `progress`. |
+//! | `plan` | What to ask about one address. |
+//! | `visit` | The requests of one plan: it lists the relays, commits `envelopes` to the inbox and acknowledges them. |
+//! | `round` | Visits that start together. `poll` runs one for all mailboxes, and `follow` repeats one for each. |
+//! | Deferred | Said of a relay that the `assignment` leaves to a later visit, because it has another role in the round. |
+//! | Pending | Said of an envelope or message of which too little has arrived. |
+//!
+//! No module imports one of a later group in this list.
+
+// Records and values.
+mod absence;
+mod acknowledgement;
+mod address;
+mod deferral;
+mod departures;
+mod epoch_order;
+mod key_cache;
+mod poll_gate;
+mod progress;
+mod receiver;
+mod report;
+mod retry_schedule;
+mod starvation;
+mod superseded;
+mod time_limit;
+pub(crate) mod visibility;
+mod withheld_parts;
+
+// Planning.
+mod assignment;
+mod cover;
+mod listings;
+mod plan;
+mod redirection;
+
+// One address.
+mod assembler;
+mod envelopes;
+mod visit;
+
+// Several addresses.
+mod deferred_visits;
+mod expiry;
+mod follow;
+mod poll;
+mod round;
+
+pub use self::deferral::get_max_delay;
+pub use self::envelopes::{BACKUP_TABLES, count_discarded_envelopes, forget_parts};
+pub use self::follow::Follower;
+pub use self::poll::SEARCH_POLL_TIMEOUT;
+pub use self::progress::clear_final_responses;
+pub use self::receiver::{ReceiveState, Receiver};
+pub use self::report::{PollMode, PollOutcome};
+pub use self::superseded::{count_lost_envelopes, take_lost_envelopes};

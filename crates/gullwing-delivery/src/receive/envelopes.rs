@@ -1,0 +1,250 @@
+//! The transaction that turns fragments into accepted envelopes and queued acknowledgements.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::envelope::{OpenError, open_envelope};
+use gullwing_protocol::fragment::{EnvelopeId, Manifest};
+use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::tombstone::TombstoneTarget;
+use gullwing_runtime::store::{StoreError, Table, Transaction};
+
+use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use super::address::AddressId;
+use super::assembler::Assembly;
+use super::deferral::defer_acknowledgements;
+use super::plan::Plan;
+use super::progress::PROGRESS;
+use super::receiver::Receiver;
+use super::superseded::{self, IncompleteSeal};
+use super::{cover, withheld_parts};
+use crate::inbox::{Acceptance, EnvelopeSink, PendingMessage, ReceivedEnvelope};
+
+const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
+/// A cache of verified manifests, without which a late or repeated compact fragment would need the full form.
+pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::new("manifests");
+const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
+
+/// The tables that a backup needs in order to pay for nothing twice, and to erase no part of an incomplete message.
+pub const BACKUP_TABLES: &[&str] = &[
+    ENVELOPES.name(),
+    ACKNOWLEDGEMENTS.name(),
+    withheld_parts::LONG_MESSAGES.name(),
+    withheld_parts::WITHHELD_ENVELOPES.name(),
+];
+
+/// An opened envelope, remembered until it expires so that a late or stale fragment is only acknowledged.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EnvelopeRecord {
+    epoch: Epoch,
+    /// Absent if the envelope was discarded unread.
+    receipt_signer: Option<ReceiptSigner>,
+    paid_relays: BTreeMap<u8, RelayIndex>,
+}
+
+impl EnvelopeRecord {
+    fn new(address: AddressId, receipt_signer: Option<ReceiptSigner>) -> Self {
+        Self { epoch: address.epoch, receipt_signer, paid_relays: BTreeMap::new() }
+    }
+
+    /// Returns the one receipt of `relay`, unless another relay was paid for `index`.
+    fn issue_receipt(&mut self, plan: &Plan, relay: RelayIndex, index: u8) -> Option<Receipt> {
+        let (signer, entry) = (self.receipt_signer.as_ref()?, plan.directory.get_relay(relay)?);
+        let paid_index = self.paid_relays.iter().find_map(|(index, paid)| (*paid == relay).then_some(*index));
+        let index = paid_index.unwrap_or(index);
+        (*self.paid_relays.entry(index).or_insert(relay) == relay).then(|| signer.sign_receipt(index, &entry.node.id))
+    }
+}
+
+/// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
+/// opened one. Adds the parts that it releases to `released_ids`.
+pub(crate) fn commit_assembly(
+    receiver: &Receiver<'_>,
+    sink: &mut dyn EnvelopeSink,
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    assembly: &mut Assembly,
+    is_pushed: bool,
+    released_ids: &mut Vec<EnvelopeId>,
+) -> Result<(), StoreError> {
+    assembly.is_modified = false;
+    let manifest_key = (plan.address, assembly.token_id.into());
+    if let Some(fragment) = assembly.fragments.first()
+        && !MANIFESTS.contains(transaction, &manifest_key)?
+    {
+        MANIFESTS.put(transaction, &manifest_key, &fragment.manifest)?;
+    }
+    let stored_record = ENVELOPES.get(transaction, &assembly.id)?;
+    let is_new = stored_record.is_none();
+    let mut record = match stored_record {
+        Some(record) => {
+            // The visit that opened the envelope has searched for its holders.
+            assembly.search_start = assembly.search_start.filter(|_| assembly.is_opened());
+            record
+        }
+        None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(()),
+        None if assembly.is_cover() => EnvelopeRecord::new(plan.address, None),
+        None => open_assembly(receiver, sink, transaction, plan, assembly, is_pushed, released_ids)?,
+    };
+    assembly.is_withheld = withheld_parts::is_withheld(transaction, assembly.id)?;
+    if is_new {
+        cover::record_envelope(transaction, plan.address)?;
+    }
+    let tombstone = match assembly.acknowledgements.first() {
+        Some(entry) => entry.tombstone.clone(),
+        None => plan.key.sign_tombstone(TombstoneTarget::new(assembly.token_id.into(), assembly.id)),
+    };
+    for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
+        let receipt = assembly.fragments.get(position).and_then(|fragment| {
+            let receipt = record.issue_receipt(plan, relay, fragment.index)?;
+            Some(ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt })
+        });
+        let entry = Acknowledgement { receipt, ..Acknowledgement::new(assembly.id, relay, plan.address, &tombstone) };
+        ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+        assembly.acknowledgements.push(entry);
+    }
+    assembly.committed_count = assembly.relays.len();
+    ENVELOPES.put(transaction, &assembly.id, &record)
+}
+
+fn open_assembly(
+    receiver: &Receiver<'_>,
+    sink: &mut dyn EnvelopeSink,
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    assembly: &mut Assembly,
+    is_pushed: bool,
+    released_ids: &mut Vec<EnvelopeId>,
+) -> Result<EnvelopeRecord, StoreError> {
+    let content = match assembly.content.take() {
+        Some(content) => Ok(*content),
+        None => open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain),
+    };
+    let content = match content {
+        Err(error @ OpenError::Undecryptable) => {
+            receiver.inbox.open_answer(transaction, plan.mailbox.id, &plan.secrets, &assembly.fragments)?.ok_or(error)
+        }
+        content => content.map(|envelope| (envelope, plan.mailbox.id)),
+    };
+    let receipt_signer = match content {
+        Ok((envelope, key_mailbox_id)) => {
+            let (id, epoch) = (assembly.id, plan.address.epoch);
+            let Acceptance { has_delivered, is_complete, related_mailbox_ids } = sink.accept_envelope(
+                transaction,
+                &ReceivedEnvelope { id, epoch, content: &envelope, key_mailbox_id, is_pushed },
+            )?;
+            let mut seals = superseded::record_opened_part(
+                transaction,
+                plan.address,
+                &envelope.part,
+                is_complete,
+                &related_mailbox_ids,
+            )?;
+            seals.retain(|seal| seal.envelope_id != id);
+            discard_seals(receiver, transaction, plan, &seals)?;
+            for (id, address) in
+                withheld_parts::record_part(transaction, plan.address, assembly.id, &envelope.part, has_delivered)?
+            {
+                match address == plan.address {
+                    true => released_ids.push(id),
+                    false => defer_acknowledgements(receiver, transaction, address)?,
+                }
+            }
+            Some(envelope.receipt_signer)
+        }
+        Err(error) => {
+            tracing::debug!(%error, "discarding an envelope");
+            let discarded_count = count_discarded_envelopes(transaction)? + 1;
+            DISCARDED_COUNT.put(transaction, &(), &discarded_count)?;
+            None
+        }
+    };
+    Ok(EnvelopeRecord::new(plan.address, receipt_signer))
+}
+
+/// Queues the tombstones of `seals`, which are of any address, and marks them as opened.
+///
+/// The next visit to each address sends them. Sending them at once would relate the two seals by their timing.
+pub(super) fn discard_seals(
+    receiver: &Receiver<'_>,
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    seals: &[IncompleteSeal],
+) -> Result<(), StoreError> {
+    for &IncompleteSeal { address, envelope_id, token_id, ref relays, .. } in seals {
+        // The queued acknowledgements of an envelope that has opened meanwhile carry receipts.
+        if is_envelope_committed(transaction, envelope_id)? {
+            continue;
+        }
+        let Some(secrets) = receiver.inbox.get_secrets(transaction, address.mailbox_id)? else { continue };
+        ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
+        let key = secrets.secret.derive_epoch_key(plan.directory.network_id(), address.epoch);
+        let tombstone = key.sign_tombstone(TombstoneTarget::new(token_id.into(), envelope_id));
+        for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, &tombstone)) {
+            ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes the next poll open the parts `ids` again, whose bodies are erased, if the relays still have them.
+pub fn forget_parts(transaction: &mut dyn Transaction, ids: &BTreeSet<EnvelopeId>) -> Result<(), StoreError> {
+    for (id, address) in withheld_parts::take_parts(transaction, ids)? {
+        ENVELOPES.delete(transaction, &id)?;
+        if let Some(mut progress) = PROGRESS.get(transaction, &address)? {
+            progress.final_relays.clear();
+            progress.last_full_poll = None;
+            PROGRESS.put(transaction, &address, &progress)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the envelope `id` has been opened or discarded.
+pub(super) fn is_envelope_committed(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
+    ENVELOPES.contains(transaction, &id)
+}
+
+/// Reports the pending envelopes of all addresses that are still open, without those that were discarded.
+pub(crate) fn list_pending_envelopes(
+    transaction: &mut dyn Transaction,
+    coding: Coding,
+) -> Result<Vec<PendingMessage>, StoreError> {
+    let (mut reports, mut reported_ids) = (Vec::new(), BTreeSet::new());
+    for (address, progress) in PROGRESS.list(transaction)? {
+        for envelope in progress.pending {
+            if let Some(id) = envelope.compute_id()
+                && !is_envelope_committed(transaction, id)?
+            {
+                reported_ids.insert(id);
+                reports.push(envelope.build_report(address.epoch, coding));
+            }
+        }
+    }
+    // Of an envelope whose fragments are not stored, only the holders are known.
+    for IncompleteSeal { address, envelope_id, relays, .. } in superseded::list_incomplete_seals(transaction)? {
+        if !reported_ids.contains(&envelope_id) && !is_envelope_committed(transaction, envelope_id)? {
+            let required_count = usize::from(coding.required_count);
+            let available_count = relays.len().min(required_count - 1);
+            reports.push(PendingMessage { id: None, epoch: address.epoch, available_count, required_count });
+        }
+    }
+    Ok(reports)
+}
+
+/// Returns how many envelopes were deleted unread because they did not decrypt or authenticate.
+pub fn count_discarded_envelopes(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
+    Ok(DISCARDED_COUNT.get(transaction, &())?.unwrap_or(0))
+}
+
+pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    // This reads `ENVELOPES`.
+    superseded::delete_expired_records(transaction, oldest_epoch)?;
+    ENVELOPES.delete_matching(transaction, |_, record| record.epoch < oldest_epoch)?;
+    MANIFESTS.delete_matching(transaction, |(address, _), _| address.epoch < oldest_epoch)?;
+    withheld_parts::delete_expired_records(transaction, oldest_epoch)
+}

@@ -1,0 +1,35 @@
+//! The erasure of the records of expired addresses.
+
+use gullwing_protocol::time::Epoch;
+use gullwing_runtime::store::{StoreError, Table};
+
+use super::receiver::Receiver;
+use super::{acknowledgement, cover, deferral, envelopes, progress, redirection};
+
+/// The epoch before which all receive state and keys have been erased.
+const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
+
+impl Receiver<'_> {
+    /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.
+    pub fn erase_expired_state(&self) -> Result<(), StoreError> {
+        let oldest_epoch = self.get_oldest_certified_epoch();
+        if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
+            // This covers spent tokens, and an erasure that a crash interrupted.
+            return match self.store().purge_deleted_records() {
+                Ok(()) | Err(StoreError::Busy) => Ok(()),
+                Err(error) => Err(error),
+            };
+        }
+        self.store().erase(|transaction| {
+            envelopes::delete_expired_records(transaction, oldest_epoch)?;
+            cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            deferral::DEFERRALS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            acknowledgement::ACKNOWLEDGEMENTS
+                .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
+            redirection::REDIRECTIONS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
+            OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
+            self.inbox.delete_expired_records(transaction, oldest_epoch)
+        })
+    }
+}

@@ -1,0 +1,235 @@
+//! Continuous reception for a client that stays connected.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt as _, TryFutureExt as _};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_runtime::backoff::Backoff;
+use gullwing_runtime::store::StoreError;
+use parking_lot::Mutex;
+use rand::RngExt as _;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::absence::replace_brief_follow_flag;
+use super::deferral::get_max_delay;
+use super::deferred_visits::{DeferredVisit, wait_for_start};
+use super::plan::Purpose;
+use super::receiver::Receiver;
+use super::report::PollMode;
+use super::round::Round;
+use super::time_limit::TimeLimit;
+use crate::inbox::{Mailbox, MailboxId, ReceiveEvent};
+
+/// How often the mailboxes and the calendar are checked. The calendar can jump, and another process can create a
+/// mailbox.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The time between two rounds of a private mailbox. A subscription that a relay has lost is then restored, and a hint
+/// seen, within two minutes.
+const RENEWAL_INTERVAL: Range<Duration> = Duration::from_secs(80)..Duration::from_secs(105);
+
+/// The time between two rounds of a published mailbox.
+const POLL_INTERVAL: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(51);
+
+/// The delays before a round is repeated after a failure.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(4));
+
+/// The longest delay of a mailbox after a connection or reconnection.
+const MAX_START_DELAY: Duration = Duration::from_secs(20);
+
+/// The time without a new envelope after which a visit ends.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Keeps every mailbox of an inbox subscribed to or polled.
+pub struct Follower<'a> {
+    receiver: &'a Receiver<'a>,
+    /// Until then, no message waits for a deferred visit.
+    urgency_end: Instant,
+    /// For each mailbox, the time from the start of its last round for which that round is current. `None` if it may have
+    /// missed a message, or there was none.
+    round_periods: Mutex<BTreeMap<MailboxId, Option<Range<Timestamp>>>>,
+}
+
+impl<'a> Follower<'a> {
+    /// Records the start of a follower. Sends nothing yet.
+    pub fn open(receiver: &'a Receiver<'a>) -> Result<Self, StoreError> {
+        let was_brief = replace_brief_follow_flag(receiver, true)?;
+        let urgency_end = Instant::now() + if was_brief { get_max_delay(receiver) } else { Duration::ZERO };
+        Ok(Self { receiver, urgency_end, round_periods: Mutex::default() })
+    }
+
+    /// Receives envelopes until the store fails. The caller holds a [`super::ReceiveState::register_follower`].
+    pub async fn run(&self) -> Result<Infallible, StoreError> {
+        let clear_brief_flag = async {
+            sleep(get_max_delay(self.receiver)).await;
+            replace_brief_follow_flag(self.receiver, false)?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = clear_brief_flag => result,
+            result = self.follow_mailboxes() => result,
+            result = self.follow_deferrals() => result,
+        }
+    }
+
+    /// Returns the earliest start and end of the mailboxes' periods, unless a message may have been missed.
+    pub fn find_complete_period(&self) -> Result<Option<Range<Timestamp>>, StoreError> {
+        if self.receiver.list_deferred_visits()?.iter().any(|visit| visit.may_hide_messages) {
+            return Ok(None);
+        }
+        let periods: Option<Vec<_>> = self.round_periods.lock().values().cloned().collect();
+        Ok(periods.into_iter().flatten().reduce(|left, right| left.start.min(right.start)..left.end.min(right.end)))
+    }
+
+    /// Returns the start of the last round of each mailbox whose round has missed no message.
+    pub fn list_round_starts(&self) -> Vec<(MailboxId, Timestamp)> {
+        self.round_periods.lock().iter().filter_map(|(id, period)| Some((*id, period.as_ref()?.start))).collect()
+    }
+
+    async fn follow_mailboxes(&self) -> Result<Infallible, StoreError> {
+        let list_mailboxes = || {
+            let mailboxes = self.receiver.list_mailboxes()?.into_iter();
+            Ok(mailboxes.enumerate().map(|(index, Mailbox { id, .. })| (id, (id, index == 0))).collect())
+        };
+        supervise_jobs(list_mailboxes, |(id, is_oldest)| self.follow_mailbox(id, is_oldest)).await
+    }
+
+    async fn follow_deferrals(&self) -> Result<Infallible, StoreError> {
+        let list_visits =
+            || Ok(self.receiver.list_deferred_visits()?.into_iter().map(|visit| (visit.address, visit)).collect());
+        let run_visit = |visit: DeferredVisit| async move {
+            if !self.receiver.run_deferred_visit(&visit, PollMode::Routine, FETCH_TIMEOUT).await?.is_complete {
+                self.round_periods.lock().entry(visit.address.mailbox_id).and_modify(|period| *period = None);
+            }
+            Ok(())
+        };
+        supervise_jobs(list_visits, run_visit).await
+    }
+
+    /// Repeats a round of the mailbox `id` on its own random schedule, until it is erased. Each round renews the lease,
+    /// and repairs a subscription that a relay on the path has lost.
+    async fn follow_mailbox(&self, id: MailboxId, is_oldest: bool) -> Result<(), StoreError> {
+        let (receiver, calendar) = (self.receiver, self.receiver.parameters().calendar);
+        let (mut rng, mut backoff) = (receiver.router().fork_rng(), RETRY_BACKOFF);
+        // After an event that all mailboxes share, only one starts at once.
+        let draw_start_delay = || if is_oldest { Duration::ZERO } else { self.draw_start_delay() };
+        let (mut start_time, mut subscribed_epoch) = (Instant::now() + draw_start_delay(), None);
+        self.round_periods.lock().insert(id, None);
+        while let Some(mailbox) = receiver.find_mailbox(id)? {
+            wait_for_start(start_time, draw_start_delay).await;
+            let (started_at, newest_epoch) = (Instant::now(), calendar.get_newest_open_epoch(receiver.router().now()));
+            let max_interval = calendar.epoch_duration().mul_f64(rng.random_range(0.5..0.85));
+            let interval =
+                rng.random_range(if mailbox.is_published { POLL_INTERVAL } else { RENEWAL_INTERVAL }).min(max_interval);
+            let purpose = Purpose::Follow { interval, is_renewal: subscribed_epoch == Some(newest_epoch) };
+            let mut round = Round::open(receiver, purpose, |address| address.mailbox_id == mailbox.id)?;
+            let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
+            subscribed_epoch = (!needs_retry).then_some(newest_epoch);
+            if !needs_retry {
+                backoff.reset();
+            }
+            // A newer directory may be all that the round lacked.
+            let max_retry_delay = if round.has_old_directory() { interval.min(CHECK_INTERVAL) } else { interval };
+            let retry_time = started_at + backoff.next_delay(&mut rng).min(max_retry_delay);
+            let end_time = if needs_retry { retry_time } else { started_at + interval };
+            let wait_for_change = async {
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_new_epoch(newest_epoch) => {}
+                    () = self.wait_for_publication(id), if !mailbox.is_published => {}
+                }
+            };
+            round.receive_pushes(async { drop(timeout_at(end_time, wait_for_change).await) }).await?;
+            let restart_time = Instant::now() + draw_start_delay();
+            start_time = retry_time.max(if needs_retry { restart_time } else { restart_time.min(end_time) });
+        }
+        self.round_periods.lock().remove(&id);
+        Ok(())
+    }
+
+    /// Returns whether `round`, of the mailbox `id`, should be repeated before `interval` has passed.
+    async fn fetch_messages(
+        &self,
+        round: &mut Round<'_>,
+        id: MailboxId,
+        interval: Duration,
+    ) -> Result<bool, StoreError> {
+        let receiver = self.receiver;
+        receiver.erase_expired_state()?;
+        let (start_time, started_at) = (receiver.router().now(), Instant::now());
+        if let Some(Some(period)) = self.round_periods.lock().get_mut(&id) {
+            period.end = period.start;
+        }
+        let mut report = round.fetch_messages(TimeLimit::new(FETCH_TIMEOUT, true)).await?;
+        if report.answer_count > 0 || round.needs_retry() {
+            receiver.inbox.handle_event(ReceiveEvent::ConnectionTested { is_connected: report.answer_count > 0 })?;
+        }
+        let is_stale = round.check_staleness(Instant::now() + interval).await?;
+        if is_stale {
+            receiver.synchronize_router(interval / 2).await;
+        }
+        if report.answer_count > 0 {
+            receiver.inbox.handle_event(ReceiveEvent::ClockCorrected)?;
+            let is_urgent = |visit: &DeferredVisit| visit.may_hide_messages && Instant::now() < self.urgency_end;
+            report = report.merge(receiver.run_urgent_visits(is_urgent, FETCH_TIMEOUT).await?);
+            receiver.inbox.handle_event(ReceiveEvent::RoundAnswered)?;
+        }
+        let period = (report.is_complete && !is_stale).then_some(start_time..start_time + interval);
+        self.round_periods.lock().insert(id, period);
+        if let Some(period) = self.find_complete_period()? {
+            let is_directory_overdue = receiver.may_have_unknown_holders(started_at)?;
+            receiver.inbox.handle_event(ReceiveEvent::MailboxesListed {
+                is_directory_overdue,
+                is_current: period.end > start_time,
+            })?;
+        }
+        Ok(is_stale || round.needs_retry())
+    }
+
+    /// Returns once any process has published the mailbox `id`. Other tasks report a failure of the store.
+    async fn wait_for_publication(&self, id: MailboxId) {
+        while !matches!(self.receiver.find_mailbox(id), Ok(Some(mailbox)) if mailbox.is_published) {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns a random time after `epoch` has ceased to be the newest open one.
+    async fn wait_for_new_epoch(&self, epoch: Epoch) {
+        while self.receiver.parameters().calendar.get_newest_open_epoch(self.receiver.router().now()) == epoch {
+            sleep(CHECK_INTERVAL).await;
+        }
+        sleep(self.draw_start_delay()).await;
+    }
+
+    fn draw_start_delay(&self) -> Duration {
+        let max_delay = MAX_START_DELAY.min(self.receiver.parameters().calendar.epoch_duration() / 4);
+        max_delay.mul_f64(self.receiver.router().fork_rng().random())
+    }
+}
+
+/// Keeps one `run_job` running for each key that `list_jobs` returns.
+async fn supervise_jobs<K: Ord + Copy, J, F: Future<Output = Result<(), StoreError>>>(
+    list_jobs: impl Fn() -> Result<Vec<(K, J)>, StoreError>,
+    run_job: impl Fn(J) -> F,
+) -> Result<Infallible, StoreError> {
+    let (mut active_keys, mut active_jobs) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        for (key, job) in list_jobs()? {
+            if active_keys.insert(key) {
+                active_jobs.push(run_job(job).map_ok(move |()| key));
+            }
+        }
+        tokio::select! {
+            biased;
+            Some(key) = active_jobs.next() => {
+                active_keys.remove(&key?);
+            }
+            () = sleep(CHECK_INTERVAL) => {}
+        }
+    }
+}

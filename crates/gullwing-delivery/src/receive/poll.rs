@@ -1,0 +1,225 @@
+//! One poll of all mailboxes.
+
+use std::time::Duration;
+
+use futures::future::try_join;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_runtime::store::{StoreError, Transaction};
+use tokio::time::{Instant, timeout_at};
+
+use super::cover::draw_exponential_delay;
+use super::deferral::redraw_due_times;
+use super::deferred_visits::VisitSchedule;
+use super::plan::{Plan, Purpose, list_addresses, load_plans};
+use super::progress::PROGRESS;
+use super::receiver::Receiver;
+use super::report::{FetchReport, PollMode, PollOutcome};
+use super::round::Round;
+use super::time_limit::TimeLimit;
+use super::visibility::get_max_directory_age;
+use super::{absence, envelopes};
+use crate::inbox::{PendingMessage, ReceiveEvent};
+
+/// The timeout of a poll that only makes a search.
+pub const SEARCH_POLL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The rounds of a poll that share their deferred visits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    First,
+    /// Searches a gap that the first pass found after the start of its last round. `max_delay` is what that pass has
+    /// left of the longest wait, and its `is_directory_overdue` applies to the whole poll.
+    Second {
+        max_delay: Duration,
+        is_directory_overdue: bool,
+    },
+}
+
+impl Pass {
+    /// A longer delay is not shortened, because that would make the time of its visit predictable.
+    fn get_max_delay(self) -> Duration {
+        if let Self::Second { max_delay, .. } = self { max_delay } else { Duration::MAX }
+    }
+}
+
+impl Receiver<'_> {
+    /// Returns an exponentially distributed delay with mean `mean_interval`, or the time until a deferred relay is due
+    /// if that is shorter.
+    pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
+        let mut rng = self.router().fork_rng();
+        // The next poll reports a failure of the store.
+        let visit_delays = self.list_deferred_visits().unwrap_or_default().into_iter().map(|visit| visit.delay);
+        visit_delays.fold(draw_exponential_delay(&mut rng, mean_interval), Duration::min)
+    }
+
+    /// Asks the relays that `mode` selects about every address, and commits their envelopes to the inbox.
+    pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollOutcome, StoreError> {
+        self.run_pass(mode, timeout, Pass::First).await
+    }
+
+    /// Polls again if a search has become due since `first_outcome`, of a complete poll, started its last round.
+    pub async fn run_new_searches(
+        &self,
+        mode: PollMode,
+        timeout: Duration,
+        first_outcome: &PollOutcome,
+    ) -> Result<Option<PollOutcome>, StoreError> {
+        let &PollOutcome { start_time, is_directory_overdue, .. } = first_outcome;
+        if !self.has_new_search(start_time)? {
+            return Ok(None);
+        }
+        let max_delay = self.router().options().max_deferral_delay.saturating_sub(start_time.elapsed());
+        redraw_due_times(self)?;
+        let pass = Pass::Second { max_delay, is_directory_overdue };
+        Box::pin(self.run_pass(mode, timeout.min(SEARCH_POLL_TIMEOUT), pass)).await.map(Some)
+    }
+
+    /// Returns whether a search has become due since `start_time`. A poll from that time does not count as that search,
+    /// because a message may have been saved after its holders had answered.
+    fn has_new_search(&self, start_time: Instant) -> Result<bool, StoreError> {
+        let now = self.router().now();
+        let searches = self.store().read(|transaction| self.inbox.list_due_searches(transaction, now))?;
+        Ok(searches.iter().any(|&(_, due_time)| due_time >= now - start_time.elapsed()))
+    }
+
+    async fn run_pass(&self, mode: PollMode, timeout: Duration, pass: Pass) -> Result<PollOutcome, StoreError> {
+        let (mut start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
+        let schedule = &VisitSchedule::default();
+        let run_rounds = async {
+            let (mut report, is_narrow) = self.poll_through_gate(mode, limit, schedule).await?;
+            // The search precedes the deferred visits, so that one delay serves both rounds.
+            if mode != PollMode::Routine
+                && pass == Pass::First
+                && report.is_complete
+                && self.has_new_search(start_time)?
+            {
+                redraw_due_times(self)?;
+                start_time = Instant::now();
+                let limit = TimeLimit::new(timeout.min(SEARCH_POLL_TIMEOUT), true);
+                report = report.merge(Box::pin(self.poll_through_gate(mode, limit, schedule)).await?.0);
+            }
+            let (max_delay, visit_timeout) = match mode {
+                _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
+                PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
+                PollMode::Full => (pass.get_max_delay(), timeout),
+                PollMode::Immediate => (Duration::MAX, timeout),
+            };
+            if report.answer_count > 0 {
+                self.inbox.handle_event(ReceiveEvent::ClockCorrected)?;
+            }
+            Ok((report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout, schedule).await?), is_narrow))
+        };
+        let ((report, is_narrow), early_report) =
+            try_join(run_rounds, self.run_early_visits(mode, limit, schedule)).await?;
+        let FetchReport { is_complete, mut is_directory_overdue, answer_count } = report.merge(early_report);
+        if let Pass::Second { is_directory_overdue: was_overdue, .. } = pass {
+            is_directory_overdue = was_overdue;
+        }
+        Ok(PollOutcome { start_time, is_complete, is_narrow, is_directory_overdue, answer_count })
+    }
+
+    /// Asks the relays that are not deferred, unless a concurrent poll does. Also returns whether it may have been
+    /// [narrow](Round::is_narrow).
+    async fn poll_through_gate(
+        &self,
+        mode: PollMode,
+        mut limit: TimeLimit,
+        schedule: &VisitSchedule,
+    ) -> Result<(FetchReport, bool), StoreError> {
+        let is_routine = mode == PollMode::Routine;
+        let permit = match timeout_at(limit.deadline, self.poll_gate.acquire_permit(mode)).await {
+            Ok(Some(permit)) => permit,
+            Ok(None) => return Ok((FetchReport::new_complete(), is_routine)),
+            Err(_elapsed) => return Ok((FetchReport::default(), is_routine)),
+        };
+        let started_at = Instant::now();
+        // A follower stays online and makes each deferred visit at its own time, however rare its polls are.
+        let is_following = self.is_following();
+        let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
+        let (mut report, mut is_narrow) = (FetchReport::default(), false);
+        // A second round follows if the clock or the directory proves to be stale.
+        for needs_synchronization in [!is_routine, true] {
+            let is_synchronized =
+                !needs_synchronization || self.synchronize_router(limit.get_remaining_time() / 2).await;
+            if is_synchronized && !is_routine && self.may_have_unknown_holders(started_at)? {
+                self.update_from_spare_guard(started_at, limit.get_remaining_time() / 4).await?;
+            }
+            limit.record_download_progress(self.router());
+            report.is_complete = is_synchronized || is_routine;
+            report.is_directory_overdue = self.may_have_unknown_holders(started_at)?;
+            let stored_visits = self.list_deferred_visits()?;
+            let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
+            schedule.start_round(&round, stored_visits);
+            report = report.merge(round.fetch_messages(limit).await?);
+            if report.answer_count > 0 {
+                limit.record_progress();
+            } else {
+                Box::pin(limit.wait_for_download(self.router())).await;
+            }
+            is_narrow = round.is_narrow();
+            schedule.record_round(&round);
+            if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {
+                // A directory that arrived during the round has added no relay to ask.
+                report.is_directory_overdue &= self.may_have_unknown_holders(started_at)?;
+                break;
+            }
+        }
+        if is_routine && report.answer_count > 0 {
+            report = report.merge(self.run_urgent_visits(|_| is_polling_rarely, limit.get_remaining_time()).await?);
+        }
+        report.is_complete &= is_routine || !self.has_skipped_address()?;
+        // A merged poll knows only the stored deferrals.
+        if report.is_complete
+            && (is_routine || !report.is_directory_overdue)
+            && self.list_unstored_visits(schedule)?.is_empty()
+        {
+            permit.record_completion();
+        }
+        Ok((report, is_narrow))
+    }
+
+    /// Returns whether an address that was never fully polled has expired by the clock, but is retained by the
+    /// certified time. The clock may then be ahead, although the guards agree with it.
+    fn has_skipped_address(&self) -> Result<bool, StoreError> {
+        let calendar = self.parameters().calendar;
+        let oldest_epoch = calendar.get_oldest_retained_epoch(self.router().now());
+        let certified_time = self.router().get_directory().timestamp() + calendar.grace();
+        self.store().read(|transaction| {
+            for mailbox in self.inbox.list_mailboxes(transaction)? {
+                for address in
+                    list_addresses(&mailbox, calendar, certified_time).filter(|address| address.epoch < oldest_epoch)
+                {
+                    let progress = PROGRESS.get(transaction, &address)?.unwrap_or_default();
+                    if !progress.is_closed && progress.last_full_poll < Some(calendar.get_put_cutoff(address.epoch)) {
+                        return Ok(true);
+                    }
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    /// Returns whether the directory was overdue at `started_at`, and a current one could list holders that no poll
+    /// asks. The client cannot distinguish a partition from an outage of the validators.
+    pub(super) fn may_have_unknown_holders(&self, started_at: Instant) -> Result<bool, StoreError> {
+        Ok(self.was_directory_overdue(started_at)
+            && load_plans(self, Purpose::Poll(PollMode::Full), |_| true)?.iter().any(Plan::may_have_unknown_holders))
+    }
+
+    pub(super) fn was_directory_overdue(&self, started_at: Instant) -> bool {
+        let due_time = self.router().get_directory().timestamp() + get_max_directory_age(self.parameters());
+        self.router().now() - started_at.elapsed() > due_time
+    }
+
+    /// Returns when the oldest message expires that the polls so far may have missed.
+    pub fn compute_retry_deadline(&self) -> Result<Timestamp, StoreError> {
+        let plans = load_plans(self, Purpose::Poll(PollMode::Routine), |_| true)?.into_iter();
+        let epochs = plans.filter(Plan::may_have_unseen_messages).map(|plan| plan.address.epoch);
+        Ok(self.parameters().calendar.get_expiry(epochs.fold(self.router().get_current_epoch(), Epoch::min)))
+    }
+
+    /// Returns the envelopes of which fewer than k fragments have arrived.
+    pub fn list_pending_envelopes(&self, transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
+        envelopes::list_pending_envelopes(transaction, self.parameters().coding)
+    }
+}

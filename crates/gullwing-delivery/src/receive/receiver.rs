@@ -1,0 +1,114 @@
+//! What the polls and subscriptions of one client share.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_routing::Router;
+use gullwing_runtime::clock::Clock;
+use gullwing_runtime::store::{Store, StoreError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::address::AddressId;
+use super::key_cache::KeyCache;
+use super::listings::Listings;
+use super::poll_gate::PollGate;
+use crate::inbox::{Inbox, Mailbox, MailboxId};
+
+/// The state that outlasts a poll. A client has one.
+pub struct ReceiveState {
+    router: Router,
+    store: Arc<dyn Store>,
+    clock: Arc<dyn Clock>,
+    /// Has one more reference for each follower.
+    followers: Arc<()>,
+    pub(super) poll_gate: PollGate,
+    pub(super) key_cache: KeyCache,
+    /// When a round last asked other guards for a newer directory.
+    pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
+    pub(super) listings: Listings,
+    /// Each has a receiver for every deferred visit that is running for its address.
+    pub(super) running_visits: Mutex<BTreeMap<AddressId, watch::Sender<()>>>,
+}
+
+impl ReceiveState {
+    /// Creates the state of a client with `router`, `store` and the device's `clock`.
+    pub fn new(router: Router, store: Arc<dyn Store>, clock: Arc<dyn Clock>) -> Self {
+        Self {
+            router,
+            store,
+            clock,
+            followers: Arc::default(),
+            poll_gate: PollGate::default(),
+            key_cache: KeyCache::default(),
+            directories_compared_at: Mutex::default(),
+            listings: Listings::default(),
+            running_visits: Mutex::default(),
+        }
+    }
+
+    /// Marks the client as staying online until the result is dropped.
+    pub fn register_follower(&self) -> Arc<()> {
+        Arc::clone(&self.followers)
+    }
+
+    /// Returns whether a result of [`Self::register_follower`] exists.
+    pub fn is_following(&self) -> bool {
+        Arc::strong_count(&self.followers) > 1
+    }
+
+    /// Returns the oldest epoch that is retained by the clock or by the certified time.
+    pub fn get_oldest_certified_epoch(&self) -> Epoch {
+        let time = self.router().now().min(self.router().get_directory().timestamp());
+        self.parameters().calendar.get_oldest_retained_epoch(time)
+    }
+
+    pub(super) fn router(&self) -> &Router {
+        &self.router
+    }
+
+    pub(super) fn store(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    /// Returns the device's clock, which is not corrected.
+    pub(super) fn clock(&self) -> &dyn Clock {
+        &*self.clock
+    }
+
+    pub(super) fn parameters(&self) -> &Parameters {
+        &self.router.genesis().parameters
+    }
+}
+
+/// Fetches envelopes into an [`Inbox`]. Any number can share one [`ReceiveState`].
+pub struct Receiver<'a> {
+    state: &'a ReceiveState,
+    pub(super) inbox: &'a dyn Inbox,
+}
+
+impl<'a> Receiver<'a> {
+    /// Creates a receiver for the mailboxes of `inbox`.
+    pub fn new(state: &'a ReceiveState, inbox: &'a dyn Inbox) -> Self {
+        Self { state, inbox }
+    }
+
+    pub(super) fn list_mailboxes(&self) -> Result<Vec<Mailbox>, StoreError> {
+        self.store().read(|transaction| self.inbox.list_mailboxes(transaction))
+    }
+
+    pub(super) fn find_mailbox(&self, id: MailboxId) -> Result<Option<Mailbox>, StoreError> {
+        Ok(self.list_mailboxes()?.into_iter().find(|mailbox| mailbox.id == id))
+    }
+}
+
+impl Deref for Receiver<'_> {
+    type Target = ReceiveState;
+
+    fn deref(&self) -> &ReceiveState {
+        self.state
+    }
+}

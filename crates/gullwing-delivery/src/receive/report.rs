@@ -1,0 +1,56 @@
+//! The argument and the result of a poll.
+
+use tokio::time::Instant;
+
+/// How many relays a poll asks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PollMode {
+    /// As few as reveal a saved message, in one cell per address. The poll widens by itself when it finds a
+    /// fragment, after a long gap, and a few times per epoch. It leaves the deferred relays that are not due within
+    /// its timeout to a later poll, which `draw_poll_delay` schedules.
+    Routine,
+    /// Every relay that may hold a fragment, after updating the clock and the directory. It waits for the deferred
+    /// relays, which can take 10 minutes, and reports that with a `Waiting` event.
+    Full,
+    /// As `Full`, but nothing is deferred. A relay that has two roles can then link the addresses to each other or to
+    /// the device. It is for a device that is about to lose its connection for days.
+    Immediate,
+}
+
+/// The result of [`super::Receiver::poll`].
+#[derive(Debug, Clone, Copy)]
+pub struct PollOutcome {
+    /// The start of its last round of all addresses.
+    pub start_time: Instant,
+    /// Whether enough of the relays that it had to ask have answered.
+    pub is_complete: bool,
+    /// Whether it has relied on hints for an address, or omitted one that accepts puts.
+    pub is_narrow: bool,
+    /// Whether it used an overdue directory, so that an envelope may be at relays that it did not ask.
+    pub is_directory_overdue: bool,
+    /// How many relays answered at all.
+    pub answer_count: usize,
+}
+
+/// The part of a [`PollOutcome`] that one visit or round determines.
+#[derive(Default)]
+pub(super) struct FetchReport {
+    pub is_complete: bool,
+    pub is_directory_overdue: bool,
+    pub answer_count: usize,
+}
+
+impl FetchReport {
+    /// Returns the result of a poll that had nothing to ask.
+    pub(super) fn new_complete() -> Self {
+        Self { is_complete: true, ..Self::default() }
+    }
+
+    /// Adds the result of another part of the same poll.
+    pub(super) fn merge(mut self, other: Self) -> Self {
+        self.is_complete &= other.is_complete;
+        self.is_directory_overdue |= other.is_directory_overdue;
+        self.answer_count += other.answer_count;
+        self
+    }
+}

@@ -1,0 +1,549 @@
+//! One visit to one address, on that address's circuit.
+
+mod acknowledgement_queue;
+mod commit;
+mod compact;
+mod cursor;
+mod deferred_work;
+mod listing;
+mod paging;
+mod selection;
+mod source;
+mod stored_progress;
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::cover::CoverFragment;
+use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::request::{Response, ServedFragment};
+use gullwing_protocol::time::{Phase, Timestamp};
+use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, Overlap, Priority, RoutingError};
+use gullwing_runtime::store::StoreError;
+use gullwing_transport::cell::Destination;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use self::acknowledgement_queue::AcknowledgementQueue;
+use self::paging::{PAGING_WINDOW, Pager};
+use self::source::{Source, SourceState, list_sources};
+use super::assembler::{Assembler, Assembly, Rejection};
+use super::cover;
+use super::departures::{Departures, has_just_returned};
+use super::epoch_order::EpochOrder;
+use super::listings::count_new_relays;
+use super::plan::{Plan, Scope};
+use super::poll_gate::MAX_SERIAL_WAIT;
+use super::receiver::Receiver;
+use super::report::FetchReport;
+use super::time_limit::TimeLimit;
+use super::withheld_parts::LISTING_CURSORS;
+use crate::inbox::EnvelopeSink;
+
+/// How long the other pushes of an envelope may take before more relays are asked. It covers a sender's hedge.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The time without a new envelope after which the search that a push started ends.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The time without a response after which a visit leaves its acknowledgements to a poll that it blocks.
+const ACKNOWLEDGEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The most events that share one transaction.
+const MAX_BATCH_LENGTH: usize = 256;
+
+pub(crate) struct Visit<'a> {
+    receiver: &'a Receiver<'a>,
+    pub plan: Plan,
+    opened_at: Instant,
+    /// The repair time from which the departures of `plan` are.
+    planned_repair_time: Option<Timestamp>,
+    exchange: Exchange,
+    sources: Vec<Source>,
+    pager: Pager,
+    order: EpochOrder,
+    /// The stored cursor, or the start of the mailbox.
+    cursor: TokenPrefix,
+    /// The withheld parts that the current listing has contained.
+    withheld_prefixes: BTreeSet<TokenPrefix>,
+    /// Present while a backlog is being fetched or acknowledged.
+    backlog_registration: Option<Arc<()>>,
+    /// The relays that have served a fragment or saved an acknowledgement since the last progress. Any k count as
+    /// progress, so that a slow link causes no timeout, and fewer cannot prolong the visit.
+    active_relays: BTreeSet<Destination>,
+    assembler: Assembler,
+    acknowledgements: AcknowledgementQueue,
+    sink: Box<dyn EnvelopeSink + 'a>,
+    /// Present while it has a [`Listing`](super::listings::Listing).
+    listing_end_time: Option<Timestamp>,
+    /// Whether it has received a push after its fetch.
+    is_receiving_pushes: bool,
+    /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
+    renewal_time: Option<Instant>,
+    /// Whether the directory lacked a middle.
+    needs_newer_directory: bool,
+    /// When a relay last responded to any request.
+    last_response_at: Option<Instant>,
+    /// Whether any request has failed or been late.
+    has_failure: bool,
+    /// Whether a first choice has reported that other relays may have fragments.
+    has_new_hint: bool,
+    /// Whether there were more pending envelopes than can be stored.
+    has_unreported_envelopes: bool,
+}
+
+impl<'a> Visit<'a> {
+    /// Selects the circuit, through `forwarding_phase` or the default one, and sends nothing yet.
+    pub(crate) fn open(receiver: &'a Receiver<'a>, plan: Plan, forwarding_phase: Option<Phase>) -> Self {
+        let circuit_key = CircuitKey::Mailbox {
+            epoch: plan.address.epoch,
+            direction: Direction::Receive,
+            address: plan.key.address(),
+        };
+        let priority = if plan.is_explicit || plan.is_near_expiry() {
+            Priority::Foreground
+        } else {
+            plan.progress.starvation.get_priority(plan.now)
+        };
+        let mut exchange = match forwarding_phase {
+            Some(phase) => receiver.router().open_exchange_in_phase(circuit_key, phase),
+            None => receiver.router().open_exchange(circuit_key),
+        };
+        exchange.set_priority(priority);
+        Self {
+            receiver,
+            sink: receiver.inbox.open_sink(plan.address.mailbox_id),
+            renewal_time: plan.push_duration.map(|duration| Instant::now() + duration + 5 * PUSH_TIMEOUT),
+            planned_repair_time: plan.progress.repair_time,
+            plan,
+            opened_at: Instant::now(),
+            exchange,
+            sources: Vec::new(),
+            pager: Pager::default(),
+            order: EpochOrder::default(),
+            cursor: TokenPrefix::MIN,
+            withheld_prefixes: BTreeSet::new(),
+            backlog_registration: None,
+            active_relays: BTreeSet::new(),
+            assembler: Assembler::default(),
+            acknowledgements: AcknowledgementQueue::default(),
+            listing_end_time: None,
+            is_receiving_pushes: false,
+            needs_newer_directory: false,
+            last_response_at: None,
+            has_failure: false,
+            has_new_hint: false,
+            has_unreported_envelopes: false,
+        }
+    }
+
+    /// Returns the other role in which the operator of `relay` has just met this client, or is about to.
+    pub(crate) fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
+        self.exchange.get_overlap(relay)
+    }
+
+    /// Fetches, commits and acknowledges what the relays hold now.
+    pub(super) async fn fetch_messages(
+        &mut self,
+        limit: TimeLimit,
+        order: EpochOrder,
+    ) -> Result<FetchReport, StoreError> {
+        self.order = order;
+        self.sink.start_listing();
+        self.load_pending_fragments();
+        let cursor = self.receiver.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
+        self.cursor = cursor.unwrap_or(TokenPrefix::MIN);
+        self.sources = list_sources(&self.exchange, &self.plan, self.cursor);
+        self.assign_cover()?;
+        let entries = mem::take(&mut self.plan.acknowledgements);
+        self.queue_stored_acknowledgements(entries);
+        self.run_until_idle(limit).await?;
+        let is_complete = self.is_complete() && !self.has_departed_holders();
+        let answer_count = self.count_sources(|source| source.has_responded);
+        Ok(FetchReport { is_complete, answer_count, ..FetchReport::default() })
+    }
+
+    /// Returns whether a visit with the current directory and progress may find more than this one did.
+    pub(crate) fn is_stale(&self) -> bool {
+        let placement = self.receiver.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
+        let unknown_count = count_new_relays(&self.plan.placement, &placement);
+        // A saved message is still seen if the poll overlooked no more relays than may be lost.
+        let coding = self.plan.coding();
+        let tolerated_count = if self.has_enough_responses() && self.plan.progress.pending.is_empty() {
+            coding.fragment_count - coding.required_count
+        } else {
+            0
+        };
+        // A visit without a relay to ask has met no guard, and so has not heard of a newer directory.
+        self.sources.is_empty()
+            || self.needs_newer_directory
+            || (self.plan.progress.repair_time.is_some() && !self.plan.departures.may_hide_messages)
+            || self.has_unknown_key()
+            || unknown_count > tolerated_count.into()
+    }
+
+    pub(super) fn has_response(&self) -> bool {
+        self.last_response_at.is_some()
+    }
+
+    /// Returns whether the directory lacks the issuer key of a served fragment.
+    pub(super) fn has_unknown_key(&self) -> bool {
+        self.sources.iter().any(|source| source.has_unknown_key)
+    }
+
+    /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
+    /// stays incomplete, since both call for a new fetch.
+    pub(crate) async fn receive_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
+        let (pending_count, mut end) = (self.plan.progress.pending.len(), pin!(end));
+        while self.plan.is_subscription() && self.plan.progress.pending.len() <= pending_count {
+            let event = tokio::select! {
+                biased;
+                () = &mut end => None,
+                event = self.exchange.wait_for_push() => event,
+            };
+            let Some(event) = event else { break };
+            self.is_receiving_pushes = true;
+            self.acknowledgements.start_batching();
+            self.handle_event(event);
+            Box::pin(self.run_until_idle(TimeLimit::new(SEARCH_TIMEOUT, true))).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
+        let mut saved_deferral = None;
+        let mut deferral_time =
+            self.plan.deferral.as_ref().map(|deferral| Instant::now() + deferral.get_remaining_delay(self.receiver));
+        loop {
+            self.verify_compact_fragments().await?;
+            let is_commit_delayed =
+                self.order.has_older_listing() && self.assembler.iter().any(|assembly| assembly.is_modified);
+            if is_commit_delayed
+                || self.commit_changes()?
+                || self.active_relays.len() >= self.plan.coding().required_count.into()
+            {
+                self.active_relays.clear();
+                limit.record_progress();
+            }
+            self.enforce_capacity();
+            let (now, deadline) = (Instant::now(), limit.deadline);
+            self.submit_requests(now, deadline);
+            self.update_listing();
+            if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
+                self.sink.end_listing();
+            }
+            if !is_commit_delayed && !self.is_awaiting_envelopes() && !self.is_resuming() {
+                self.order.end_listing();
+            }
+            let next_search =
+                self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
+            let is_renewal_due =
+                self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
+            let is_idle = !is_commit_delayed
+                && next_search.is_none()
+                && self.acknowledgements.is_empty()
+                && !self.is_awaiting_pages();
+            if is_idle && self.restart_resumed_listing() {
+                continue;
+            }
+            let stall_time = self.get_stall_time().filter(|_| next_search.is_none() && !is_commit_delayed);
+            let is_blocking = stall_time.is_some_and(|time| time <= now) && self.receiver.poll_gate.has_blocked_poll();
+            if now >= deadline || is_renewal_due || is_idle || is_blocking {
+                break;
+            }
+            let batch_time = self.acknowledgements.get_batch_time(now);
+            let gate_check_time = stall_time.map(|time| time.max(now + MAX_SERIAL_WAIT));
+            // The deferred visit must not wait for the late relays of this one.
+            if !is_commit_delayed
+                && !self.sources.iter().any(Source::is_responsive)
+                && deferral_time.take_if(|time| *time <= now).is_some()
+            {
+                self.save_deferral()?;
+                saved_deferral = self.plan.deferral.clone().filter(|deferral| !deferral.withholds_acknowledgements);
+            }
+            let deferral_time = deferral_time.filter(|time| *time > now);
+            let timers =
+                [deferral_time, next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
+            let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
+            let older_listings = is_commit_delayed.then(|| self.order.wait_for_older_listings());
+            let event = async {
+                let Some(older_listings) = older_listings else { return Some(self.wait_for_event().await) };
+                tokio::select! {
+                    biased;
+                    _ = older_listings => None,
+                    Some(event) = self.wait_for_event() => Some(Some(event)),
+                }
+            };
+            let Some(result) = timeout_at(wake_time, event).await.transpose() else { continue };
+            match result {
+                Ok(Some(event)) => self.handle_event(event),
+                Ok(None) if batch_time.is_some() && !self.plan.is_subscription() => sleep_until(wake_time).await,
+                Ok(None) => break,
+                Err(_elapsed) => {}
+            }
+            for _ in 1..MAX_BATCH_LENGTH {
+                let Some(Some(event)) = self.wait_for_event().now_or_never() else { break };
+                self.handle_event(event);
+            }
+        }
+        self.acknowledgements.abandon_requests();
+        self.commit_changes()?;
+        self.abandon_unverified_envelopes();
+        self.restart_resumed_listing();
+        self.update_listing();
+        if self.listing_end_time.is_none() && !self.has_enough_responses() {
+            // An envelope may have been saved during an outage since the last listing.
+            self.receiver.listings.remove_listing(self.plan.address, self.opened_at);
+        }
+        self.sink.end_listing();
+        self.order.end_listing();
+        self.backlog_registration = None;
+        if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
+            self.save_deferral()?;
+        }
+        self.save_progress()
+    }
+
+    async fn wait_for_event(&mut self) -> Option<Event> {
+        if self.plan.is_subscription() { self.exchange.wait_for_push().await } else { self.exchange.next_event().await }
+    }
+
+    fn handle_event(&mut self, Event { request_id, destination, kind }: Event) {
+        if matches!(kind, EventKind::Completed(_)) {
+            self.last_response_at = Some(Instant::now());
+        }
+        if matches!(kind, EventKind::Fragment(_) | EventKind::Completed(Response::Saved)) {
+            self.active_relays.insert(destination);
+        }
+        self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
+        self.needs_newer_directory |= matches!(kind, EventKind::Failed(RoutingError::NoMiddle));
+        if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
+            // A request to a substitute would dial the same guards again.
+            let unqueried_sources = self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried);
+            unqueried_sources.for_each(|source| source.state = SourceState::Failed);
+        }
+        match (destination, kind) {
+            (Destination::Relay(relay), EventKind::Fragment(fragment)) => match fragment {
+                ServedFragment::Compact(fragment) => self.handle_compact_fragment(relay, fragment),
+                ServedFragment::Full(fragment) => self.handle_fragment(relay, *fragment),
+                ServedFragment::Cover(fragment) => self.handle_cover_fragment(relay, &fragment),
+            },
+            (_, kind) => {
+                for source in self.sources.iter_mut().filter(|source| Destination::Relay(source.relay) == destination) {
+                    source.handle_event(&mut self.exchange, request_id, &kind);
+                }
+                self.acknowledgements.handle_event(&mut self.exchange, &self.plan, request_id, &kind);
+            }
+        }
+    }
+
+    fn handle_fragment(&mut self, relay: RelayIndex, fragment: Fragment) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) else { return };
+        let search_start = get_search_start(&self.plan, source, fragment.manifest.public.token.compute_id().into());
+        let result =
+            self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
+        source.record_fragment(result.ok().map(Into::into));
+        source.has_unknown_key |= result == Err(Rejection::UnknownIssuerKey);
+    }
+
+    fn assign_cover(&mut self) -> Result<(), StoreError> {
+        let cover = cover::plan_cover(self.receiver, &self.plan)?;
+        // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
+        let mut holders = self.sources.iter().filter(|source| source.is_first_choice);
+        if holders.all(|source| !source.is_deferred() && self.get_overlap(source.relay).is_none()) {
+            self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
+        }
+        Ok(())
+    }
+
+    fn handle_cover_fragment(&mut self, relay: RelayIndex, fragment: &CoverFragment) {
+        if let Some(source) =
+            self.sources.iter().find(|source| source.relay == relay && source.cover.includes(fragment))
+        {
+            let id = cover::compute_envelope_id(&self.plan, fragment);
+            self.assembler.add_cover_fragment(relay, id, get_search_start(&self.plan, source, TokenPrefix::MIN));
+        }
+    }
+
+    /// A relay that lacks a real envelope pads its page where the holders do not. That fragment starts no search.
+    fn discard_incomplete_cover(&mut self, now: Instant) {
+        self.assembler.discard_cover(|assembly| {
+            let cover_sources = self.sources.iter().take(self.plan.coding().fragment_count.into());
+            let expected_count = cover_sources
+                .filter(|source| !source.has_responded && !assembly.relays.contains(&source.relay))
+                .count();
+            assembly.search_start <= Some(now)
+                && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
+        });
+    }
+
+    /// Keeps the envelopes that the running listings can still complete in preference to the others.
+    fn enforce_capacity(&mut self) {
+        let required_count = usize::from(self.plan.coding().required_count);
+        self.assembler.enforce_capacity(|assembly| {
+            let sources = self.sources.iter().filter(|source| source.may_serve(assembly));
+            [sources.clone().count(), sources.filter(|source| source.is_responsive()).count()]
+                .map(|expected_count| required_count.min(assembly.count_indexes() + expected_count))
+        });
+    }
+
+    fn submit_requests(&mut self, now: Instant, deadline: Instant) {
+        self.discard_incomplete_cover(now);
+        self.select_sources(now);
+        self.request_missing_manifests(now, deadline);
+        let fragment_count = usize::from(self.plan.coding().fragment_count);
+        let assemblies = self.assembler.take_finished_assemblies(|assembly| {
+            let is_expected = self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
+            assembly.count_indexes() == fragment_count
+                || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
+        });
+        self.acknowledge_assemblies(assemblies);
+        let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
+        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, is_paging, now);
+        let has_backlog =
+            is_paging || (self.backlog_registration.is_some() && self.acknowledgements.has_unsent_entries());
+        self.backlog_registration = has_backlog.then(|| self.receiver.poll_gate.register_backlog());
+        self.request_next_pages();
+    }
+
+    fn request_next_pages(&mut self) {
+        let is_full = self.order.has_older_listing() && self.assembler.iter().nth(PAGING_WINDOW).is_some();
+        if is_full || self.acknowledgements.is_full() {
+            return;
+        }
+        // An unopened envelope counts only for its holders, so invented ones pause no other relay.
+        let has_memory = |source: &Source| {
+            let is_counted = |assembly: &&Assembly| assembly.is_opened() || assembly.relays.contains(&source.relay);
+            self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW
+        };
+        let required_count = self.plan.coding().required_count.into();
+        for (source_index, range_index) in self.pager.list_due_pages(&mut self.sources, required_count, has_memory) {
+            self.sources[source_index].request_page(&mut self.exchange, &self.plan, range_index);
+        }
+    }
+
+    /// Returns from when a poll counts as stalled, if only acknowledgements are outstanding. Those to holders that have
+    /// just failed are repeated until the timeout.
+    fn get_stall_time(&self) -> Option<Instant> {
+        let is_acknowledging = !self.plan.is_subscription() && !self.is_awaiting_pages();
+        is_acknowledging.then(|| self.last_response_at.unwrap_or(self.opened_at) + ACKNOWLEDGEMENT_STALL_TIMEOUT)
+    }
+
+    /// Returns whether a listing is unfinished. Late relays are awaited only if their responses could change the result.
+    fn is_awaiting_pages(&self) -> bool {
+        if self.sources.iter().any(Source::is_responsive) {
+            return true;
+        }
+        let required_count = usize::from(self.plan.coding().required_count);
+        match self.count_sources(Source::is_late) {
+            0 => false,
+            late_count => {
+                let can_become_complete =
+                    !(self.sources.iter().any(|source| source.is_postponed) && self.has_departed_holders());
+                late_count >= required_count
+                    || (can_become_complete && (!self.has_enough_responses() || self.may_have_hidden_messages()))
+                    || self.can_late_sources_complete_envelope()
+            }
+        }
+    }
+
+    fn can_late_sources_complete_envelope(&self) -> bool {
+        self.assembler.iter().filter(|assembly| assembly.search_start.is_some()).any(|assembly| {
+            let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
+            assembly.count_indexes() + late_count >= self.plan.coding().required_count.into()
+        })
+    }
+
+    /// Returns whether the awaited pages may open an envelope, and not only decide whether the poll is complete. An
+    /// inactive member that is late has most likely left, and counts only for an envelope that was seen.
+    fn is_awaiting_envelopes(&self) -> bool {
+        let possible_holder_count = self.count_sources(|source| {
+            let is_unqueried = source.state == SourceState::Unqueried && !source.is_postponed;
+            source.is_candidate && (source.is_late() || is_unqueried)
+        });
+        self.is_awaiting_pages()
+            && (self.sources.iter().any(Source::is_responsive)
+                || possible_holder_count >= self.plan.coding().required_count.into()
+                || self.can_late_sources_complete_envelope())
+    }
+
+    /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.
+    fn has_enough_responses(&self) -> bool {
+        match self.plan.scope {
+            Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= self.limit_top_count(relay_count),
+            Scope::All => self.count_unlisted_candidates() < self.plan.coding().required_count.into(),
+        }
+    }
+
+    /// Returns whether every envelope that enough relays have listed is also delivered and erased, or reported as pending.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.has_enough_responses()
+            && !self.assembler.has_overflowed()
+            && !self.has_unreported_envelopes
+            && !self.acknowledgements.has_unerased_envelope(&self.plan)
+    }
+
+    /// Examines the inactive members that have not listed their fragments.
+    fn find_departures(&self) -> Departures {
+        self.find_departures_except(Source::is_finished)
+    }
+
+    fn find_departures_except(&self, predicate: impl Fn(&Source) -> bool) -> Departures {
+        let sources = self.sources.iter().filter(|source| !source.is_candidate && predicate(source));
+        let directory = &self.plan.directory;
+        let silent_sources = self.sources.iter().filter(|source| {
+            !(source.state == SourceState::Unqueried || source.is_deferred() || source.is_finished())
+                && directory.get_relay(source.relay).is_some_and(|entry| has_just_returned(directory, entry))
+        });
+        let repair_time = self.find_repair_time();
+        if sources.clone().chain(silent_sources.clone()).next().is_none()
+            && self.planned_repair_time.is_none()
+            && repair_time.is_none_or(|time| Some(time) >= self.plan.departures.last_time)
+        {
+            return self.plan.departures;
+        }
+        self.plan.find_departures(
+            |relay| sources.clone().any(|source| source.relay == relay),
+            |relay| silent_sources.clone().any(|source| source.relay == relay),
+            repair_time,
+        )
+    }
+
+    /// Returns the greatest repair time that two operators have reported, or that of the only one.
+    fn find_repair_time(&self) -> Option<Timestamp> {
+        self.plan.departures.last_time?;
+        let get_operator = |source: &Source| self.plan.directory.get_relay(source.relay).map(|entry| entry.operator);
+        let (calendar, epoch) = (self.plan.directory.parameters().calendar, self.plan.address.epoch);
+        let reports = self
+            .sources
+            .iter()
+            .filter_map(|source| Some((source.group_status?.get_repair_time(calendar, epoch), get_operator(source))));
+        let Some((greatest_time, operator)) = reports.clone().max() else { return self.planned_repair_time };
+        reports.filter(|report| report.1 != operator).map(|(time, _)| time).max().or(Some(greatest_time))
+    }
+
+    /// Returns whether inactive members may hide a message, whatever the deferred ones answer.
+    pub(super) fn has_departed_holders(&self) -> bool {
+        self.find_departures_except(|source| source.is_finished() || source.is_deferred()).may_hide_messages
+    }
+
+    fn count_unlisted_candidates(&self) -> usize {
+        self.find_departures().recent_count
+            + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
+    }
+
+    fn count_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
+        self.sources.iter().filter(|source| predicate(source)).count()
+    }
+}
+
+/// Returns when to ask further relays for the envelope with `prefix`, of which `source` has just sent a fragment.
+fn get_search_start(plan: &Plan, source: &Source, prefix: TokenPrefix) -> Instant {
+    let is_push = plan.is_subscription() && source.find_range(prefix).is_none();
+    Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO }
+}

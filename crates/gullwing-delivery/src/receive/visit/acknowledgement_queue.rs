@@ -1,0 +1,273 @@
+//! The transmission of stored tombstones and receipts.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use gullwing_protocol::cover::Padding;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
+use gullwing_routing::{EventKind, Exchange, Priority, RequestId, RoutingError};
+use gullwing_runtime::backoff::Backoff;
+use gullwing_runtime::store::{StoreError, Transaction};
+use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
+use tokio::time::Instant;
+
+use super::source::submit_authorized_request;
+use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use crate::receive::plan::Plan;
+
+/// The most acknowledgements that await a response on one circuit.
+const MAX_IN_FLIGHT_COUNT: usize = 2560;
+/// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of
+/// the link's window.
+const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
+/// With this many unsent acknowledgements, of about 900 bytes each, fetching pauses.
+const MAX_WAITING_COUNT: usize = 25_000;
+
+/// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
+const BATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The delays before a visit repeats acknowledgements whose requests have failed.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
+
+impl Acknowledgement {
+    /// Returns the stored tombstone, or replaces one of version 1, whose target is only a token.
+    fn build_tombstone(&self, plan: &Plan) -> Tombstone {
+        let target = TombstoneTarget::new(self.tombstone.target.token_prefix(), self.envelope_id);
+        if self.tombstone.target == target { self.tombstone.clone() } else { plan.key.sign_tombstone(target) }
+    }
+
+    /// Returns `None` if the relay has left the directory.
+    fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: RequestForm) -> Option<RequestId> {
+        if self.is_cover() {
+            let build_request = |authorization| Request::AcknowledgeCover(authorization, Padding::default());
+            return match form {
+                RequestForm::Compact => {
+                    Some(exchange.submit(Destination::Relay(self.relay), move |_| build_request(None)))
+                }
+                _ => submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| {
+                    build_request(Some(authorization))
+                }),
+            };
+        }
+        let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
+            RequestForm::Batch | RequestForm::Compact => {
+                Some(Request::AcknowledgeCompact(self.build_tombstone(plan), record.receipt.clone().into()))
+            }
+            RequestForm::WithAuthorization => None,
+            RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
+        });
+        if let Some(request) = request_without_authorization {
+            return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
+        }
+        let tombstone = self.build_tombstone(plan);
+        let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
+        submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| Request::Acknowledge {
+            authorization,
+            tombstone: tombstone.clone(),
+            receipt: receipt.clone(),
+        })
+    }
+}
+
+/// Sends stored acknowledgements during one visit.
+#[derive(Default)]
+pub(crate) struct AcknowledgementQueue {
+    waiting: VecDeque<(Acknowledgement, RequestForm)>,
+    /// By request, and index within it.
+    in_flight: BTreeMap<(RequestId, usize), (Acknowledgement, RequestForm)>,
+    /// Whether the entries belong to a listing of more than one page.
+    has_backlog: bool,
+    /// Absent until [`Self::start_batching`] or a retry.
+    next_batch_at: Option<Instant>,
+    retry_count: u32,
+    completed: Vec<Acknowledgement>,
+    failed: Vec<Acknowledgement>,
+    /// The keys of the entries that are not known to be completed, except those of cover.
+    unconfirmed_keys: BTreeSet<(EnvelopeId, RelayIndex)>,
+}
+
+/// The requests that can carry an acknowledgement. Each adds what a relay that refused the previous one lacks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestForm {
+    /// Part of a [`Request::AcknowledgeBatch`] in a backlog, and otherwise like `Compact`.
+    Batch,
+    Compact,
+    WithAuthorization,
+    WithManifest,
+}
+
+impl AcknowledgementQueue {
+    pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
+        self.unconfirmed_keys.extend(entries.iter().filter(|entry| !entry.is_cover()).map(Acknowledgement::key));
+        self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Batch)));
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Returns whether k active holders of one envelope have not confirmed its tombstone, and can still rebuild it.
+    pub(crate) fn has_unerased_envelope(&self, plan: &Plan) -> bool {
+        let keys = self.unconfirmed_keys.iter().filter(|(_, relay)| plan.directory.is_relay_active(*relay));
+        keys.map(|(id, _)| id).dedup_with_count().any(|(count, _)| count >= plan.coding().required_count.into())
+    }
+
+    /// Returns whether fetching should pause until more acknowledgements are sent.
+    pub(crate) fn is_full(&self) -> bool {
+        self.waiting.len() >= MAX_WAITING_COUNT
+    }
+
+    pub(crate) fn has_unsent_entries(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Separates later submissions by [`BATCH_INTERVAL`], unless the queue is full.
+    pub(crate) fn start_batching(&mut self) {
+        self.next_batch_at.get_or_insert_with(Instant::now);
+    }
+
+    /// Returns when the acknowledgements that are withheld at `now` are due, if there are any.
+    pub(crate) fn get_batch_time(&self, now: Instant) -> Option<Instant> {
+        self.next_batch_at.filter(|&time| time > now && !self.waiting.is_empty() && !self.is_full())
+    }
+
+    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan, is_paging: bool, now: Instant) {
+        self.has_backlog = is_paging || (self.has_backlog && !self.is_empty());
+        if self.waiting.is_empty() || self.get_batch_time(now).is_some() {
+            return;
+        }
+        self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
+        let max_count = if is_paging { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        while self.in_flight.len() < max_count
+            && let Some((entry, form)) = self.waiting.pop_front()
+        {
+            if self.has_backlog && form == RequestForm::Batch && entry.receipt.is_some() {
+                let batch = batches.entry(entry.relay).or_default();
+                batch.push(entry);
+                self.submit_batch_if_full(exchange, plan, batch);
+            } else {
+                self.submit_entry(exchange, plan, entry, form);
+            }
+        }
+        let expects_more = is_paging || !self.waiting.is_empty();
+        for entry in batches.into_values().flatten() {
+            match expects_more {
+                true => self.waiting.push_front((entry, RequestForm::Batch)),
+                false => self.submit_entry(exchange, plan, entry, RequestForm::Compact),
+            }
+        }
+    }
+
+    fn submit_entry(&mut self, exchange: &mut Exchange, plan: &Plan, entry: Acknowledgement, form: RequestForm) {
+        let form = form.max(RequestForm::Compact);
+        if let Some(request_id) = entry.submit_request(exchange, plan, form) {
+            self.in_flight.insert((request_id, 0), (entry, form));
+        }
+    }
+
+    /// Empties `batch`, whose entries have one relay, if it fills a request.
+    fn submit_batch_if_full(&mut self, exchange: &mut Exchange, plan: &Plan, batch: &mut Vec<Acknowledgement>) {
+        let Some(entries) = batch.first_chunk() else { return };
+        let request = Request::AcknowledgeBatch(Box::new(entries.each_ref().map(|entry| {
+            let record = entry.receipt.as_ref().expect("a batch has only entries with receipts");
+            (entry.build_tombstone(plan), record.receipt.clone())
+        })));
+        let request_id = exchange.submit(Destination::Relay(batch[0].relay), move |_| request.clone());
+        let entries = batch.drain(..).enumerate();
+        self.in_flight.extend(entries.map(|(index, entry)| ((request_id, index), (entry, RequestForm::Batch))));
+    }
+
+    /// Handles the event of a request, if it is an acknowledgement.
+    pub(crate) fn handle_event(
+        &mut self,
+        exchange: &mut Exchange,
+        plan: &Plan,
+        request_id: RequestId,
+        kind: &EventKind,
+    ) {
+        if matches!(kind, EventKind::Late | EventKind::Fragment(_)) {
+            return;
+        }
+        for index in 0.. {
+            let Some((entry, form)) = self.in_flight.remove(&(request_id, index)) else { return };
+            match kind {
+                // The refusal may concern any one of the batch's entries.
+                EventKind::Completed(Response::Refused(refusal))
+                    if form == RequestForm::Batch
+                        && !matches!(refusal, Refusal::Overloaded | Refusal::UnknownManifest) =>
+                {
+                    self.waiting.push_front((entry, RequestForm::Compact));
+                }
+                EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == RequestForm::Compact => {
+                    self.waiting.push_front((entry, RequestForm::WithAuthorization));
+                }
+                EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt {
+                    Some(_) if form != RequestForm::WithManifest => {
+                        self.waiting.push_front((entry, RequestForm::WithManifest))
+                    }
+                    _ => self.completed.push(entry),
+                },
+                EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => {
+                    self.completed.push(entry)
+                }
+                EventKind::Failed(RoutingError::Overloaded | RoutingError::Timeout | RoutingError::NotForwarded(_)) => {
+                    let envelope_id = entry.envelope_id;
+                    self.failed.push(entry);
+                    self.retry_if_recoverable(exchange, plan, envelope_id);
+                }
+                _ => self.failed.push(entry),
+            }
+        }
+    }
+
+    /// Queues the failed acknowledgements of `envelope_id` again if their holders can still rebuild it. The next poll
+    /// may be hours away, and anti-entropy needs a tombstone at some holder.
+    fn retry_if_recoverable(&mut self, exchange: &mut Exchange, plan: &Plan, envelope_id: EnvelopeId) {
+        let failed_entries = self.failed.iter().filter(|entry| entry.envelope_id == envelope_id);
+        let failed_count = failed_entries.filter(|entry| plan.directory.is_relay_active(entry.relay)).count();
+        if failed_count < plan.coding().required_count.into() {
+            return;
+        }
+        if self.waiting.is_empty() {
+            self.next_batch_at =
+                Some(Instant::now() + RETRY_BACKOFF.with_retry_count(self.retry_count).get_upper_bound());
+            self.retry_count += 1;
+        }
+        let entries = self.failed.extract_if(.., |entry| entry.envelope_id == envelope_id);
+        self.waiting.extend(entries.map(|entry| (entry, RequestForm::Compact)));
+        exchange.set_priority(Priority::Foreground);
+    }
+
+    /// Returns whether enough results have accumulated for a transaction of their own. A result that a crash
+    /// loses only repeats an idempotent request.
+    pub(crate) fn should_save_results(&self) -> bool {
+        let result_count = self.completed.len() + self.failed.len();
+        result_count >= MAX_IN_FLIGHT_COUNT_WHILE_PAGING || (result_count > 0 && self.is_empty())
+    }
+
+    /// Deletes the completed acknowledgements and postpones the failed ones.
+    pub(crate) fn save_results(&mut self, transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
+        for entry in self.completed.drain(..) {
+            self.unconfirmed_keys.remove(&entry.key());
+            ACKNOWLEDGEMENTS.delete(transaction, &entry.key())?;
+        }
+        for mut entry in self.failed.drain(..) {
+            if ACKNOWLEDGEMENTS.contains(transaction, &entry.key())? {
+                entry.retry.record_attempt(now);
+                ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the outstanding acknowledgements to a later visit.
+    pub(crate) fn abandon_requests(&mut self) {
+        self.waiting.clear();
+        self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|(entry, _)| entry));
+    }
+}

@@ -1,0 +1,65 @@
+//! The transaction that stores what a visit has received, and the events that follow it.
+
+use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_runtime::store::{StoreError, Transaction};
+
+use super::Visit;
+use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use crate::receive::assembler::Assembler;
+use crate::receive::envelopes::commit_assembly;
+
+impl Visit<'_> {
+    /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
+    /// Returns whether an envelope was opened.
+    pub(super) fn commit_changes(&mut self) -> Result<bool, StoreError> {
+        if !self.acknowledgements.should_save_results()
+            && !self.assembler.iter().any(|assembly| assembly.is_modified)
+            && self.compute_cursor() == self.cursor
+        {
+            return Ok(false);
+        }
+        let count_opened = |assembler: &Assembler| assembler.iter().filter(|assembly| assembly.is_opened()).count();
+        let (now, opened_count) = (self.receiver.router().now(), count_opened(&self.assembler));
+        let (mut released_ids, mut released_entries) = (Vec::new(), Vec::new());
+        self.receiver.store().write(|transaction| {
+            self.acknowledgements.save_results(transaction, now)?;
+            for assembly in self.assembler.iter_mut().filter(|assembly| assembly.is_modified) {
+                let (sink, is_pushed) = (&mut *self.sink, self.is_receiving_pushes);
+                commit_assembly(self.receiver, sink, transaction, &self.plan, assembly, is_pushed, &mut released_ids)?;
+            }
+            released_entries = self.load_released_acknowledgements(transaction, released_ids)?;
+            self.save_cursor(transaction)
+        })?;
+        self.queue_stored_acknowledgements(released_entries);
+        if self.sink.has_unreported_delivery()
+            && !self.plan.avoids_reply_guards
+            && let Err(error) = self.receiver.router().record_delivery(self.plan.address.epoch)
+        {
+            tracing::warn!(%error, "the time of a delivery was not saved");
+        }
+        self.sink.report_envelopes();
+        Ok(count_opened(&self.assembler) > opened_count)
+    }
+
+    /// Returns the acknowledgements at this address of the parts `ids`, which are no longer withheld. Those of a part
+    /// whose holders are still being searched for are queued when that search ends.
+    fn load_released_acknowledgements(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        ids: Vec<EnvelopeId>,
+    ) -> Result<Vec<Acknowledgement>, StoreError> {
+        let mut entries = Vec::new();
+        for id in ids {
+            let mut relays = self.plan.placement.members.clone();
+            if let Some(assembly) = self.assembler.iter_mut().find(|assembly| assembly.id == id) {
+                assembly.is_withheld = false;
+                relays.retain(|relay| !assembly.relays.contains(relay));
+            }
+            for relay in relays {
+                entries.extend(ACKNOWLEDGEMENTS.get(transaction, &(id, relay))?);
+            }
+        }
+        entries.retain(|entry| entry.address == self.plan.address);
+        Ok(entries)
+    }
+}

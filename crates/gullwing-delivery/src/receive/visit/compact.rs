@@ -1,0 +1,157 @@
+//! The verification of compact fragments, and the fallback to the full form (`journal/compact-fragments.md`).
+//!
+//! A compact fragment either becomes a verified fragment, or is dropped together with its relay's listing. Until then
+//! it only steers the search. The fallback happens once per relay and visit, which bounds the work of any lie.
+
+use std::time::Duration;
+
+use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::envelope::open_compact_fragments;
+use gullwing_protocol::fragment::Manifest;
+use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm};
+use gullwing_runtime::store::StoreError;
+use tokio::time::Instant;
+
+use super::paging::PAGING_WINDOW;
+use super::{Visit, get_search_start};
+use crate::receive::assembler::Assembly;
+use crate::receive::envelopes::MANIFESTS;
+use crate::receive::plan::Plan;
+
+/// With more unverified envelopes in memory, the relay that has served the most falls back to the full form.
+const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
+/// The envelopes that are opened, in about 2 ms, before the link's task gets the thread. A fast link would otherwise
+/// overflow its socket's buffer, and the guard would take the loss for congestion.
+const ENVELOPES_PER_YIELD: usize = 8;
+/// While the first pages arrive with shorter gaps, the link is slow, and a fallback would only queue behind them.
+const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(1);
+
+impl Visit<'_> {
+    pub(super) fn handle_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment) {
+        let source = self.sources.iter_mut().find(|source| source.relay == relay);
+        // The listing in full form includes whatever was pushed before it.
+        let Some(source) = source.filter(|source| source.form == FragmentForm::Compact) else { return };
+        if fragment.has_valid_shape(self.plan.coding()) {
+            source.record_fragment(Some(fragment.token_prefix));
+            if source.arrival_times.len() < FIRST_PAGE_LENGTH.into() {
+                source.arrival_times.push(Instant::now());
+            }
+            let search_start = get_search_start(&self.plan, source, fragment.token_prefix);
+            self.assembler.add_compact_fragment(relay, fragment, search_start);
+        } else {
+            source.record_fragment(None);
+        }
+    }
+
+    /// Verifies the compact fragments whose manifest is known, or can be computed from k of them.
+    pub(super) async fn verify_compact_fragments(&mut self) -> Result<(), StoreError> {
+        let (mut suspect_relays, mut opened_count) = (Vec::new(), 0);
+        for assembly in self.assembler.take_modified_unverified() {
+            if let Some(manifest) = self.find_manifest(assembly.token_id.into())? {
+                suspect_relays.extend(self.attach_manifest(assembly, &manifest));
+            } else if assembly.count_indexes() < self.plan.coding().required_count.into() {
+                self.assembler.restore_unverified(assembly);
+            } else if assembly.relays.iter().any(|relay| !suspect_relays.contains(relay)) {
+                suspect_relays.extend(self.open_compact_assembly(assembly));
+                opened_count += 1;
+                if opened_count % ENVELOPES_PER_YIELD == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+        self.restart_sources(suspect_relays);
+        while let Some(relay) = self.find_flooding_relay() {
+            self.restart_sources(vec![relay]);
+        }
+        Ok(())
+    }
+
+    fn find_manifest(&self, prefix: TokenPrefix) -> Result<Option<Manifest>, StoreError> {
+        match self.assembler.find_manifest(prefix) {
+            Some(manifest) => Ok(Some(manifest.clone())),
+            None => self.receiver.store().read(|transaction| MANIFESTS.get(transaction, &(self.plan.address, prefix))),
+        }
+    }
+
+    /// Computes the manifest of `assembly`, and continues like [`Self::attach_manifest`].
+    fn open_compact_assembly(&mut self, assembly: Assembly) -> Vec<RelayIndex> {
+        let Plan { key, group, secrets, .. } = &self.plan;
+        let (fragments, coding) = (&assembly.compact_fragments, self.plan.coding());
+        let Some(envelope) =
+            open_compact_fragments(fragments, coding, key, *group, &secrets.secret, &secrets.key_chain)
+        else {
+            return assembly.relays;
+        };
+        let suspect_relays = self.attach_manifest(assembly, envelope.manifest());
+        self.assembler.add_content(envelope);
+        suspect_relays
+    }
+
+    /// Verifies each fragment of `assembly` as if it had come with `manifest`. Returns the relays of those that fail.
+    fn attach_manifest(&mut self, assembly: Assembly, manifest: &Manifest) -> Vec<RelayIndex> {
+        let (Plan { key, directory, .. }, mut suspect_relays) = (&self.plan, Vec::new());
+        for (relay, fragment) in assembly.relays.into_iter().zip(assembly.compact_fragments) {
+            let is_valid = fragment.attach_manifest(manifest, self.plan.coding()).is_some_and(|fragment| {
+                self.assembler.add_fragment(relay, fragment, key, directory, assembly.search_start).is_ok()
+            });
+            suspect_relays.extend((!is_valid).then_some(relay));
+        }
+        suspect_relays
+    }
+
+    fn find_flooding_relay(&self) -> Option<RelayIndex> {
+        self.assembler.iter().filter(|assembly| assembly.is_unverified()).nth(MAX_UNVERIFIED_COUNT)?;
+        self.assembler.find_most_frequent_relay(Assembly::is_unverified)
+    }
+
+    /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover
+    /// of a page is included, or a middle could recognize it by withholding the responses of some relays.
+    pub(super) fn request_missing_manifests(&mut self, now: Instant, deadline: Instant) {
+        let is_incomplete = |assembly: &Assembly| {
+            let expected_count =
+                self.count_sources(|source| (source.is_responsive() || source.is_late()) && source.may_serve(assembly));
+            assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
+        };
+        self.restart_sources(self.list_holders(|assembly| {
+            self.compute_fallback_time(assembly, deadline)
+                .is_some_and(|time| time <= now || (assembly.search_start <= Some(now) && is_incomplete(assembly)))
+        }));
+    }
+
+    /// Returns when [`Self::request_missing_manifests`] must next be called if no event arrives.
+    pub(super) fn get_fallback_time(&self, now: Instant, deadline: Instant) -> Option<Instant> {
+        let times = self.assembler.iter().filter_map(|assembly| self.compute_fallback_time(assembly, deadline));
+        times.filter(|time| *time > now).min()
+    }
+
+    /// Ensures that no response with an unverified fragment counts as complete or final.
+    pub(super) fn abandon_unverified_envelopes(&mut self) {
+        self.restart_sources(self.list_holders(Assembly::is_unverified));
+    }
+
+    fn list_holders(&self, predicate: impl Fn(&Assembly) -> bool) -> Vec<RelayIndex> {
+        let assemblies = self.assembler.iter().filter(|assembly| predicate(assembly));
+        assemblies.flat_map(|assembly| &assembly.relays).copied().collect()
+    }
+
+    fn restart_sources(&mut self, relays: Vec<RelayIndex>) {
+        for source in &mut self.sources {
+            if source.form == FragmentForm::Compact && relays.contains(&source.relay) {
+                source.form = FragmentForm::Full;
+                source.start_listing(&mut self.exchange);
+                self.assembler.discard_unverified_fragments(source.relay);
+            }
+        }
+    }
+
+    /// Returns the middle of the time that the search for `assembly` has, if it lacks a manifest. Without that limit,
+    /// relays that never finish their responses could keep the fragments of the others from being stored.
+    fn compute_fallback_time(&self, assembly: &Assembly, deadline: Instant) -> Option<Instant> {
+        // Cover with k fragments only waits for its commit, like a verified envelope.
+        let is_incomplete = assembly.count_indexes() < self.plan.coding().required_count.into();
+        let start = assembly.search_start.filter(|_| assembly.lacks_manifest() && is_incomplete)?;
+        let idle_times = self.sources.iter().filter_map(|source| Some(*source.arrival_times.last()? + MAX_ARRIVAL_GAP));
+        Some(idle_times.fold(start + deadline.saturating_duration_since(start) / 2, Instant::max))
+    }
+}

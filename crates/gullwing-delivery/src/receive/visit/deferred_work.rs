@@ -1,0 +1,97 @@
+//! What a visit leaves undone because some of its relays are deferred.
+
+use gullwing_runtime::store::StoreError;
+
+use super::Visit;
+use super::source::Source;
+use crate::receive::acknowledgement::Acknowledgement;
+use crate::receive::assembler::Assembly;
+use crate::receive::deferral::DEFERRALS;
+use crate::receive::plan::Scope;
+use crate::receive::retry_schedule::RetrySchedule;
+
+impl Visit<'_> {
+    /// Queues stored `entries`. The holders of one that was never sent are unknown.
+    pub(super) fn queue_stored_acknowledgements(&mut self, entries: Vec<Acknowledgement>) {
+        let has_deferred_holder = self.sources.iter().any(|source| source.is_deferred() && source.is_first_choice);
+        let mut unsent_entries = entries.iter().filter(|entry| entry.retry == RetrySchedule::default());
+        if unsent_entries.any(|entry| has_deferred_holder || self.plan.is_deferred(entry.relay)) {
+            self.withhold_acknowledgements();
+        }
+        self.queue_acknowledgements(entries);
+    }
+
+    /// Queues the acknowledgements of `assemblies`, unless a deferred relay may hold a fragment of one.
+    pub(super) fn acknowledge_assemblies(&mut self, mut assemblies: Vec<Assembly>) {
+        assemblies.retain(|assembly| !assembly.is_withheld);
+        let fragment_count = usize::from(self.plan.coding().fragment_count);
+        let may_have_deferred_holder = |assembly: &Assembly| {
+            let lacks_holder = assembly.count_indexes() < fragment_count;
+            // A pending envelope keeps the fragments of an earlier visit, which had other deferred relays.
+            assembly.relays.iter().any(|relay| self.plan.is_deferred(*relay))
+                || (lacks_holder && self.count_unread_sources(|source| source.is_likely_holder) > 0)
+        };
+        if assemblies.iter().any(|assembly| !assembly.is_cover() && may_have_deferred_holder(assembly)) {
+            self.withhold_acknowledgements();
+        }
+        self.queue_acknowledgements(assemblies.into_iter().flat_map(|assembly| assembly.acknowledgements).collect());
+    }
+
+    fn withhold_acknowledgements(&mut self) {
+        self.plan.deferral.iter_mut().for_each(|deferral| deferral.withholds_acknowledgements = true);
+    }
+
+    /// Those of `entries` that must wait stay in the store. One of a cover envelope leaves no tombstone.
+    fn queue_acknowledgements(&mut self, mut entries: Vec<Acknowledgement>) {
+        if let Some(deferral) = &self.plan.deferral {
+            entries.retain(|entry| {
+                let is_withheld = deferral.withholds_acknowledgements && !entry.is_cover();
+                !is_withheld && !deferral.relays.contains(&entry.relay)
+            });
+        }
+        self.acknowledgements.extend(entries);
+    }
+
+    /// Counts the deferred sources that satisfy `predicate` and that this visit would otherwise ask. A postponed one
+    /// needs no deferred visit: the poll is incomplete whatever it answers.
+    fn count_unread_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
+        let is_unread = |source: &Source| source.is_deferred() && !source.is_postponed;
+        self.count_sources(|source| is_unread(source) && predicate(source))
+    }
+
+    /// Returns whether the deferred relays are needed to see every saved envelope, or could complete a pending one.
+    pub(super) fn may_have_hidden_messages(&self) -> bool {
+        let unread_count = self.count_unread_sources(|_| true);
+        let required_count = usize::from(self.plan.coding().required_count);
+        let unlisted_count = match self.plan.scope {
+            Scope::Top(0) => 0,
+            Scope::Top(_) => self.count_unread_sources(|source| source.is_first_choice),
+            Scope::All => self.count_unread_sources(|source| source.is_candidate) + self.count_unlisted_candidates(),
+        };
+        let can_be_completed = |assembly: &Assembly| {
+            let is_searched = assembly.search_start.is_some() && !assembly.is_opened() && !assembly.is_cover();
+            is_searched && assembly.count_indexes() + unread_count >= required_count
+        };
+        let needs_inactive_members =
+            || self.count_unread_sources(|source| !source.is_candidate) > 0 && self.find_departures().may_hide_messages;
+        unread_count > 0
+            && (unlisted_count >= required_count
+                || self.assembler.iter().any(can_be_completed)
+                || needs_inactive_members())
+    }
+
+    /// Stores what is left for the deferred visit, or deletes the deferral that this visit has completed.
+    pub(super) fn save_deferral(&mut self) -> Result<(), StoreError> {
+        let (may_hide_messages, address) = (self.may_have_hidden_messages(), self.plan.address);
+        if let Some(deferral) = &mut self.plan.deferral {
+            deferral.may_hide_messages |= may_hide_messages;
+            return if deferral.needs_visit() { deferral.save(self.receiver, address) } else { Ok(()) };
+        }
+        // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
+        let is_offline = self.has_failure && !self.has_response();
+        match self.plan.ended_deferral.take_if(|deferral| !(is_offline && deferral.withholds_acknowledgements)) {
+            Some(_) => self.receiver.store().write(|transaction| DEFERRALS.delete(transaction, &address).map(drop)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Which relays a visit asks next.
+//!
+//! Deferred relays are never asked. A relay that *overlaps* without being deferred, as after a failover or in an
+//! immediate poll, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
+//! would tell it the time of the deletion anyway.
+
+use gullwing_routing::Overlap;
+use tokio::time::Instant;
+
+use super::Visit;
+use super::source::{Source, SourceState};
+use crate::receive::assembler::Assembly;
+use crate::receive::plan::Scope;
+use crate::receive::progress::QueryResult;
+
+impl Visit<'_> {
+    pub(super) fn select_sources(&mut self, now: Instant) {
+        // A deferred visit exists in order to ask the overlapping relays.
+        if self.plan.ended_deferral.is_none() {
+            for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried) {
+                source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
+            }
+        }
+        let may_have_displaced_fragments = self.may_have_displaced_fragments();
+        // A pending envelope may be the notice of a move.
+        if matches!(self.plan.scope, Scope::Top(1..))
+            && (may_have_displaced_fragments || (!self.plan.progress.pending.is_empty() && self.is_outbox_waiting()))
+        {
+            self.plan.scope = Scope::All;
+        }
+        match self.plan.scope {
+            Scope::All => self.query_all_candidates(),
+            Scope::Top(relay_count) => {
+                let asked_count =
+                    self.count_sources(|source| source.is_usable() || source.state == SourceState::Overloaded);
+                let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
+                self.query_sources(missing_count, |source| source.is_candidate);
+                self.replace_overloaded_sources();
+            }
+        }
+        self.search_for_holders(now);
+    }
+
+    fn is_outbox_waiting(&self) -> bool {
+        // The outbox reports a failure of the store.
+        self.receiver.inbox.may_have_held_messages().unwrap_or_default()
+    }
+
+    /// Asks further first choices if the outbox needs the listing, which one refusal would otherwise prevent.
+    fn replace_overloaded_sources(&mut self) {
+        let missing_count = self.get_min_top_count().saturating_sub(self.count_sources(Source::is_usable));
+        let count = missing_count.min(self.count_sources(|source| source.state == SourceState::Overloaded));
+        if count > 0 && self.is_outbox_waiting() {
+            self.query_sources(count, |source| source.is_first_choice);
+        }
+    }
+
+    /// Returns the fewest first choices of which one is sure to be honest.
+    pub(super) fn get_min_top_count(&self) -> usize {
+        usize::from(self.plan.coding().fragment_count - self.plan.coding().required_count) + 1
+    }
+
+    /// Returns whether a relay has sent a new hint, or has substituted for a first choice and gets no hints.
+    fn may_have_displaced_fragments(&mut self) -> bool {
+        let first_choices = self.sources.iter_mut().filter(|source| source.is_first_choice);
+        let hint_age = first_choices.filter_map(|source| source.hint_age.take()).min();
+        self.has_new_hint |= hint_age.is_some_and(|age| self.plan.is_hint_new(self.receiver.router().now() - age));
+        let coding = self.plan.coding();
+        let has_substitute = self.sources.iter().any(|source| !source.is_first_choice && source.has_responded);
+        let usable_count = self.count_sources(|source| source.is_first_choice && source.is_usable());
+        self.has_new_hint || (has_substitute && usable_count <= (coding.fragment_count - coding.required_count).into())
+    }
+
+    /// Reduces the `relay_count` of [`Scope::Top`] to the number of first choices that are not deferred.
+    pub(super) fn limit_top_count(&self, relay_count: usize) -> usize {
+        let deferred_count = self.count_sources(|source| source.is_first_choice && source.is_deferred());
+        relay_count.min(usize::from(self.plan.coding().fragment_count) - deferred_count)
+    }
+
+    /// Leaves out up to k-1 overlapping candidates, since the others then include an honest holder of each envelope.
+    fn query_all_candidates(&mut self) {
+        if self.sources.iter().any(|source| source.is_postponed) && self.needs_postponed_sources() {
+            self.sources.iter_mut().for_each(|source| source.is_postponed = false);
+        }
+        let is_due = |source: &Source| source.is_candidate && !source.is_postponed;
+        self.query_sources(usize::MAX, |source| is_due(source) && source.overlap.is_none());
+        for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
+            let unlisted_count = self.plan.departures.recent_count
+                + self.count_sources(|source| source.is_candidate && !source.is_usable());
+            let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
+            self.query_sources(excess_count, |source| is_due(source) && source.overlap == Some(overlap));
+        }
+        if self.plan.departures.may_hide_messages {
+            self.query_sources(usize::MAX, |source| !source.is_candidate && !source.is_postponed);
+        }
+    }
+
+    /// Returns whether the responses of the postponed sources would make the poll complete, or the listing final.
+    fn needs_postponed_sources(&self) -> bool {
+        let tolerated_count = usize::from(self.plan.coding().required_count) - 1 - self.find_departures().recent_count;
+        let candidates = self.sources.iter().filter(|source| source.is_candidate);
+        let is_unlisted = |source: &&Source| !(source.is_deferred() || source.is_postponed || source.is_finished());
+        let lacks_final_response = |source: &&Source| {
+            let last_result = self.plan.progress.last_queries.get(&source.relay).map(|query| query.result);
+            let was_final = source.is_postponed && last_result == Some(QueryResult::Listed { is_final: true });
+            source.is_deferred() || !(was_final || source.has_final_response())
+        };
+        (candidates.clone().filter(is_unlisted).count() <= tolerated_count && !self.has_departed_holders())
+            || candidates.filter(lacks_final_response).count() <= tolerated_count
+    }
+
+    fn search_for_holders(&mut self, now: Instant) {
+        let (coding, is_explicit) = (self.plan.coding(), self.plan.is_explicit);
+        let is_unopened = |assembly: &Assembly| !assembly.is_opened();
+        // After one miss, the other candidates are asked together: finding the holders in turn takes up to four rounds.
+        let ended_count = self.count_sources(|source| {
+            source.state != SourceState::Unqueried && !source.is_deferred() && !source.is_responsive()
+        });
+        let has_miss = |assembly: &Assembly| is_unopened(assembly) && assembly.count_indexes() < ended_count;
+        if self.count_missing_holders(now, coding.fragment_count, has_miss) > 0 {
+            self.query_sources(usize::MAX, |source| source.is_candidate && source.overlap.is_none());
+        }
+        self.query_sources(self.count_missing_holders(now, coding.fragment_count, is_unopened), |source| {
+            source.is_first_choice || (source.is_candidate && source.overlap.is_none())
+        });
+        let missing_count = self.count_missing_holders(now, coding.required_count, is_unopened);
+        self.query_sources(missing_count, |source| source.is_candidate);
+        // Most inactive members do not answer, so they are asked last, and together.
+        if self.count_missing_holders(now, coding.required_count, is_unopened) > 0 {
+            self.query_sources(usize::MAX, |_| true);
+        }
+        self.query_sources(self.count_missing_holders(now, coding.fragment_count, Assembly::is_opened), |source| {
+            if is_explicit { source.is_candidate } else { source.is_likely_holder }
+        });
+    }
+
+    /// Starts fetching from the best `count` unqueried sources that satisfy `predicate`. An overlap does not move a
+    /// source out of the first n, so n-k+1 sources include an honest holder.
+    fn query_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
+        for _ in 0..count {
+            let unqueried =
+                self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried && predicate(source));
+            let best = unqueried.min_by_key(|source| (source.is_silent, !source.is_first_choice, source.overlap));
+            let Some(source) = best else { break };
+            source.start_listing(&mut self.exchange);
+        }
+    }
+
+    /// Returns how many more relays must be asked for each envelope that satisfies `predicate` to reach `index_count`.
+    fn count_missing_holders(&self, now: Instant, index_count: u8, predicate: impl Fn(&Assembly) -> bool) -> usize {
+        let count_missing = |assembly: &Assembly| {
+            let expected_count = self.count_sources(|source| source.is_responsive() && source.may_serve(assembly));
+            usize::from(index_count).saturating_sub(assembly.count_indexes() + expected_count)
+        };
+        let searched = self.assembler.iter().filter(|assembly| assembly.search_start.is_some_and(|start| start <= now));
+        searched.filter(|assembly| predicate(assembly)).map(count_missing).max().unwrap_or(0)
+    }
+}

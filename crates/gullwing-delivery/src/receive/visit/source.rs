@@ -1,0 +1,309 @@
+//! The storage relays of one visit, and the paging of each.
+
+use std::time::Duration;
+
+use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::cover::CoverRequest;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::request::{
+    FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response,
+};
+use gullwing_routing::{EventKind, Exchange, Overlap, RequestId};
+use gullwing_transport::cell::Destination;
+use tokio::time::Instant;
+
+use crate::receive::assembler::Assembly;
+use crate::receive::plan::Plan;
+
+/// The number of fragments in each page after the first: 3 s of a 32 kbit/s link. It does not depend on the link, whose
+/// rate could otherwise mark a client.
+pub(crate) const PAGE_LENGTH: u16 = 16;
+
+/// For how long a relay pushes after a fetch. It is the same for all clients, so that it identifies none.
+const LEASE_S: u16 = 120;
+
+/// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
+/// paid token, so a lying relay cannot prolong a visit at no cost. A compact fragment counts as valid until it
+/// makes the visit restart the listing, which happens at most once.
+const MAX_INVALID_PAGE_COUNT: u8 = 3;
+
+/// How far past the first n relays the holders of an already opened envelope are searched for. A fragment lies
+/// further down only after more hedges than this, and anti-entropy deletes it there.
+const HEDGE_DEPTH: usize = 2;
+
+/// Submits a request that proves possession of the mailbox. Returns `None` if `relay` has left the directory.
+pub(crate) fn submit_authorized_request(
+    exchange: &mut Exchange,
+    plan: &Plan,
+    relay: RelayIndex,
+    rank: u8,
+    build_request: impl Fn(MailboxAuthorization) -> Request + Send + Sync + 'static,
+) -> Option<RequestId> {
+    let (key, relay_id) = (plan.key.clone(), plan.directory.get_relay(relay)?.node.id);
+    Some(exchange.submit_with_rank(Destination::Relay(relay), rank, move |binding| {
+        build_request(key.sign_authorization(&relay_id, &binding))
+    }))
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SourceState {
+    Unqueried,
+    /// It is in the deferral of the address, so this visit never asks it.
+    Deferred,
+    /// It has listed all but its remaining ranges.
+    Asked,
+    /// It refused the fetch for lack of capacity. Asking a substitute in an empty poll would multiply the load.
+    Overloaded,
+    Failed,
+}
+
+/// Consecutive token ids that one relay has yet to list.
+pub(crate) struct TokenRange {
+    pub start: TokenPrefix,
+    /// The first byte of the last token id.
+    last_byte: u8,
+    pub request_id: Option<RequestId>,
+    /// Whether the response is overdue, so that other relays are asked as if it will not come.
+    is_late: bool,
+    /// The lowest valid token prefix in the range that the current page has contained.
+    lowest_prefix: Option<TokenPrefix>,
+}
+
+impl TokenRange {
+    fn new(start: TokenPrefix, last_byte: u8) -> Self {
+        Self { start, last_byte, request_id: None, is_late: false, lowest_prefix: None }
+    }
+}
+
+pub(crate) struct Source {
+    pub relay: RelayIndex,
+    pub state: SourceState,
+    /// Whether it is active, so that every full poll asks it.
+    pub is_candidate: bool,
+    /// Whether it is asked only in a search, or once the other responses show that the visit can become complete.
+    pub is_postponed: bool,
+    /// The role in which its operator has just met the client for another address.
+    pub overlap: Option<Overlap>,
+    /// Whether it is among the first n relays, which hold every envelope that was not hedged.
+    pub is_first_choice: bool,
+    /// Whether it was recently late or unreachable.
+    pub is_silent: bool,
+    /// Whether it is worth asking only to give it a receipt and a tombstone.
+    pub is_likely_holder: bool,
+    /// Whether it has sent a page or a refusal.
+    pub has_responded: bool,
+    /// The age of its newest hint that a relay outside the first n has a fragment.
+    pub hint_age: Option<Duration>,
+    /// That of its first page.
+    pub group_status: Option<GroupStatus>,
+    /// The cover that its first page asks for.
+    pub cover: CoverRequest,
+    /// The form in which it is asked to serve fragments.
+    pub form: FragmentForm,
+    /// Whether the relay is expected to have the authorization of this channel from an earlier subscription.
+    is_renewal: bool,
+    /// Where its listing begins.
+    pub origin: TokenPrefix,
+    /// Ascending and disjoint. Empty unless it is [`SourceState::Asked`].
+    pub ranges: Vec<TokenRange>,
+    /// Whether it has announced a second page.
+    pub has_backlog: bool,
+    pub page_count: usize,
+    /// When each compact fragment of its first page arrived.
+    pub arrival_times: Vec<Instant>,
+    invalid_page_count: u8,
+    /// Whether a range of this listing has ended with `CatchingUp`. The source fails once its other ranges have ended.
+    has_refused_range: bool,
+    /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
+    /// final, and a fragment that was corrupted in one response may be intact in the next.
+    is_final: bool,
+    /// Whether it has served a fragment whose issuer key the directory lacks. That may be a saved envelope, so its
+    /// listing does not count as finished.
+    pub has_unknown_key: bool,
+}
+
+/// Returns the sources of `plan`, the most likely holders first. Their listings begin at `origin`.
+pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix) -> Vec<Source> {
+    let fragment_count = usize::from(plan.coding().fragment_count);
+    let is_active = |relay| plan.directory.is_relay_active(relay);
+    let build_source = |(rank, relay)| Source {
+        relay,
+        state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unqueried },
+        is_candidate: is_active(relay),
+        is_postponed: plan.is_postponed(relay),
+        overlap: None,
+        is_first_choice: rank < fragment_count && is_active(relay),
+        is_silent: exchange.is_silent(relay),
+        is_likely_holder: rank < fragment_count + HEDGE_DEPTH && is_active(relay) && !exchange.is_silent(relay),
+        has_responded: false,
+        hint_age: None,
+        group_status: None,
+        cover: CoverRequest::default(),
+        form: FragmentForm::Compact,
+        is_renewal: plan.is_renewal && rank < fragment_count && origin == TokenPrefix::MIN,
+        origin,
+        ranges: Vec::new(),
+        has_backlog: false,
+        page_count: 0,
+        arrival_times: Vec::new(),
+        invalid_page_count: 0,
+        has_refused_range: false,
+        is_final: true,
+        has_unknown_key: false,
+    };
+    plan.list_relays().into_iter().enumerate().map(build_source).collect()
+}
+
+impl Source {
+    /// Starts or restarts the listing with its first page.
+    pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
+        self.cancel_requests(exchange, SourceState::Asked);
+        (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
+        self.has_refused_range = false;
+    }
+
+    fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {
+        self.ranges.drain(..).filter_map(|range| range.request_id).for_each(|id| exchange.cancel(id));
+        self.state = state;
+    }
+
+    /// Only the first page asks for cover and for a lease.
+    pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan, range_index: usize) {
+        let Some(range) = self.ranges.get_mut(range_index) else { return };
+        let (start, last_byte, form) = (range.start, range.last_byte, self.form);
+        let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
+        let (limit, lease_s, cover) = match form {
+            _ if start != TokenPrefix::MIN => (PAGE_LENGTH, 0, CoverRequest::default()),
+            FragmentForm::Compact => (FIRST_PAGE_LENGTH, lease_s, self.cover),
+            // The relay still has the pushes that the compact fetch requested.
+            FragmentForm::Full => (FIRST_PAGE_LENGTH, lease_s, self.cover.without_pushes()),
+        };
+        range.request_id = match self.is_renewal && form == FragmentForm::Compact {
+            true => {
+                Some(exchange.submit(Destination::Relay(self.relay), move |_| Request::RenewLease { lease_s, cover }))
+            }
+            // On a slow link, pages then leave in token order and after the acknowledgements.
+            false => submit_authorized_request(exchange, plan, self.relay, start.0[0], move |authorization| {
+                Request::Fetch { authorization, start, last_byte, limit, lease_s, cover, form }
+            }),
+        };
+        if range.request_id.is_none() {
+            self.cancel_requests(exchange, SourceState::Failed);
+        }
+    }
+
+    /// Divides the last range, unless it is being fetched, so that each part ends at one of the ascending `last_bytes`.
+    pub(crate) fn split_last_range(&mut self, last_bytes: &[u8]) {
+        let Some(range) = self.ranges.pop_if(|range| range.request_id.is_none() && self.page_count > 0) else { return };
+        let mut start = range.start;
+        for &last_byte in last_bytes.iter().filter(|byte| (range.start.0[0]..range.last_byte).contains(byte)) {
+            self.ranges.push(TokenRange::new(start, last_byte));
+            start = TokenPrefix::MIN;
+            start.0[0] = last_byte + 1;
+        }
+        self.ranges.push(TokenRange::new(start, range.last_byte));
+    }
+
+    /// Returns the index of the range that contains `prefix`.
+    pub(crate) fn find_range(&self, prefix: TokenPrefix) -> Option<usize> {
+        let index = self.ranges.partition_point(|range| range.last_byte < prefix.0[0]);
+        self.ranges.get(index).is_some_and(|range| range.start <= prefix).then_some(index)
+    }
+
+    /// Records a fragment, with its token prefix if it is valid.
+    pub(crate) fn record_fragment(&mut self, prefix: Option<TokenPrefix>) {
+        self.is_final &= prefix.is_some();
+        if let Some(index) = prefix.and_then(|prefix| self.find_range(prefix)) {
+            let lowest_prefix = &mut self.ranges[index].lowest_prefix;
+            *lowest_prefix = lowest_prefix.iter().copied().chain(prefix).min();
+        }
+    }
+
+    /// Handles the event of a request, if it is one of this source's fetches or subscriptions.
+    pub(crate) fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
+        if matches!(kind, EventKind::Completed(Response::Hint)) {
+            self.hint_age = Some(Duration::ZERO);
+        }
+        let Some(index) = self.ranges.iter().position(|range| range.request_id == Some(request_id)) else { return };
+        let range = &mut self.ranges[index];
+        if matches!(kind, EventKind::Late) {
+            range.is_late = true;
+            return;
+        }
+        let lowest_prefix = std::mem::replace(range, TokenRange::new(range.start, range.last_byte)).lowest_prefix;
+        if std::mem::take(&mut self.is_renewal)
+            && matches!(kind, EventKind::Completed(Response::Refused(Refusal::Unauthorized)))
+        {
+            return;
+        }
+        self.has_responded |= matches!(kind, EventKind::Completed(_));
+        match *kind {
+            EventKind::Completed(Response::FetchEnd { next_start, status, hint_age_s, .. }) => {
+                self.group_status.get_or_insert(status);
+                self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
+                self.is_final &= status.is_final();
+                self.page_count += 1;
+                let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
+                    self.end_range(index);
+                    return;
+                };
+                self.has_backlog = true;
+                self.invalid_page_count += u8::from(lowest_prefix.is_none_or(|prefix| prefix >= next_start));
+                if std::mem::replace(&mut range.start, next_start) >= next_start
+                    || self.invalid_page_count > MAX_INVALID_PAGE_COUNT
+                {
+                    self.cancel_requests(exchange, SourceState::Failed);
+                }
+            }
+            EventKind::Completed(Response::Refused(Refusal::Overloaded)) => {
+                self.cancel_requests(exchange, SourceState::Overloaded)
+            }
+            // A relay with an unreadable slot still serves the readable fragments of its other ranges.
+            EventKind::Completed(Response::Refused(Refusal::CatchingUp)) => {
+                self.has_refused_range = true;
+                self.end_range(index);
+            }
+            _ => self.cancel_requests(exchange, SourceState::Failed),
+        }
+    }
+
+    fn end_range(&mut self, index: usize) {
+        self.ranges.remove(index);
+        if self.has_refused_range && self.ranges.is_empty() {
+            self.state = SourceState::Failed;
+        }
+    }
+
+    /// Returns whether more of its listing is expected soon.
+    pub(crate) fn is_responsive(&self) -> bool {
+        self.ranges.iter().any(|range| !range.is_late && range.request_id.is_some())
+            || (!self.ranges.is_empty() && self.ranges.iter().all(|range| !range.is_late))
+    }
+
+    /// Returns whether it has listed everything or is expected to.
+    pub(crate) fn is_usable(&self) -> bool {
+        self.is_responsive() || self.is_finished()
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.state == SourceState::Deferred
+    }
+
+    /// Returns whether all its outstanding fetches are overdue.
+    pub(crate) fn is_late(&self) -> bool {
+        !self.ranges.is_empty() && !self.is_responsive()
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.state == SourceState::Asked && self.ranges.is_empty() && !self.has_unknown_key
+    }
+
+    pub(crate) fn has_final_response(&self) -> bool {
+        self.is_finished() && self.is_final
+    }
+
+    /// Returns whether its remaining pages may add a fragment to `assembly`.
+    pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
+        self.find_range(assembly.token_id.into()).is_some() && !assembly.relays.contains(&self.relay)
+    }
+}

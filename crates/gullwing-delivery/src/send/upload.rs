@@ -1,0 +1,430 @@
+//! The assignment of a sealed message's fragments to storage relays.
+//!
+//! An assignment is stored before its put is submitted, in the transaction that reads the earlier ones. So every attempt
+//! knows which index a relay may have, also after a crash and beside another process.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt as _;
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
+use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::placement::Placement;
+use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
+use gullwing_runtime::store::{Store, StoreError};
+use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::candidates::{Candidate, rank_candidates};
+use super::progress::{EnvelopeProgress, PROGRESS, Progress, delete_progress};
+use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
+use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
+
+/// The time from a seal's first put until the first of the n-k reserved relays may get a duplicate. It leaves a send
+/// with the default timeout the time to use that relay.
+const FIRST_RELEASE_DELAY: Duration = Duration::from_secs(25);
+/// The time until each further one may.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct FragmentPosition {
+    envelope_index: usize,
+    fragment_index: u8,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Put {
+    position: FragmentPosition,
+    relay: Candidate,
+    is_late: bool,
+}
+
+pub(super) enum UploadOutcome {
+    Saved(Saved),
+    /// The seal is discarded, because a token had paid for another envelope.
+    TokenReused,
+    /// A relay that had acknowledged a fragment became inactive during the upload.
+    HolderDeparted,
+}
+
+/// One attempt's puts. Dropping it before the message is saved stores the acknowledgements so far.
+pub(super) struct Upload<'a> {
+    router: &'a Router,
+    store: &'a dyn Store,
+    message: &'a OutgoingMessage<'a>,
+    progress: Progress,
+    coding: Coding,
+    exchange: Exchange,
+    directory: Arc<DirectoryView>,
+    placement: Arc<Placement>,
+    /// See [`list_unknown_relays`].
+    unknown_relays: BTreeMap<RelayIndex, Instant>,
+    puts: BTreeMap<RequestId, Put>,
+    /// The indexes of the envelopes that may need further puts.
+    due_envelopes: BTreeSet<usize>,
+    /// The envelope indexes and relays of the puts that failed in this attempt.
+    failures: BTreeSet<(usize, RelayIndex)>,
+    /// The envelope indexes and relays of the puts that have left no fragment: the relay refused, or the guard had
+    /// reported it as silent before its first put.
+    unstored_puts: BTreeSet<(usize, RelayIndex)>,
+    /// When each relay that is still reserved for repairs is released, the latest first.
+    release_times: Vec<Instant>,
+    relays_refusing_token: BTreeSet<RelayIndex>,
+    /// The relays that have refused a fragment because they have reserved another index for a repair.
+    reserving_relays: BTreeSet<RelayIndex>,
+    last_error: PutError,
+}
+
+impl<'a> Upload<'a> {
+    pub(crate) fn new(
+        router: &'a Router,
+        store: &'a dyn Store,
+        message: &'a OutgoingMessage<'a>,
+        mut progress: Progress,
+    ) -> Self {
+        let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
+        let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };
+        let exchange = router.open_exchange_in_half(key, message.guard_half);
+        let placement = directory.get_placement(epoch, manifest.public.group);
+        let (now, coding) = (router.now(), directory.parameters().coding);
+        let genesis_time = router.genesis().directory.timestamp;
+        let unknown_relays = list_unknown_relays(&directory, epoch, manifest.public.group, genesis_time, now)
+            .into_iter()
+            .map(|(relay, time)| (relay, Instant::now() + time.saturating_duration_since(now)))
+            .collect();
+        progress.remove_departed_holders(&directory);
+        // A time in the future is from a clock that has been corrected since.
+        let first_put_time = progress.first_put_time.unwrap_or(now).min(now);
+        progress.first_put_time = Some(first_put_time);
+        let release_times = (0..coding.fragment_count - coding.required_count)
+            .rev()
+            .map(|position| first_put_time + FIRST_RELEASE_DELAY + RELEASE_INTERVAL * position.into())
+            .filter(|&time| time > now)
+            .map(|time| Instant::now() + time.saturating_duration_since(now))
+            .collect();
+        Self {
+            router,
+            store,
+            message,
+            due_envelopes: (0..progress.envelopes.len()).collect(),
+            progress,
+            coding,
+            exchange,
+            directory,
+            placement,
+            unknown_relays,
+            puts: BTreeMap::new(),
+            failures: BTreeSet::new(),
+            unstored_puts: BTreeSet::new(),
+            release_times,
+            relays_refusing_token: BTreeSet::new(),
+            reserving_relays: BTreeSet::new(),
+            last_error: PutError::TooFewRelays,
+        }
+    }
+
+    /// Returns [`UploadOutcome::TokenReused`] only if `allows_reseal`.
+    pub(crate) async fn run(mut self, allows_reseal: bool) -> Result<UploadOutcome, SendError> {
+        let has_earlier_holders =
+            self.progress.envelopes.iter().flat_map(|envelope| &envelope.holders).any(Option::is_some);
+        // The calendar clock also advances while the process or the device is suspended.
+        let staleness_time = self.router.now() + self.directory.parameters().directory_interval();
+        self.submit_missing_fragments()?;
+        while !self.is_saved()
+            && !self.is_epoch_closed()
+            && let Some(event) = self.wait_for_event().await?
+        {
+            self.handle_event(event);
+            if allows_reseal
+                && self.is_token_refused()
+                && matches!(self.last_error, PutError::Refused(Refusal::TokenReused))
+            {
+                self.save_progress()?;
+                return Ok(UploadOutcome::TokenReused);
+            }
+        }
+        if self.is_saved() {
+            if let Some(time) = self.find_visibility_time() {
+                self.save_progress()?;
+                sleep_until(time).await;
+            }
+            if has_earlier_holders || self.router.now() >= staleness_time {
+                self.save_progress()?;
+                self.update_directory().await?;
+            }
+            self.progress.remove_departed_holders(&self.router.get_directory());
+            let summary = self.progress.build_summary();
+            return Ok(if self.is_saved() { UploadOutcome::Saved(summary) } else { UploadOutcome::HolderDeparted });
+        }
+        Err(SendError::Unacknowledged {
+            acknowledged_count: self.progress.get_acknowledged_count(),
+            fragment_count: self.coding.fragment_count,
+            cause: self.last_error.clone(),
+        })
+    }
+
+    /// Returns until when a complete poll could miss an envelope, because it omits too many of the holders.
+    fn find_visibility_time(&self) -> Option<Instant> {
+        let find_time = |envelope: &EnvelopeProgress| {
+            let holders = envelope.holders.iter().flatten().filter_map(|id| self.directory.find_relay(id));
+            let times = holders.filter_map(|entry| self.unknown_relays.get(&entry.index).copied());
+            times.sorted().nth_back(get_max_unknown_count(self.coding))
+        };
+        self.progress.envelopes.iter().filter_map(find_time).max()
+    }
+
+    /// Waits until the directory is current or is the guard's, so that it shows which earlier holders have left.
+    async fn update_directory(&mut self) -> Result<(), SendError> {
+        let directory = self.router.get_directory();
+        if self.router.now() < directory.timestamp() + directory.parameters().directory_interval() {
+            return Ok(());
+        }
+        self.router.synchronize_through(Direction::Send).await.map_err(|error| SendError::Unacknowledged {
+            acknowledged_count: self.progress.get_acknowledged_count(),
+            fragment_count: self.coding.fragment_count,
+            cause: PutError::Routing(error),
+        })
+    }
+
+    /// Returns the exchange's next event. Meanwhile it submits the due puts, and hedges at each reserved relay that is
+    /// released.
+    async fn wait_for_event(&mut self) -> Result<Option<Event>, SendError> {
+        loop {
+            // The substitutes for simultaneous events share a transaction.
+            if let Some(event) = self.exchange.next_event().now_or_never().flatten() {
+                return Ok(Some(event));
+            }
+            self.submit_missing_fragments()?;
+            let Some(&release_time) = self.release_times.last() else { return Ok(self.exchange.next_event().await) };
+            if let Ok(event) = timeout_at(release_time, self.exchange.next_event()).await {
+                return Ok(event);
+            }
+            self.release_times.pop();
+            // The exchange does not call a put late while several silent relays owe a response. With k acknowledgements,
+            // the envelope is not just waiting for a slow link.
+            for put in self.puts.values_mut() {
+                let holders = self.progress.envelopes[put.position.envelope_index].holders.iter().flatten();
+                put.is_late |= holders.count() >= self.coding.required_count.into();
+            }
+            (0..self.progress.envelopes.len()).for_each(|envelope_index| self.schedule_substitutes(envelope_index));
+        }
+    }
+
+    /// Returns whether a relay and the clock agree that only a new seal can be saved.
+    fn is_epoch_closed(&self) -> bool {
+        matches!(self.last_error, PutError::Refused(Refusal::EpochClosed))
+            && !is_accepting_puts(self.router, self.progress.epoch)
+    }
+
+    /// Returns whether more relays have refused a token than may be dishonest.
+    fn is_token_refused(&self) -> bool {
+        self.relays_refusing_token.len() > usize::from(self.coding.fragment_count - self.coding.required_count)
+    }
+
+    /// Returns whether more relays than may be dishonest wait for a repair that has too few holders to succeed. They
+    /// refuse every other index of this seal until the epoch closes.
+    fn is_blocked_by_reservations(&self) -> bool {
+        self.reserving_relays.len() > usize::from(self.coding.fragment_count - self.coding.required_count)
+            && self.progress.get_acknowledged_count() < self.coding.required_count.into()
+    }
+
+    fn is_saved(&self) -> bool {
+        self.progress.get_acknowledged_count() == usize::from(self.coding.fragment_count)
+    }
+
+    fn handle_event(&mut self, Event { request_id, kind, .. }: Event) {
+        let Some(put) = self.puts.get_mut(&request_id) else { return };
+        let Put { position, relay, .. } = *put;
+        match kind {
+            EventKind::Fragment(_) => return,
+            EventKind::Late => put.is_late = true,
+            EventKind::Completed(Response::Saved) => self.handle_acknowledgement(request_id, position, relay),
+            EventKind::Completed(Response::Refused(refusal)) => {
+                self.handle_failure(request_id, PutError::Refused(refusal))
+            }
+            EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
+            EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
+        }
+        self.schedule_substitutes(position.envelope_index);
+    }
+
+    fn schedule_substitutes(&mut self, envelope_index: usize) {
+        // After a refusal of a token, the other responses decide whether spare relays should see this seal at all.
+        let is_token_undecided = !self.relays_refusing_token.is_empty()
+            && self.puts.values().any(|put| put.position.envelope_index == envelope_index && !put.is_late);
+        if !is_token_undecided && !matches!(&self.last_error, PutError::Routing(error) if error.is_guard_failure()) {
+            self.due_envelopes.insert(envelope_index);
+        } else {
+            self.due_envelopes.remove(&envelope_index);
+        }
+    }
+
+    fn handle_acknowledgement(&mut self, request_id: RequestId, position: FragmentPosition, relay: Candidate) {
+        self.puts.remove(&request_id);
+        let envelope = &mut self.progress.envelopes[position.envelope_index];
+        envelope.record_acknowledgement(position.fragment_index, relay.id);
+        if envelope.is_acknowledged(position.fragment_index) {
+            for (hedge_id, _) in self.puts.extract_if(.., |_, put| put.position == position) {
+                self.exchange.cancel(hedge_id);
+            }
+        }
+        if (0..self.coding.fragment_count).all(|index| envelope.is_acknowledged(index)) {
+            (self.message.record_progress)();
+        }
+    }
+
+    fn handle_failure(&mut self, request_id: RequestId, error: PutError) {
+        let Some(put) = self.puts.remove(&request_id) else { return };
+        self.failures.insert((put.position.envelope_index, put.relay.index));
+        if matches!(error, PutError::Refused(_)) {
+            self.unstored_puts.insert((put.position.envelope_index, put.relay.index));
+        }
+        if matches!(error, PutError::Refused(Refusal::TokenForged | Refusal::TokenExpired | Refusal::TokenReused)) {
+            self.relays_refusing_token.insert(put.relay.index);
+        }
+        if matches!(error, PutError::Refused(Refusal::IndexReserved)) {
+            self.reserving_relays.insert(put.relay.index);
+        }
+        self.last_error = error;
+    }
+
+    /// Submits the puts that `due_envelopes` need, after storing their assignments.
+    fn submit_missing_fragments(&mut self) -> Result<(), SendError> {
+        let positions: Vec<_> = std::mem::take(&mut self.due_envelopes)
+            .into_iter()
+            .cartesian_product(0..self.coding.fragment_count)
+            .map(|(envelope_index, fragment_index)| FragmentPosition { envelope_index, fragment_index })
+            .filter(|&position| self.needs_put(position))
+            .collect();
+        if positions.is_empty() {
+            return Ok(());
+        }
+        // The guard's report may have changed since the last put.
+        let candidates = self.rank_candidates();
+        if positions.iter().all(|&position| self.select_relay(position, &candidates, &[], true).is_none()) {
+            return Ok(());
+        }
+        let new_puts = self.store.write(|transaction| {
+            let mut stored = PROGRESS
+                .get(transaction, &self.message.id)?
+                .filter(|stored| stored.get_first_manifest() == self.progress.get_first_manifest())
+                .ok_or(SendError::NotQueued)?;
+            self.progress.copy_assignments(&stored);
+            let new_puts = self.assign_fragments(positions, &candidates);
+            if stored.copy_assignments(&self.progress) {
+                PROGRESS.put(transaction, &self.message.id, &stored)?;
+            }
+            Ok::<_, SendError>(new_puts)
+        })?;
+        for put @ Put { position, relay, .. } in new_puts {
+            let fragments = &self.progress.envelopes[position.envelope_index].fragments;
+            let request = Request::Put(Box::new(fragments[usize::from(position.fragment_index)].clone()));
+            self.puts.insert(self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone()), put);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the fragment at `position` is unacknowledged, and its puts are all late or failed.
+    fn needs_put(&self, position: FragmentPosition) -> bool {
+        !self.progress.envelopes[position.envelope_index].is_acknowledged(position.fragment_index)
+            && self.puts.values().all(|put| put.position != position || put.is_late)
+    }
+
+    /// Assigns each of `positions` for which one of `candidates` is available, and returns the puts in that order.
+    fn assign_fragments(&mut self, mut positions: Vec<FragmentPosition>, candidates: &[Candidate]) -> Vec<Put> {
+        let mut new_puts = Vec::new();
+        // A relay gets a second index only if the first pass has not needed it for its own.
+        for allows_second_index in [false, true] {
+            positions.retain(|&position| {
+                let Some(relay) = self.select_relay(position, candidates, &new_puts, allows_second_index) else {
+                    return true;
+                };
+                let envelope = &mut self.progress.envelopes[position.envelope_index];
+                if envelope.get_assignment(relay.index).is_none()
+                    && !self.exchange.list_reported_relays(&[relay.index]).is_empty()
+                {
+                    self.unstored_puts.insert((position.envelope_index, relay.index));
+                }
+                envelope.assign_fragment(position.fragment_index, relay.index);
+                new_puts.push(Put { position, relay, is_late: false });
+                false
+            });
+        }
+        new_puts.sort_by_key(|put| (put.position.envelope_index, put.position.fragment_index));
+        new_puts
+    }
+
+    fn rank_candidates(&self) -> Vec<Candidate> {
+        let is_unknown = |relay| self.unknown_relays.contains_key(&relay);
+        rank_candidates(&self.exchange, &self.directory, &self.placement.preference_list, is_unknown)
+    }
+
+    /// Returns the best candidate that has not been sent another fragment of the envelope. As the last resort, a
+    /// relay whose other fragment does not count gets this one too, if `allows_second_index`. `new_puts` count as
+    /// submitted.
+    ///
+    /// Only a relay without a fragment of the envelope can repair it, and a put that is late or has failed is often
+    /// stored nonetheless. So a fragment that a relay may already have goes to no reserved relay.
+    fn select_relay(
+        &self,
+        position: FragmentPosition,
+        candidates: &[Candidate],
+        new_puts: &[Put],
+        allows_second_index: bool,
+    ) -> Option<Candidate> {
+        let FragmentPosition { envelope_index, fragment_index } = position;
+        let envelope = &self.progress.envelopes[envelope_index];
+        let envelope_puts =
+            || self.puts.values().chain(new_puts).filter(|put| put.position.envelope_index == envelope_index);
+        let mut idle_relays = candidates.iter().copied().filter(|relay| {
+            !envelope.is_holder(relay.id)
+                && !self.failures.contains(&(envelope_index, relay.index))
+                && envelope_puts().all(|put| put.relay.index != relay.index)
+        });
+        let is_hedge = envelope_puts().any(|put| put.position == position);
+        let unused_count = candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
+        let may_have_fragment = |&(relay, index): &(RelayIndex, u8)| {
+            index == fragment_index && !self.unstored_puts.contains(&(envelope_index, relay))
+        };
+        let may_be_duplicate = is_hedge || envelope.assignments.iter().any(may_have_fragment);
+        let allows_unused = !may_be_duplicate || unused_count > self.release_times.len();
+        let last_resort = idle_relays
+            .clone()
+            .next()
+            .filter(|_| allows_second_index && !is_hedge && (allows_unused || unused_count == 0));
+        idle_relays
+            .find(|relay| envelope.get_assignment(relay.index).map_or(allows_unused, |index| index == fragment_index))
+            .or(last_resort)
+    }
+
+    /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
+    /// than may be dishonest, or reservations block the seal, it is discarded, so that the next attempt uses new tokens.
+    fn save_progress(&mut self) -> Result<(), StoreError> {
+        self.store.write(|transaction| match PROGRESS.get(transaction, &self.message.id)? {
+            Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),
+            Some(_) if self.is_token_refused() || self.is_blocked_by_reservations() => {
+                delete_progress(transaction, self.message.id)
+            }
+            Some(stored) => {
+                self.progress.merge_progress(stored);
+                PROGRESS.put(transaction, &self.message.id, &self.progress)
+            }
+            None => Ok(()),
+        })
+    }
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        // A message stays pending while nothing confirms its epoch, and its next attempt must not repeat the puts.
+        let certified_epoch = self.directory.parameters().calendar.get_newest_open_epoch(self.directory.timestamp());
+        if (!self.is_saved() || self.progress.epoch > certified_epoch)
+            && let Err(error) = self.save_progress()
+        {
+            tracing::warn!(%error, "the progress of a pending message was not saved");
+        }
+    }
+}
