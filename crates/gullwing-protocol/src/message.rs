@@ -2,11 +2,14 @@
 
 mod header;
 
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use self::header::{AcknowledgedPrefix, AcknowledgedRange, ConversationHeader, MessageReference};
+pub use self::header::{
+    AcknowledgedRange, ConversationHeader, GroupId, MAX_MANDATORY_HEADER_LENGTH, MessageReference,
+    StreamAcknowledgement, StreamEnd, StreamId, StreamQuery,
+};
 use crate::define_bytes_type;
 use crate::genesis::Coding;
 use crate::hash::compute_truncated_hash;
@@ -15,6 +18,8 @@ use crate::time::Timestamp;
 
 /// The longest message in bytes.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 10;
+/// The encoded length of a [`MessagePart`] without its body and header.
+pub const PART_OVERHEAD: usize = 31;
 
 define_bytes_type!(
     /// The identifier of a message, which both parties keep. Relays never see it.
@@ -24,25 +29,6 @@ define_bytes_type!(
     /// The sender's random secret of a message. The sender stores it until the message is confirmed and has expired.
     redacted MessageSeed, 16
 );
-
-/// The first bytes of a salted hash of a [`MessageId`].
-pub type IdPrefix = [u8; 4];
-
-/// Starts the body of a control message that lists its predecessors. It makes the length differ from that of an id.
-const PREDECESSOR_LIST_TAG: u8 = 1;
-
-impl MessageId {
-    /// Returns this id's entry in the list of the notice `notice_id`. A thief lacks that id, so it cannot search for
-    /// another message with the same entry.
-    pub fn compute_prefix(&self, notice_id: MessageId) -> IdPrefix {
-        compute_truncated_hash("gullwing/v3/predecessor", &(notice_id, self))
-    }
-}
-
-/// Returns the body of a notice whose `previous` message, and those with the next lower numbers, have `prefixes`.
-pub fn encode_predecessors(prefixes: &[IdPrefix]) -> Vec<u8> {
-    if prefixes.is_empty() { Vec::new() } else { [&[PREDECESSOR_LIST_TAG], prefixes.as_flattened()].concat() }
-}
 
 impl MessageSeed {
     /// Returns the message's id.
@@ -56,13 +42,31 @@ impl MessageSeed {
     }
 }
 
-/// What a message is for.
+/// What a message's body is. Every value other than [`Self::CONTROL`] is content, which a client stores and
+/// acknowledges even if it cannot display it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum MessageKind {
-    /// The body is delivered to the application.
-    Content,
-    /// Only the header matters, for example to announce a new mailbox. Nothing is shown.
-    Control,
+pub struct MessageKind(pub u8);
+
+impl MessageKind {
+    /// The bytes that a user has written.
+    pub const TEXT: Self = Self(0);
+    /// Only the envelope's route and header matter. Nothing is shown.
+    pub const CONTROL: Self = Self(1);
+
+    /// Returns whether the body is delivered to the application.
+    pub fn is_content(self) -> bool {
+        self != Self::CONTROL
+    }
+}
+
+/// The rule by which a message was divided. Parts of different formats must not be joined.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum PartFormat {
+    /// The body capacity of the envelope formats 1 to 3.
+    Legacy,
+    /// [`Coding::body_capacity`].
+    #[default]
+    Version4,
 }
 
 /// The share of a message that one envelope carries.
@@ -79,27 +83,29 @@ pub struct MessagePart {
     /// The number of parts of the message.
     pub part_count: u16,
     /// The message's bytes from offset `part_index * body_capacity`.
+    #[borsh(serialize_with = "write_body", deserialize_with = "read_body")]
     pub body: Vec<u8>,
-    /// Absent in a version 1 message.
-    pub header: Option<ConversationHeader>,
+    /// Each part has as much of the message's header as fits beside its body.
+    pub header: ConversationHeader,
+    /// Not encoded, because the envelope's format implies it.
+    #[borsh(skip)]
+    pub format: PartFormat,
+}
+
+fn write_body(body: &[u8], writer: &mut impl io::Write) -> io::Result<()> {
+    u16::try_from(body.len()).map_err(io::Error::other)?.serialize(writer)?;
+    writer.write_all(body)
+}
+
+fn read_body(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
+    let mut body = vec![0; u16::deserialize_reader(reader)?.into()];
+    reader.read_exact(&mut body).map(|()| body)
 }
 
 impl MessagePart {
-    /// Returns the id of the message that this control message withdraws. The header has that message's position.
-    pub fn get_withdrawn_id(&self) -> Option<MessageId> {
-        self.body.as_slice().try_into().ok().filter(|_| self.kind == MessageKind::Control).map(MessageId)
-    }
-
-    /// Returns the argument of [`encode_predecessors`], if this is a control message with such a body.
-    pub fn decode_predecessors(&self) -> Option<&[IdPrefix]> {
-        let bytes = self.body.strip_prefix(&[PREDECESSOR_LIST_TAG]).filter(|_| self.kind == MessageKind::Control)?;
-        let (prefixes, remainder) = bytes.as_chunks();
-        remainder.is_empty().then_some(prefixes)
-    }
-
-    /// Returns whether this can be a part of a message of at most [`MAX_MESSAGE_LENGTH`] bytes.
-    pub(crate) fn is_valid(&self, coding: Coding) -> bool {
-        let capacity = coding.body_capacity();
+    /// Returns whether this can be a part of a message of at most [`MAX_MESSAGE_LENGTH`] bytes, whose parts have at
+    /// most `capacity` bytes.
+    pub(crate) fn is_valid(&self, capacity: usize) -> bool {
         self.part_index < self.part_count
             && self.body.len() <= capacity
             && usize::from(self.part_count - 1) * capacity < MAX_MESSAGE_LENGTH
@@ -121,7 +127,7 @@ pub struct MessageTooLong {
     pub length: usize,
 }
 
-/// Divides `body` into one or more parts without a header. `coding` must have passed
+/// Divides `body` into one or more parts with the default header. `coding` must have passed
 /// [`crate::coding::validate_coding`].
 pub fn split_message(
     seed: MessageSeed,
@@ -142,7 +148,8 @@ pub fn split_message(
         part_index,
         part_count,
         body: chunk.to_vec(),
-        header: None,
+        header: ConversationHeader::default(),
+        format: PartFormat::default(),
     };
     Ok((0..).zip(chunks).map(build_part).collect())
 }

@@ -1,23 +1,31 @@
-//! The fields that order the messages of a conversation and acknowledge them.
+//! The fields that number the messages of a conversation and acknowledge them.
+//!
+//! Every list states only positive facts, so a header that lacks entries, or arrives late, is still true.
 
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::MessageId;
+use crate::define_bytes_type;
 
-const RANGE_LENGTH: usize = 17;
-const UNSAVED_RANGE_LENGTH: usize = 8;
-/// The length of a run of consecutive prefixes without its checksums.
-const PREFIX_RUN_LENGTH: usize = 6;
-const MAX_LIST_LENGTH: usize = u8::MAX as usize;
+/// The longest encoding of a header whose lists are empty.
+pub const MAX_MANDATORY_HEADER_LENGTH: usize = 73;
 
-const CONFIRMATION_FLAG: u8 = 1;
-const MONOTONIC_TIME_FLAG: u8 = 2;
-const LATEST_MOVE_FLAG: u8 = 4;
+define_bytes_type!(
+    /// The random identifier of one numbering of a sender's messages in one conversation.
+    public StreamId, 8
+);
+define_bytes_type!(
+    /// The identifier of a group conversation, which its members share.
+    public GroupId, 16
+);
+
+impl StreamId {
+    /// The stream of all messages in envelopes of the formats 1 to 3.
+    pub const LEGACY: Self = Self([0; 8]);
+}
 
 impl MessageId {
     /// Returns this id's share of [`AcknowledgedRange::id_checksum`].
@@ -26,16 +34,37 @@ impl MessageId {
     }
 }
 
-/// A message, and its number among those that its sender wrote in the conversation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A message and its number in a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct MessageReference {
-    /// The sequence number, from 1. A sender whose store was rolled back uses a number again.
+    /// The sequence number, from 1. Only two copies of one data directory use a number twice.
     pub sequence: u32,
-    /// The id, which is never used again.
+    /// The message's id.
     pub id: MessageId,
 }
 
-/// Consecutive messages that the header's sender has received, each of which names the one before as `previous`.
+/// The highest sequence number of a stream that its sender knew when it started the next one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamEnd {
+    /// The closed stream.
+    pub stream_id: StreamId,
+    /// 0 if the sender knew no message of it.
+    pub sequence: u32,
+}
+
+/// States that the messages of a closed stream from `first_sequence` to `last_message` were saved, and requests an
+/// [`AcknowledgedRange`] that ends at `last_message`. A restored sender cannot verify one that ends later.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamQuery {
+    /// The closed stream.
+    pub stream_id: StreamId,
+    /// The sequence number of the first message.
+    pub first_sequence: u32,
+    /// The stream's last unconfirmed message.
+    pub last_message: MessageReference,
+}
+
+/// Consecutive messages that the header's sender has received.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AcknowledgedRange {
     /// The sequence number of the first message.
@@ -44,152 +73,174 @@ pub struct AcknowledgedRange {
     pub last_sequence: u32,
     /// The XOR of each message's [`MessageId::get_checksum_term`]. It distinguishes messages with equal numbers.
     pub id_checksum: u64,
-    /// How many of the sequence numbers immediately below `first_sequence` a complete poll did not find.
-    pub missing_count: u8,
 }
 
-/// An [`AcknowledgedRange`] without its last messages, for a restored sender that does not know those.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
-pub struct AcknowledgedPrefix {
-    /// The index in [`ConversationHeader::acknowledged_ranges`].
-    pub range_index: u8,
-    /// The sequence number of the last message.
-    pub last_sequence: u32,
-    /// See [`AcknowledgedRange::id_checksum`].
-    pub id_checksum: u64,
+/// What the header's sender has received of one of the recipient's streams.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamAcknowledgement {
+    /// The recipient's stream.
+    pub stream_id: StreamId,
+    /// `ranges` has every received message above this sequence number.
+    pub omitted_sequence: u32,
+    /// In descending order of their last sequence numbers.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub ranges: Vec<AcknowledgedRange>,
+    /// The numbers that were stated as saved, and that a later complete poll did not find, in descending order.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub missing_ranges: Vec<RangeInclusive<u32>>,
 }
 
-/// A message's position in its conversation, and what its sender has received there.
+impl StreamAcknowledgement {
+    fn count_entries(&self) -> usize {
+        self.ranges.len() + self.missing_ranges.len()
+    }
+
+    /// Removes the entry with the lowest sequence numbers.
+    fn pop_entry(&mut self) {
+        let missing_sequence = self.missing_ranges.last().map_or(u32::MAX, |range| *range.end());
+        match self.ranges.pop_if(|range| range.last_sequence <= missing_sequence) {
+            Some(range) => self.omitted_sequence = self.omitted_sequence.max(range.last_sequence),
+            None => _ = self.missing_ranges.pop(),
+        }
+    }
+}
+
+/// A message's position in its conversation, and what its sender has saved and received there.
 ///
-/// Each header of version 2 is a valid encoding, because the later flags and counts are in bits that were 0.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+/// The default is the header of a format 1 message, which has no number and states nothing.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ConversationHeader {
-    /// The sequence number, or 0 for a control message that withdraws none.
+    /// The stream of `sequence`, `previous` and `saved_ranges`.
+    pub stream_id: StreamId,
+    /// The sequence number, or 0 for a control message.
     pub sequence: u32,
-    /// The latest content message that was written before this one.
+    /// The message with the next lower number, or in a control message the last saved one.
     pub previous: Option<MessageReference>,
-    /// Every message up to this sequence number was saved before this one was sealed.
-    pub saved_sequence: u32,
-    /// How often the sender has moved this conversation to another of its mailboxes.
-    pub move_count: u8,
-    /// Whether the recipient should acknowledge the message even if it does not reply.
+    /// The stream that this one continues. A content message omits it once this stream is acknowledged.
+    pub predecessor: Option<StreamEnd>,
+    /// Whether the recipient should send its acknowledgements even if it does not reply.
     pub requests_confirmation: bool,
-    /// The most recently extended ranges first. An envelope carries as many as fit beside its body.
-    pub acknowledged_ranges: Vec<AcknowledgedRange>,
-    /// Among the messages of one branch that have this flag, `sent_at` never decreases with the sequence number.
-    pub has_monotonic_time: bool,
-    /// Whether the sender still writes from the mailbox that the move with `move_count` led to.
-    pub is_latest_move: bool,
-    /// Sequence numbers under which no message had been saved. `saved_sequence + 1` is one even if it is not listed.
-    pub unsaved_ranges: Vec<RangeInclusive<u32>>,
-    /// Requests the prefixes that end at this sequence number and directly below.
-    pub requested_sequence: Option<u32>,
-    /// The most important first, until [`Self::truncate_lists`] sorts them.
-    pub acknowledged_prefixes: Vec<AcknowledgedPrefix>,
+    /// The group to which the message was written.
+    pub group_id: Option<GroupId>,
+    /// After how many seconds the sender wants the message to be deleted.
+    pub timer_seconds: Option<u32>,
+    /// Numbers whose messages were saved before this one was sealed, in descending order.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub saved_ranges: Vec<RangeInclusive<u32>>,
+    /// One per closed stream with unconfirmed messages, the latest first.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub queries: Vec<StreamQuery>,
+    /// The most recently used stream first.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub acknowledgements: Vec<StreamAcknowledgement>,
+    /// Whether the sender has received nothing of a stream that `acknowledgements` omits.
+    pub has_all_streams: bool,
+}
+
+impl Default for ConversationHeader {
+    fn default() -> Self {
+        Self {
+            stream_id: StreamId::LEGACY,
+            sequence: 0,
+            previous: None,
+            predecessor: None,
+            requests_confirmation: false,
+            group_id: None,
+            timer_seconds: None,
+            saved_ranges: Vec::new(),
+            queries: Vec::new(),
+            acknowledgements: Vec::new(),
+            has_all_streams: false,
+        }
+    }
 }
 
 impl ConversationHeader {
-    /// Returns the ranges, followed by each prefix as a range.
-    pub fn list_acknowledgements(&self) -> Vec<AcknowledgedRange> {
-        let build_range = |&AcknowledgedPrefix { range_index, last_sequence, id_checksum }| {
-            let first_sequence = self.acknowledged_ranges.get(usize::from(range_index))?.first_sequence;
-            Some(AcknowledgedRange { first_sequence, last_sequence, id_checksum, missing_count: 0 })
-        };
-        let prefixes = self.acknowledged_prefixes.iter().filter_map(build_range);
-        self.acknowledged_ranges.iter().copied().chain(prefixes).collect()
-    }
-
-    /// Keeps the ranges, the unsaved ranges, the request and the prefixes that fit in `max_length` bytes, in that order.
+    /// Removes list entries until the whole encoding has at most `max_length` bytes, or the lists are empty. The longest
+    /// list loses its last entry first.
     pub fn truncate_lists(&mut self, max_length: usize) {
-        let (mut free_length, range_count) = (max_length, self.acknowledged_ranges.len());
-        let mut allocate_items = |item_count: usize, item_length: usize| {
-            let item_count = item_count.min(free_length / item_length).min(MAX_LIST_LENGTH);
-            free_length -= item_count * item_length;
-            item_count
+        while !borsh::object_length(self).is_ok_and(|length| length <= max_length) {
+            let longest = self.acknowledgements.iter_mut().max_by_key(|stream| stream.count_entries());
+            if let Some(stream) = longest.filter(|stream| stream.count_entries() > self.saved_ranges.len().max(1)) {
+                stream.pop_entry();
+            } else if self.saved_ranges.len() > 1 {
+                self.saved_ranges.pop();
+            } else if !self.queries.is_empty() && self.queries.len() >= self.acknowledgements.len() {
+                self.queries.pop();
+            } else if self.acknowledgements.pop().is_some() {
+                self.has_all_streams = false;
+            } else if self.saved_ranges.pop().is_none() {
+                return;
+            }
+        }
+    }
+}
+
+fn write_list<T: BorshSerialize>(items: &[T], writer: &mut impl io::Write) -> io::Result<()> {
+    let item_count = items.len();
+    u8::try_from(item_count)
+        .map_err(|_| io::Error::other(format!("item_count is {item_count}, expected at most 255")))?
+        .serialize(writer)?;
+    items.iter().try_for_each(|item| item.serialize(writer))
+}
+
+fn read_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_header(stream_count: u8, range_count: u32) -> ConversationHeader {
+        let sequences = (1..=range_count).rev().map(|index| 2 * index);
+        let build_range =
+            |sequence| AcknowledgedRange { first_sequence: sequence, last_sequence: sequence, id_checksum: 1 };
+        let build_stream = |index| StreamAcknowledgement {
+            stream_id: StreamId([index; 8]),
+            omitted_sequence: 0,
+            ranges: sequences.clone().map(build_range).collect(),
+            missing_ranges: sequences.clone().skip(1).map(|sequence| sequence + 1..=sequence + 1).collect(),
         };
-        self.acknowledged_ranges.truncate(allocate_items(range_count, RANGE_LENGTH));
-        self.unsaved_ranges.truncate(allocate_items(self.unsaved_ranges.len(), UNSAVED_RANGE_LENGTH));
-        self.requested_sequence.take_if(|_| allocate_items(1, size_of::<u32>()) == 0);
-        let mut ends = BTreeSet::new();
-        self.acknowledged_prefixes.retain(|prefix| {
-            let (index, sequence) = (usize::from(prefix.range_index), i64::from(prefix.last_sequence));
-            let extends_run = ends.contains(&(index, sequence + 1)) || ends.contains(&(index, sequence - 1));
-            index < self.acknowledged_ranges.len()
-                && ends.len() < MAX_LIST_LENGTH
-                && allocate_items(1, size_of::<u64>() + if extends_run { 0 } else { PREFIX_RUN_LENGTH }) == 1
-                && ends.insert((index, sequence))
-        });
-        self.acknowledged_prefixes.sort_by_key(|prefix| (prefix.range_index, Reverse(prefix.last_sequence)));
+        ConversationHeader {
+            previous: Some(MessageReference { sequence: 1, id: MessageId([1; 16]) }),
+            saved_ranges: sequences.clone().map(|sequence| sequence..=sequence).collect(),
+            acknowledgements: (0..stream_count).map(build_stream).collect(),
+            has_all_streams: true,
+            ..ConversationHeader::default()
+        }
     }
-}
 
-fn encode_count(item_count: usize) -> io::Result<u8> {
-    item_count.try_into().map_err(|_| io::Error::other(format!("item_count is {item_count}, expected at most 255")))
-}
-
-fn read_items<T: BorshDeserialize>(reader: &mut impl io::Read, item_count: u8) -> io::Result<Vec<T>> {
-    (0..item_count).map(|_| T::deserialize_reader(reader)).collect()
-}
-
-fn is_same_run(longer: &AcknowledgedPrefix, shorter: &AcknowledgedPrefix) -> bool {
-    longer.range_index == shorter.range_index && longer.last_sequence.checked_sub(1) == Some(shorter.last_sequence)
-}
-
-impl BorshSerialize for ConversationHeader {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = u8::from(self.requests_confirmation) * CONFIRMATION_FLAG
-            + u8::from(self.has_monotonic_time) * MONOTONIC_TIME_FLAG
-            + u8::from(self.is_latest_move) * LATEST_MOVE_FLAG;
-        (self.sequence, self.previous, self.saved_sequence, self.move_count, flags).serialize(writer)?;
-        let runs = Vec::from_iter(self.acknowledged_prefixes.chunk_by(is_same_run));
-        for item_count in [self.acknowledged_ranges.len(), self.unsaved_ranges.len(), runs.len()] {
-            encode_count(item_count)?.serialize(writer)?;
-        }
-        self.requested_sequence.serialize(writer)?;
-        self.acknowledged_ranges.iter().try_for_each(|range| range.serialize(writer))?;
-        self.unsaved_ranges.iter().try_for_each(|range| (range.start(), range.end()).serialize(writer))?;
-        for run in runs {
-            (run[0].range_index, run[0].last_sequence, encode_count(run.len())?).serialize(writer)?;
-            run.iter().try_for_each(|prefix| prefix.id_checksum.serialize(writer))?;
-        }
-        Ok(())
+    #[test]
+    fn a_header_without_lists_has_at_most_the_mandatory_length() {
+        let mut header = ConversationHeader {
+            predecessor: Some(StreamEnd { stream_id: StreamId::LEGACY, sequence: 1 }),
+            group_id: Some(GroupId([1; 16])),
+            timer_seconds: Some(1),
+            ..build_header(3, 3)
+        };
+        header.truncate_lists(0);
+        assert_eq!(borsh::object_length(&header).unwrap(), MAX_MANDATORY_HEADER_LENGTH);
     }
-}
 
-impl BorshDeserialize for ConversationHeader {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (sequence, previous, saved_sequence, move_count) = BorshDeserialize::deserialize_reader(reader)?;
-        let [flags, range_count, unsaved_count, run_count] = <[u8; 4]>::deserialize_reader(reader)?;
-        let requested_sequence = Option::deserialize_reader(reader)?;
-        let acknowledged_ranges = read_items(reader, range_count)?;
-        let unsaved_ranges = read_items(reader, unsaved_count)?.into_iter().map(|(first, last)| first..=last).collect();
-        let mut acknowledged_prefixes = Vec::new();
-        let mut is_canonical = flags & !(CONFIRMATION_FLAG | MONOTONIC_TIME_FLAG | LATEST_MOVE_FLAG) == 0;
-        for _ in 0..run_count {
-            let (range_index, highest_sequence, prefix_count) = <(u8, u32, u8)>::deserialize_reader(reader)?;
-            let run = Vec::from_iter(
-                ((0..=highest_sequence).rev().zip(read_items(reader, prefix_count)?))
-                    .map(|(last_sequence, id_checksum)| AcknowledgedPrefix { range_index, last_sequence, id_checksum }),
-            );
-            is_canonical &= run.len() == usize::from(prefix_count.max(1))
-                && acknowledged_prefixes.last().is_none_or(|last| !is_same_run(last, &run[0]));
-            acknowledged_prefixes.extend(run);
+    #[test]
+    fn a_truncated_header_marks_every_range_that_it_omits() {
+        for (stream_count, range_count) in [(1, 1), (1, 300), (5, 20)] {
+            let full_header = build_header(stream_count, range_count);
+            for max_length in (79..1100).step_by(51) {
+                let mut header = full_header.clone();
+                header.truncate_lists(max_length);
+                let bytes = borsh::to_vec(&header).unwrap();
+                assert!(bytes.len() <= max_length && !header.saved_ranges.is_empty(), "max_length={max_length}");
+                assert_eq!(borsh::from_slice::<ConversationHeader>(&bytes).unwrap(), header);
+                assert_eq!(header.has_all_streams, header.acknowledgements.len() == usize::from(stream_count));
+                assert!(!header.acknowledgements[0].ranges.is_empty(), "max_length={max_length}");
+                for (stream, full_stream) in header.acknowledgements.iter().zip(&full_header.acknowledgements) {
+                    let ranges =
+                        full_stream.ranges.iter().filter(|range| range.last_sequence > stream.omitted_sequence);
+                    assert_eq!(stream.ranges, Vec::from_iter(ranges.copied()));
+                }
+            }
         }
-        if !is_canonical {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        Ok(Self {
-            sequence,
-            previous,
-            saved_sequence,
-            move_count,
-            requests_confirmation: flags & CONFIRMATION_FLAG != 0,
-            acknowledged_ranges,
-            has_monotonic_time: flags & MONOTONIC_TIME_FLAG != 0,
-            is_latest_move: flags & LATEST_MOVE_FLAG != 0,
-            unsaved_ranges,
-            requested_sequence,
-            acknowledged_prefixes,
-        })
     }
 }
