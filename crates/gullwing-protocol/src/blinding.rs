@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, Scalar};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use sha2::{Digest as _, Sha512};
@@ -57,6 +57,11 @@ pub(crate) struct BlindedSigningKey {
 impl BlindedSigningKey {
     pub(crate) fn public_key(&self) -> [u8; 32] {
         self.public_key.to_bytes()
+    }
+
+    /// Returns the Diffie-Hellman agreement with the X25519 key `peer_key`, which must be in the prime-order subgroup.
+    pub(crate) fn compute_shared_secret(&self, peer_key: [u8; 32]) -> Secret {
+        Secret::new((MontgomeryPoint(peer_key) * self.private_key.scalar).0)
     }
 
     /// Signs like [`crate::signature::SigningKey::sign_value`].

@@ -1,33 +1,45 @@
 //! The keys that consecutive envelopes of one mailbox have in common.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq as _;
 
+use crate::encryption::EncryptionKey;
+use crate::hash::compute_hash;
 use crate::kem::KeyPair;
-use crate::mailbox::MailboxKeys;
 use crate::secret::Secret;
 
-/// The most cached agreements, at 128 bytes each. The cache is emptied when it is full.
-const MAX_SHARED_SECRET_COUNT: usize = 4096;
+/// The most cached agreements, and the most cached verifications. Each cache is emptied when it is full.
+const MAX_ENTRY_COUNT: usize = 4096;
 
 /// It is never stored, and lasts for one send or one visit.
 #[derive(Default)]
 pub(crate) struct DecryptionCache {
-    /// Every key has passed the subgroup checks.
-    shared_secrets: Mutex<BTreeMap<MailboxKeys, Box<Secret>>>,
+    shared_secrets: Mutex<BTreeMap<EncryptionKey, Box<Secret>>>,
+    verified_hashes: Mutex<BTreeSet<[u8; 32]>>,
     last_key_pair: Mutex<Option<Box<KeyPair>>>,
 }
 
 impl DecryptionCache {
-    pub(crate) fn has_shared_secret(&self, peer: &MailboxKeys) -> bool {
-        self.shared_secrets.lock().contains_key(peer)
+    /// Returns whether `verify` has accepted `value` before, or does now. Each type `T` must have one such function.
+    pub(crate) fn verify_once<T: BorshSerialize>(&self, value: &T, verify: impl FnOnce() -> bool) -> bool {
+        let hash = compute_hash("gullwing/v4/verified-value", &(std::any::type_name::<T>(), value));
+        let mut hashes = self.verified_hashes.lock();
+        if hashes.len() == MAX_ENTRY_COUNT {
+            hashes.clear();
+        }
+        hashes.contains(&hash) || (verify() && hashes.insert(hash))
     }
 
-    pub(crate) fn get_or_compute_shared_secret(&self, peer: &MailboxKeys, compute: impl FnOnce() -> Secret) -> Secret {
+    pub(crate) fn get_or_compute_shared_secret(
+        &self,
+        peer: &EncryptionKey,
+        compute: impl FnOnce() -> Secret,
+    ) -> Secret {
         let mut secrets = self.shared_secrets.lock();
-        if secrets.len() == MAX_SHARED_SECRET_COUNT {
+        if secrets.len() == MAX_ENTRY_COUNT {
             secrets.clear();
         }
         Secret::clone(secrets.entry(*peer).or_insert_with(|| Box::new(compute())))

@@ -1,6 +1,6 @@
 //! Sealing a message part into n fragments, and opening it from any k.
 
-mod authenticator;
+mod legacy;
 mod plaintext;
 
 use std::collections::BTreeMap;
@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use borsh::BorshDeserialize as _;
 use rand::CryptoRng;
 
-pub use self::authenticator::{Authenticator, SenderKey};
-pub use self::plaintext::get_predecessor_capacity;
-use self::plaintext::{Content, MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
+pub use self::plaintext::has_room_for_route;
+use self::plaintext::{MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
 use crate::coding::{CodingError, complete_shards, validate_coding};
 use crate::compact::CompactFragment;
 use crate::directory::PlacementGroup;
@@ -20,6 +19,7 @@ use crate::fragment::{
 };
 use crate::genesis::{Coding, NetworkId};
 use crate::hash::compute_hash;
+use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, SignedRoute};
 use crate::key_chain::{AdvertisedKey, KeyChain};
 use crate::mailbox::{EpochKey, MailboxAddress, MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
@@ -44,14 +44,16 @@ pub struct SealInput<'a> {
     pub epoch: Epoch,
     /// The placement group of that address.
     pub group: PlacementGroup,
-    /// The mailbox that authenticates the sender and receives replies.
-    pub sender: &'a dyn Authenticator,
-    /// The mailbox by which the recipient knew the sender, if the sender has moved.
-    pub previous_sender: Option<&'a dyn Authenticator>,
-    /// The mailboxes before `previous_sender`, the latest first. An envelope carries as many as fit.
-    pub earlier_senders: &'a [SenderKey],
-    /// The short-lived key of `sender`.
+    /// The identity that writes.
+    pub sender: &'a Credentials,
+    /// The route that `sender` has signed for this recipient. Every envelope states its revision.
+    pub sender_route: &'a SignedRoute,
+    /// Whether the envelope carries all of `sender_route`, if [`has_room_for_route`].
+    pub is_route_included: bool,
+    /// The short-lived key of the mailbox in `sender_route`.
     pub advertised_key: Option<AdvertisedKey>,
+    /// The identity that the sender means to write to.
+    pub recipient_id: IdentityId,
     /// The destination mailbox.
     pub recipient: &'a MailboxKeys,
     /// The newest key that `recipient` advertised. Its link's key is used unless this is valid in `epoch`.
@@ -69,6 +71,9 @@ pub enum SealError {
     /// The part was not made by [`crate::message::split_message`] for this coding.
     #[error("the message part's index, count or length is out of range")]
     InvalidPart,
+    /// `sender_route` was signed with other credentials than `sender`.
+    #[error("sender_route has another certificate or endorsement than sender")]
+    ForeignRoute,
     /// `recipient_key` is a low-order point.
     #[error("recipient_key is a low-order point")]
     InvalidKey,
@@ -94,29 +99,51 @@ pub enum OpenError {
     /// The plaintext does not decode, or a field is out of range.
     #[error("the envelope's plaintext is malformed")]
     Malformed,
-    /// The sender does not hold a mailbox that the envelope names.
-    #[error("the sender's MAC is invalid")]
+    /// The sender does not hold a key that the envelope names.
+    #[error("the sender's MAC or route is invalid")]
     SenderForged,
     /// The manifest would deny the relays their receipts.
     #[error("the manifest's receipt hashes do not match the envelope")]
     ReceiptHashes,
 }
 
-/// The authenticated content of an envelope.
-#[derive(Debug, Clone)]
-pub struct OpenedEnvelope {
-    /// The sender's mailbox.
-    pub sender: MailboxKeys,
-    /// A mailbox that the sender also holds, and that `sender` replaces.
-    pub previous_sender: Option<MailboxKeys>,
-    /// The mailboxes before `previous_sender` that the sender also holds, the latest first.
-    pub earlier_senders: Vec<MailboxKeys>,
-    /// The key for replies to `sender`.
+/// What the sender of an envelope has authenticated.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EnvelopeContent {
+    /// The sender.
+    pub certificate: Certificate,
+    /// The endorsement of the sender's identity. From generation 2 on, a nearly full envelope omits it.
+    pub endorsement: Option<Endorsement>,
+    /// The revision of the sender's route.
+    pub route_revision: u32,
+    /// That route, if the envelope carries it.
+    pub route: Option<SignedRoute>,
+    /// The identity that the sender meant to write to. Anyone can sign a route to any mailbox, so this need not be an
+    /// identity of the recipient.
+    pub recipient_id: IdentityId,
+    /// The mailboxes from which the sender of an envelope of format 1 to 3 has moved, the latest first.
+    pub former_senders: Vec<MailboxKeys>,
+    /// The key for replies, which belongs to the mailbox of the route with `route_revision`.
     pub advertised_key: Option<AdvertisedKey>,
     /// The payload.
     pub part: MessagePart,
+}
+
+/// An envelope that has decrypted. It dereferences to its content.
+#[derive(Debug, Clone)]
+pub struct OpenedEnvelope {
+    /// The content.
+    pub content: EnvelopeContent,
     /// The signer of this envelope's receipts.
     pub receipt_signer: ReceiptSigner,
+}
+
+impl std::ops::Deref for OpenedEnvelope {
+    type Target = EnvelopeContent;
+
+    fn deref(&self) -> &EnvelopeContent {
+        &self.content
+    }
 }
 
 /// Returns the HPKE `info`. It binds the token, so that a ciphertext copied under another token does not open.
@@ -132,13 +159,16 @@ pub fn seal_envelope(
 ) -> Result<Vec<Fragment>, SealError> {
     let SealInput { coding, epoch, recipient, .. } = *input;
     validate_coding(coding)?;
-    check_condition(input.part.is_valid(coding), SealError::InvalidPart)?;
+    check_condition(input.part.is_valid(coding.body_capacity()), SealError::InvalidPart)?;
+    let signer = (input.sender_route.certificate(), input.sender_route.endorsement());
+    check_condition(signer == (input.sender.certificate(), input.sender.endorsement()), SealError::ForeignRoute)?;
     let address = recipient.derive_address(input.network_id, epoch);
     let info = compute_info(token.token(), epoch, &address);
     let advertised_key = input.recipient_key.filter(|advertised| advertised.is_valid_in(epoch));
     let key = advertised_key.map_or(*recipient.encryption_key(), |advertised| advertised.key);
+    let plaintext = encode_plaintext(input, &info).ok_or(SealError::InvalidPart)?;
     let (envelope, envelope_secret) =
-        seal_plaintext(&key, &info, &encode_plaintext(input, &info), rng).map_err(|_| SealError::InvalidKey)?;
+        seal_plaintext(&key, &info, &plaintext, rng).map_err(|_| SealError::InvalidKey)?;
 
     let shards = complete_shards(coding, (0..).zip(envelope.chunks(coding.shard_length()).map(<[u8]>::to_vec)))?;
     let fragment_hashes = shards.iter().map(|shard| compute_fragment_hash(shard)).collect();
@@ -156,18 +186,11 @@ pub fn open_envelope(
     recipient: &MailboxSecret,
     key_chain: &KeyChain,
 ) -> Result<OpenedEnvelope, OpenError> {
-    open_with_keys(fragments, coding, recipient, |epoch| list_decryption_keys(recipient, key_chain, epoch))
-}
-
-/// Like [`open_envelope`], for an envelope whose `recipient_key` was [`AdvertisedKey::from_link`] of `former_mailbox`.
-/// Any reaction to it shows its sender that both mailboxes have one owner.
-pub fn open_with_former_mailbox(
-    fragments: &[VerifiedFragment],
-    coding: Coding,
-    recipient: &MailboxSecret,
-    former_mailbox: &MailboxSecret,
-) -> Result<OpenedEnvelope, OpenError> {
-    open_with_keys(fragments, coding, recipient, |_| vec![former_mailbox.derive_decryption_key()])
+    let (Manifest { public, private }, envelope) = rebuild_envelope(fragments, coding)?;
+    let opened =
+        decrypt_envelope(&envelope, &public.token, (public.epoch, private.address), coding, recipient, key_chain)?;
+    check_condition(opened.receipt_signer.compute_hashes(coding) == public.receipt_hashes, OpenError::ReceiptHashes)?;
+    Ok(opened)
 }
 
 /// Returns the private keys of `recipient` for an envelope of `epoch`, the most likely first.
@@ -175,19 +198,6 @@ fn list_decryption_keys(recipient: &MailboxSecret, key_chain: &KeyChain, epoch: 
     let mut keys = key_chain.derive_candidate_keys(epoch);
     keys.insert(keys.len().min(1), recipient.derive_decryption_key());
     keys
-}
-
-fn open_with_keys(
-    fragments: &[VerifiedFragment],
-    coding: Coding,
-    recipient: &MailboxSecret,
-    list_keys: impl Fn(Epoch) -> Vec<Secret>,
-) -> Result<OpenedEnvelope, OpenError> {
-    let (Manifest { public, private }, envelope) = rebuild_envelope(fragments, coding)?;
-    let keys = list_keys(public.epoch);
-    let opened = decrypt_envelope(&envelope, &public.token, (public.epoch, private.address), coding, recipient, &keys)?;
-    check_condition(opened.receipt_signer.compute_hashes(coding) == public.receipt_hashes, OpenError::ReceiptHashes)?;
-    Ok(opened)
 }
 
 /// An envelope that has decrypted, and the only manifest that it can have. Neither its token nor its signature is
@@ -237,8 +247,7 @@ pub fn open_compact_fragments(
     // holders have the manifest that is computed here.
     ed25519_dalek::VerifyingKey::from_bytes(&token.one_time_key).ok().filter(|key| !key.is_weak())?;
     let (epoch, address) = (key.epoch(), key.address());
-    let keys = list_decryption_keys(recipient, key_chain, epoch);
-    let content = decrypt_envelope(&envelope, &token, (epoch, address), coding, recipient, &keys).ok()?;
+    let content = decrypt_envelope(&envelope, &token, (epoch, address), coding, recipient, key_chain).ok()?;
 
     let fragment_hashes = envelope_shards.into_iter().map(compute_fragment_hash).collect();
     let seal_tag = content.part.seed.derive_tag_key().compute_tag(&token.compute_id());
@@ -254,15 +263,19 @@ fn decrypt_envelope(
     (epoch, address): (Epoch, MailboxAddress),
     coding: Coding,
     recipient: &MailboxSecret,
-    keys: &[Secret],
+    key_chain: &KeyChain,
 ) -> Result<OpenedEnvelope, OpenError> {
-    let info = compute_info(token, epoch, &address);
+    let (info, keys) = (compute_info(token, epoch, &address), list_decryption_keys(recipient, key_chain, epoch));
     let (plaintext, envelope_secret) =
-        recipient.cache.try_keys(keys, |key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
-    let (Content { sender, previous_sender, advertised_key, part }, earlier_senders) =
-        decode_plaintext(&plaintext, &info, coding, recipient)?;
-    let receipt_signer = ReceiptSigner::new(envelope_secret, recipient, token.compute_id());
-    Ok(OpenedEnvelope { sender, previous_sender, earlier_senders, advertised_key, part, receipt_signer })
+        recipient.cache.try_keys(&keys, |key| open_ciphertext(key, &info, envelope)).ok_or(OpenError::Undecryptable)?;
+    // No field marks an earlier format, but its MAC verifies only under that format's rules.
+    let content = decode_plaintext(&plaintext, &info, coding, recipient)
+        .or_else(|error| legacy::decode_plaintext(&plaintext, &info, coding, recipient).ok_or(error))?;
+    check_condition(
+        content.advertised_key.is_none_or(|advertised| !advertised.key.is_low_order()),
+        OpenError::Malformed,
+    )?;
+    Ok(OpenedEnvelope { content, receipt_signer: ReceiptSigner::new(envelope_secret, recipient, token.compute_id()) })
 }
 
 fn rebuild_envelope(fragments: &[VerifiedFragment], coding: Coding) -> Result<(&Manifest, Vec<u8>), OpenError> {

@@ -28,7 +28,7 @@ define_bytes_type!(
     redacted MailboxAddress, 32
 );
 
-/// The public half of a mailbox, which a contact link carries. It is also the identity of a sender: no key
+/// The public half of a mailbox, which a contact link carries. No key
 /// is common to the mailboxes of one person. Decoding rejects points outside the prime-order subgroup.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub struct MailboxKeys {
@@ -146,13 +146,13 @@ impl MailboxSecret {
     /// Returns the half of the send guards through which this mailbox writes to `recipient`, who gets the other half
     /// for the opposite direction. It is random to everyone else, including the holders of both links.
     pub fn derive_guard_half(&self, recipient: &MailboxKeys) -> GuardHalf {
-        let shared_secret = self.compute_shared_secret(recipient);
+        let shared_secret = self.compute_shared_secret(&recipient.encryption_key);
         GuardHalf((compute_hash("gullwing/v1/guard-half", &shared_secret)[0] & 1 == 1) != (self.keys() < recipient))
     }
 
     /// Returns the X25519 agreement of this mailbox and `peer`.
-    pub(crate) fn compute_shared_secret(&self, peer: &MailboxKeys) -> Secret {
-        let compute = || peer.encryption_key.compute_shared_secret(&self.derive_decryption_key());
+    pub(crate) fn compute_shared_secret(&self, peer: &EncryptionKey) -> Secret {
+        let compute = || peer.compute_shared_secret(&self.derive_decryption_key());
         self.cache.get_or_compute_shared_secret(peer, compute)
     }
 

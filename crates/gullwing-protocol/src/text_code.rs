@@ -1,11 +1,11 @@
 //! The checksummed text form (Bech32m) of the values that people copy: contact links and vouchers.
 
 use bech32::primitives::decode::CheckedHrpstring;
-use bech32::{Bech32m, Hrp};
+use bech32::{Bech32m, Fe32, Fe32IterExt as _, Hrp};
 
-const VERSION: u8 = 1;
 const CHECKSUM_LENGTH: usize = 6;
-const MAX_CODE_LENGTH: usize = 512;
+/// The longest code whose errors Bech32m detects.
+const MAX_CODE_LENGTH: usize = 1023;
 const MAX_TEXT_LENGTH: usize = 16 << 10;
 
 /// Text that does not contain exactly one intact code.
@@ -28,7 +28,7 @@ pub enum TextCodeError {
     Truncated {
         /// The number of characters from the prefix on.
         character_count: usize,
-        /// The length of the shortest code.
+        /// The length of the shortest code that starts like this one.
         expected_count: usize,
     },
     /// A character is wrong, missing or extra.
@@ -38,28 +38,40 @@ pub enum TextCodeError {
     #[error("the text contains more than one code")]
     Ambiguous,
     /// A newer release made the code.
-    #[error("it has format version {version}, expected {VERSION}: upgrade Gullwing")]
+    #[error("it has format version {version}, which this release does not know: upgrade Gullwing")]
     UnsupportedVersion {
         /// The code's version.
         version: u8,
     },
 }
 
+/// How a parser finds the end of a code. The discriminant is the code's first byte.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TextForm {
+    /// The payload has one of [`TextCode::payload_lengths`].
+    Fixed = 1,
+    /// A `u16` with the payload's length precedes it.
+    LengthPrefixed = 2,
+}
+
 /// One kind of code.
 pub(crate) struct TextCode {
     pub(crate) prefix: &'static str,
-    /// The ascending lengths of its payloads in bytes.
+    /// The ascending lengths in bytes of its payloads of the form [`TextForm::Fixed`].
     pub(crate) payload_lengths: &'static [usize],
+    pub(crate) newest_form: TextForm,
 }
 
 impl TextCode {
-    pub(crate) fn encode_payload(&self, payload: &[u8]) -> String {
-        bech32::encode::<Bech32m>(Hrp::parse_unchecked(self.prefix), &[&[VERSION], payload].concat())
+    pub(crate) fn encode_payload(&self, form: TextForm, payload: &[u8]) -> String {
+        let length = u16::try_from(payload.len()).expect("every payload is below Bech32m's length limit").to_le_bytes();
+        let length = if form == TextForm::Fixed { &[] } else { length.as_slice() };
+        bech32::encode::<Bech32m>(Hrp::parse_unchecked(self.prefix), &[&[form as u8], length, payload].concat())
             .expect("every payload is below Bech32m's length limit")
     }
 
     /// Finds the code in `text`, ignoring case, surrounding words and all but ASCII letters and digits.
-    pub(crate) fn decode_payload(&self, text: &str) -> Result<Vec<u8>, TextCodeError> {
+    pub(crate) fn decode_payload(&self, text: &str) -> Result<(TextForm, Vec<u8>), TextCodeError> {
         if text.len() > MAX_TEXT_LENGTH {
             return Err(TextCodeError::TooLong { length: text.len() });
         }
@@ -70,24 +82,37 @@ impl TextCode {
         if payloads.all(|other| other.as_ref() == Ok(&payload)) { Ok(payload) } else { Err(TextCodeError::Ambiguous) }
     }
 
-    fn compute_code_length(&self, payload_length: usize) -> usize {
-        self.prefix.len() + 1 + (8 * (1 + payload_length)).div_ceil(5) + CHECKSUM_LENGTH
+    /// Returns the form that `text` starts with, the length of what precedes its payload, and the payload's possible
+    /// lengths. No checksum has confirmed them.
+    fn read_layout(&self, text: &str) -> (TextForm, usize, Vec<usize>) {
+        let digits = text[self.prefix.len() + 1..].chars().map_while(|character| Fe32::from_char(character).ok());
+        match digits.fes_to_bytes().take(3).collect::<Vec<_>>()[..] {
+            [version, low_byte, high_byte]
+                if [version, self.newest_form as u8] == [TextForm::LengthPrefixed as u8; 2] =>
+            {
+                (TextForm::LengthPrefixed, 3, vec![u16::from_le_bytes([low_byte, high_byte]).into()])
+            }
+            _ => (TextForm::Fixed, 1, self.payload_lengths.to_vec()),
+        }
     }
 
-    fn decode_leading_code(&self, text: &str) -> Result<Vec<u8>, TextCodeError> {
+    fn decode_leading_code(&self, text: &str) -> Result<(TextForm, Vec<u8>), TextCodeError> {
         let decode_prefix = |code_length| {
             let code = CheckedHrpstring::new::<Bech32m>(text.get(..code_length)?).ok()?;
-            let mut bytes = code.byte_iter();
-            (code.hrp().as_str() == self.prefix).then_some((bytes.next()?, bytes.collect()))
+            (code.hrp().as_str() == self.prefix).then(|| Vec::from_iter(code.byte_iter()))
         };
-        let mut code_lengths = self.payload_lengths.iter().map(|&length| self.compute_code_length(length));
-        if let Some((VERSION, payload)) = code_lengths.find_map(decode_prefix) {
-            return Ok(payload);
+        let (form, header_length, payload_lengths) = self.read_layout(text);
+        let compute_code_length = |payload_length: usize| {
+            self.prefix.len() + 1 + (8 * (header_length + payload_length)).div_ceil(5) + CHECKSUM_LENGTH
+        };
+        let bytes = payload_lengths.iter().copied().map(compute_code_length).find_map(decode_prefix);
+        if let Some(mut bytes) = bytes.filter(|bytes| bytes[0] == form as u8) {
+            return Ok((form, bytes.split_off(header_length)));
         }
-        let expected_count = self.compute_code_length(self.payload_lengths[0]);
-        Err(match (0..=MAX_CODE_LENGTH).find_map(decode_prefix) {
-            Some((version, _)) if version != VERSION => TextCodeError::UnsupportedVersion { version },
-            _ if text.len() < expected_count => {
+        let expected_count = compute_code_length(payload_lengths[0]);
+        Err(match (0..=MAX_CODE_LENGTH).find_map(decode_prefix).as_deref() {
+            Some(&[version, ..]) if version > self.newest_form as u8 => TextCodeError::UnsupportedVersion { version },
+            _ if text.len() < expected_count && expected_count <= MAX_CODE_LENGTH => {
                 TextCodeError::Truncated { character_count: text.len(), expected_count }
             }
             _ => TextCodeError::Checksum,

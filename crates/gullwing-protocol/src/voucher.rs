@@ -11,10 +11,11 @@ use crate::define_bytes_type;
 use crate::directory::{Directory, IssuerEntry};
 use crate::hash::encode_value;
 use crate::signature::NodeId;
-use crate::text_code::{TextCode, TextCodeError};
+use crate::text_code::{TextCode, TextCodeError, TextForm};
 use crate::token::VoucherSecret;
 
-const VOUCHER_CODE: TextCode = TextCode { prefix: "gwvoucher", payload_lengths: &[Voucher::LENGTH] };
+const VOUCHER_CODE: TextCode =
+    TextCode { prefix: "gwvoucher", payload_lengths: &[Voucher::LENGTH], newest_form: TextForm::Fixed };
 
 define_bytes_type!(
     /// The first half of an issuer's [`NodeId`]. Unlike its index, it is known before the issuer's admission.
@@ -61,7 +62,7 @@ impl Voucher {
 
 impl fmt::Display for Voucher {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&VOUCHER_CODE.encode_payload(&encode_value(self)))
+        formatter.write_str(&VOUCHER_CODE.encode_payload(TextForm::Fixed, &encode_value(self)))
     }
 }
 
@@ -69,7 +70,7 @@ impl FromStr for Voucher {
     type Err = VoucherError;
 
     fn from_str(text: &str) -> Result<Self, VoucherError> {
-        let payload = VOUCHER_CODE.decode_payload(text).map_err(VoucherError)?;
+        let (_, payload) = VOUCHER_CODE.decode_payload(text).map_err(VoucherError)?;
         Ok(borsh::from_slice(&payload).expect("any Voucher::LENGTH bytes are a voucher"))
     }
 }

@@ -11,6 +11,7 @@ use gullwing_protocol::directory::PlacementGroup;
 use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{PublicManifest, verify_fragment};
 use gullwing_protocol::genesis::{Coding, GenesisPlan, NetworkId};
+use gullwing_protocol::identity::{Certificate, Credentials, SignedRoute};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
@@ -32,15 +33,16 @@ impl Delivery {
     pub fn new(token: &SpendableToken, rng: &mut StdRng) -> Self {
         let (coding, epoch) = (Coding { required_count: 3, fragment_count: 5 }, Epoch(2));
         let mailbox = MailboxSecret::generate(rng);
-        let parts = split_message(MessageSeed([0; 16]), MessageKind::Content, ORIGIN, b"text", coding).unwrap();
+        let parts = split_message(MessageSeed([0; 16]), MessageKind::TEXT, ORIGIN, b"text", coding).unwrap();
         let input = SealInput {
             network_id: &NetworkId([0; 32]),
             coding,
             epoch,
             group: PlacementGroup(0),
-            sender: &mailbox,
-            previous_sender: None,
-            earlier_senders: &[],
+            sender: &Credentials::from_mailbox(&mailbox),
+            sender_route: &SignedRoute::from_mailbox(mailbox.keys()),
+            is_route_included: true,
+            recipient_id: Certificate::from_mailbox(mailbox.keys()).identity_id(),
             advertised_key: None,
             recipient: mailbox.keys(),
             recipient_key: None,

@@ -1,10 +1,12 @@
 //! The statements that bind a device key to an identity.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 
 use super::RevocationId;
 use crate::blinding::BlindingFactor;
 use crate::define_bytes_type;
+use crate::encryption::EncryptionKey;
 use crate::hash::compute_truncated_hash;
 use crate::mailbox::MailboxKeys;
 use crate::signature::{Signature, is_public_key, verify_signature};
@@ -24,6 +26,14 @@ define_bytes_type!(
     /// The hash of the device key of generation 1.
     redacted Origin, 16
 );
+
+impl DeviceKey {
+    /// Returns this key of a verified certificate in the Montgomery form of X25519.
+    pub(crate) fn to_encryption_key(self) -> EncryptionKey {
+        let point = CompressedEdwardsY(self.0).decompress().expect("a verified device key is a curve point");
+        EncryptionKey(point.to_montgomery().0)
+    }
+}
 
 impl Origin {
     pub(super) fn from_first_key(device_key: &DeviceKey) -> Self {

@@ -6,16 +6,21 @@ use super::certificate::{CertificateForm, ENDORSEMENT_LABEL, derive_device_facto
 use super::{Certificate, DeviceKey, Endorsement, Revocation};
 use crate::blinding::{BlindedSigningKey, BlindingFactor};
 use crate::genesis::NetworkId;
-use crate::mailbox::MailboxSecret;
+use crate::mailbox::{MailboxKeys, MailboxSecret};
 use crate::secret::Secret;
 
 /// The private half of a [`DeviceKey`]. It opens no envelope, so it can outlast a mailbox's secret.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct DeviceSecret(pub(crate) BlindedSigningKey);
+pub struct DeviceSecret(pub(super) BlindedSigningKey);
 
 impl DeviceSecret {
     pub(super) fn from_seed(seed: &Secret) -> Self {
         Self(BlindingFactor::new("gullwing/v4/device-key", &()).blind_private_key(seed))
+    }
+
+    /// Returns the agreement that `recipient` computes from [`DeviceKey::to_encryption_key`].
+    pub(crate) fn compute_shared_secret(&self, recipient: &MailboxKeys) -> Secret {
+        self.0.compute_shared_secret(recipient.encryption_key().0)
     }
 
     pub(super) fn public_key(&self) -> DeviceKey {

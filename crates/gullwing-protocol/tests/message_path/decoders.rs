@@ -63,7 +63,7 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
         }),
         build_sample(&Response::Tokens { signatures: vec![BlindSignature([1; 256])], remaining_count: 2 }),
         build_sample(&Response::Refused(Refusal::CatchingUp)),
-        build_sample(&ContactLink { keys: *fixture.sender.keys(), voucher: Some(voucher) }),
+        build_sample(&ContactLink { voucher: Some(voucher), ..fixture.route.into() }),
         build_sample(&fixture.open_fragments(&fragments).unwrap().receipt_signer),
         build_sample(&(fixture.sender, fixture.key_chain.advertise_key(EPOCH), fixture.key_chain)),
         build_sample(&(fixture.token, pending)),

@@ -3,6 +3,7 @@
 use gullwing_protocol::envelope::{OpenError, OpenedEnvelope, SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{Fragment, sign_manifest, verify_fragment};
 use gullwing_protocol::genesis::{NetworkId, Parameters};
+use gullwing_protocol::identity::{Certificate, Credentials, SignedRoute};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
@@ -29,6 +30,8 @@ pub struct Fixture {
     pub verifier: TokenVerifier,
     pub token: SpendableToken,
     pub sender: MailboxSecret,
+    pub credentials: Credentials,
+    pub route: SignedRoute,
     pub recipient: MailboxSecret,
     pub key_chain: KeyChain,
     pub part: MessagePart,
@@ -38,12 +41,14 @@ impl Fixture {
     pub fn new() -> Self {
         let parameters = Parameters::new(Calendar::new(Timestamp(0), 86_400_000));
         let signer = TokenSigner::from_pkcs8(EPOCH, include_bytes!("test-issuer-key.der")).unwrap();
-        let parts =
-            split_message(MessageSeed([7; 16]), MessageKind::Content, Timestamp(9), b"hello", parameters.coding);
+        let parts = split_message(MessageSeed([7; 16]), MessageKind::TEXT, Timestamp(9), b"hello", parameters.coding);
+        let sender = MailboxSecret::from_bytes([2; 32]);
         Self {
             verifier: TokenVerifier::new(signer.public_key()).unwrap(),
             token: signer.mint_token(&mut create_rng()),
-            sender: MailboxSecret::from_bytes([2; 32]),
+            credentials: Credentials::from_mailbox(&sender),
+            route: SignedRoute::from_mailbox(sender.keys()),
+            sender,
             recipient: MailboxSecret::from_bytes([1; 32]),
             key_chain: KeyChain::generate(Epoch(0), &mut create_rng()),
             part: parts.unwrap().remove(0),
@@ -59,10 +64,11 @@ impl Fixture {
             coding: self.parameters.coding,
             epoch: EPOCH,
             group: compute_placement_group(EPOCH, &address, self.parameters.group_count),
-            sender: &self.sender,
-            previous_sender: None,
-            earlier_senders: &[],
+            sender: &self.credentials,
+            sender_route: &self.route,
+            is_route_included: true,
             advertised_key: None,
+            recipient_id: Certificate::from_mailbox(self.recipient.keys()).identity_id(),
             recipient: self.recipient.keys(),
             recipient_key: None,
             part: &self.part,

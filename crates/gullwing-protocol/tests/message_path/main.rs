@@ -6,6 +6,8 @@ mod decoders;
 mod envelope;
 mod fixture;
 mod identity;
+mod legacy_envelopes;
+mod padding;
 mod repair;
 mod specification;
 mod text_codes;

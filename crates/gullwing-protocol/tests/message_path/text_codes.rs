@@ -2,6 +2,8 @@ use bech32::{Bech32m, Hrp};
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT as BASE_POINT, EIGHT_TORSION};
 use gullwing_protocol::contact_link::{ContactLink, LinkError};
 use gullwing_protocol::genesis::NetworkId;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::identity::Route;
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::text_code::TextCodeError;
 use gullwing_protocol::voucher::{Voucher, VoucherError};
@@ -9,10 +11,16 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use crate::fixture::{NETWORK_ID, RELAY_ID, create_rng};
+use crate::identity::list_credentials;
 
 fn build_link(seed: [u8; 32], has_voucher: bool) -> ContactLink {
     let voucher = has_voucher.then(|| Voucher::generate(&RELAY_ID, &mut create_rng()));
-    ContactLink { keys: *MailboxSecret::from_bytes(seed).keys(), voucher }
+    let mailbox = MailboxSecret::from_bytes(seed);
+    let credentials = list_credentials(&mailbox);
+    // The seed also selects the form of the link.
+    let route = Route { revision: u32::from(seed[0] / 5 % 2), mailbox: *mailbox.keys() };
+    let route = credentials[usize::from(seed[0] % 5)].sign_route(route);
+    ContactLink { route, voucher, is_published: seed[1] % 2 == 1 }
 }
 
 fn parse_link(text: &str) -> Result<ContactLink, LinkError> {
@@ -63,18 +71,34 @@ proptest! {
 
 #[test]
 fn names_the_cause_of_each_parse_failure() {
-    let [text, other_text] = [1, 2].map(|byte| build_link([byte; 32], false).encode(&NETWORK_ID));
+    [0, 4].into_iter().for_each(check_parse_failures);
+}
+
+fn check_parse_failures(seed_byte: u8) {
+    let [text, other_text] = [seed_byte, 2].map(|byte| build_link([byte; 32], false).encode(&NETWORK_ID));
     assert_eq!(ContactLink::parse(&text, &NetworkId([0; 32])), Err(LinkError::WrongNetwork));
     assert_eq!(text.parse::<Voucher>(), Err(VoucherError(TextCodeError::MissingPrefix { prefix: "gwvoucher" })));
-    assert_eq!(parse_link(&format!("{text} <{text}>")), Ok(build_link([1; 32], false)));
+    assert_eq!(parse_link(&format!("{text} <{text}>")), Ok(build_link([seed_byte; 32], false)));
     for (text, expected) in [
         (text[..100].to_owned(), TextCodeError::Truncated { character_count: 100, expected_count: text.len() }),
-        (text.replace('q', "p"), TextCodeError::Checksum),
+        ([&text[..20], &text[20..].replace('q', "p")].concat(), TextCodeError::Checksum),
         (format!("{text} or {other_text}"), TextCodeError::Ambiguous),
-        (encode_raw_link(&[2; 150]), TextCodeError::UnsupportedVersion { version: 2 }),
+        (encode_raw_link(&[3; 150]), TextCodeError::UnsupportedVersion { version: 3 }),
         (" ".repeat(20_000), TextCodeError::TooLong { length: 20_000 }),
     ] {
         assert_eq!(parse_link(&text), Err(LinkError::Text(expected)));
+    }
+}
+
+#[test]
+fn rejects_a_link_whose_mailbox_was_substituted() {
+    let other_keys = encode_value(MailboxSecret::from_bytes([99; 32]).keys());
+    for seed_byte in 1..10 {
+        let link = build_link([seed_byte; 32], false);
+        let [bytes, keys, other_keys] =
+            [encode_value(&link), encode_value(link.mailbox()), other_keys.clone()].map(hex::encode);
+        let altered: ContactLink = borsh::from_slice(&hex::decode(bytes.replace(&keys, &other_keys)).unwrap()).unwrap();
+        assert_eq!(parse_link(&altered.encode(&NETWORK_ID)), Err(LinkError::InvalidKey));
     }
 }
 

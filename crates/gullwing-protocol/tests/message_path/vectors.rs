@@ -30,7 +30,7 @@ fn derives_the_specified_keys_and_codes() {
     assert_vector("advertised_key", &key_chain.advertise_key(EPOCH).unwrap());
     let parity_rows = [3, 4].map(|index| compute_repair_coefficients(parameters.coding, &[0, 1, 2], index).unwrap());
     assert_eq!(parity_rows.concat(), read_bytes("parity_rows"));
-    assert_eq!(ContactLink { keys: *recipient.keys(), voucher: None }.encode(&NETWORK_ID), read_text("contact_link"));
+    assert_eq!(ContactLink::from_mailbox(recipient.keys()).encode(&NETWORK_ID), read_text("contact_link"));
     assert_eq!(
         Voucher { issuer: (&RELAY_ID).into(), secret: VoucherSecret([8; 16]) }.to_string(),
         read_text("voucher")
@@ -47,7 +47,7 @@ fn opens_the_specified_envelope() {
         shards.map(|(index, data)| Fragment { manifest: manifest.clone(), index, data: data.to_vec() }).collect();
     verify_put(fragments[0].clone(), &fixture.verifier, &fixture.parameters).unwrap();
     let opened = fixture.open_fragments(&fragments).unwrap();
-    assert_eq!((&opened.part, &opened.sender), (&fixture.part, fixture.sender.keys()));
+    assert_eq!((&opened.part, opened.route), (&fixture.part, Some(fixture.route)));
 
     let token_id = manifest.public.token.compute_id();
     assert_eq!(manifest.private.seal_tag, opened.part.seed.derive_tag_key().compute_tag(&token_id));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, PlacementGroup, RelayEntry};
 use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{Fragment, verify_fragment};
+use gullwing_protocol::identity::{Certificate, Credentials, SignedRoute};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{EpochKey, MailboxSecret};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
@@ -72,15 +73,16 @@ impl Target {
 
     pub fn seal_with_token(&self, mailbox: &Mailbox, token: &SpendableToken) -> Envelope {
         let coding = self.directory.parameters().coding;
-        let parts = split_message(MessageSeed(rand::random()), MessageKind::Content, Timestamp(0), b"text", coding);
+        let parts = split_message(MessageSeed(rand::random()), MessageKind::TEXT, Timestamp(0), b"text", coding);
         let input = SealInput {
             network_id: self.directory.network_id(),
             coding,
             epoch: self.epoch,
             group: mailbox.group,
-            sender: &mailbox.sender,
-            previous_sender: None,
-            earlier_senders: &[],
+            sender: &Credentials::from_mailbox(&mailbox.sender),
+            sender_route: &SignedRoute::from_mailbox(mailbox.sender.keys()),
+            is_route_included: true,
+            recipient_id: Certificate::from_mailbox(mailbox.secret.keys()).identity_id(),
             advertised_key: None,
             recipient: mailbox.secret.keys(),
             recipient_key: None,

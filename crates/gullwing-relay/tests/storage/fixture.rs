@@ -9,6 +9,7 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, Genesis, GenesisPlan, GroupKey, NetworkId, Parameters, build_genesis,
 };
+use gullwing_protocol::identity::{Certificate, Credentials, SignedRoute};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
@@ -81,16 +82,17 @@ impl Envelope {
         let secret = MailboxSecret::from_bytes([mailbox_number; 32]);
         let coding = GENESIS.parameters.coding;
         let input = SealInput {
-            part: &split_message(MessageSeed(rng.random()), MessageKind::Content, Timestamp(0), b"text", coding)
-                .unwrap()[0],
+            part: &split_message(MessageSeed(rng.random()), MessageKind::TEXT, Timestamp(0), b"text", coding).unwrap()
+                [0],
             network_id: &NETWORK_ID,
-            sender: &secret,
+            sender: &Credentials::from_mailbox(&secret),
             recipient: secret.keys(),
             epoch: EPOCH,
             group: GROUP.group,
             coding,
-            previous_sender: None,
-            earlier_senders: &[],
+            sender_route: &SignedRoute::from_mailbox(secret.keys()),
+            is_route_included: true,
+            recipient_id: Certificate::from_mailbox(secret.keys()).identity_id(),
             advertised_key: None,
             recipient_key: None,
         };
