@@ -5,6 +5,7 @@ use gullwing_protocol::coding::compute_repair_coefficients;
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::fragment::{Fragment, Manifest, verify_put};
 use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_protocol::identity::{RecoveryCode, Route};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::receipt::compute_nullifier;
 use gullwing_protocol::request::ChannelBinding;
@@ -35,6 +36,15 @@ fn derives_the_specified_keys_and_codes() {
         Voucher { issuer: (&RELAY_ID).into(), secret: VoucherSecret([8; 16]) }.to_string(),
         read_text("voucher")
     );
+}
+
+#[test]
+fn derives_the_specified_identity_from_the_recovery_code() {
+    let code: RecoveryCode = read_text("recovery_code").parse().unwrap();
+    let route = Route { revision: 1, mailbox: *Fixture::new().recipient.keys() };
+    let link = ContactLink::from(code.derive_default_credentials().sign_route(route));
+    assert_eq!(link.encode(&NETWORK_ID), read_text("default_link"));
+    assert_vector("revocation", &code.derive_default_recovery_key().sign_revocation(&NETWORK_ID, 1));
 }
 
 #[test]
