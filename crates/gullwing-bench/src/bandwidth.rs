@@ -171,7 +171,7 @@ fn format_contact_name(contact_index: u32) -> String {
 
 async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: &[u8]) -> anyhow::Result<()> {
     for contact in sender.list_contacts()?.iter().filter(|contact| contact.name == contact_name) {
-        fleet.start_storage(&contact.link.keys).await;
+        fleet.start_storage(contact.link.mailbox()).await;
     }
     let report = sender.send(contact_name, body, OPERATION_TIMEOUT).await?;
     ensure!(report.status == SendStatus::Saved, "a message was not saved: {:?}", report.pending_reason);
@@ -202,13 +202,13 @@ async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyho
             }
             Action::ContactSends => send_message(&fleet, &peer, "phone", &body).await?,
             Action::Poll => {
-                fleet.start_storage(&phone.get_link(None)?.keys).await;
+                fleet.start_storage(phone.get_link(None)?.mailbox()).await;
                 result.delivered_count += phone.poll(PollMode::Routine, OPERATION_TIMEOUT).await?.delivered.len();
             }
         }
         sleep(BACKGROUND_TIME).await;
         [&phone, &peer].into_iter().for_each(Client::suspend);
-        fleet.stop_other_relays(&phone.get_link(None)?.keys);
+        fleet.stop_other_relays(phone.get_link(None)?.mailbox());
         let (operation, total) =
             if action == Action::Poll { ("poll", &mut result.poll_bytes) } else { ("send", &mut result.send_bytes) };
         let bytes_by_kind = meter.take_bytes_by_kind();

@@ -38,7 +38,7 @@ pub fn measure_follower(options: &BandwidthOptions, hour_count: u32) -> anyhow::
         let meter = Arc::default();
         let phone = super::device::create_client(&fleet, 0, options, &meter)?;
         phone.import_directory(&fleet.get_directory().encode_file())?;
-        let mailbox = phone.get_link(None)?.keys;
+        let mailbox = *phone.get_link(None)?.mailbox();
         fleet.start_storage(&mailbox).await;
         tokio::select! {
             biased;

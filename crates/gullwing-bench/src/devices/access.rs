@@ -102,6 +102,6 @@ pub(crate) async fn send_payload(
     timeout: Duration,
 ) -> Result<SendReport, ClientError> {
     let name = format!("device-{recipient}");
-    client.add_contact(&name, &ContactLink { keys, voucher: None })?;
+    client.add_contact(&name, &ContactLink::from_mailbox(&keys))?;
     client.send(&name, payload, timeout).await
 }

@@ -275,7 +275,7 @@ impl Observer {
     /// Learns the addresses of every mailbox of `client`, whose index is `owner`, up to `last_epoch`.
     pub(super) fn add_mailboxes(&mut self, owner: u32, client: &Client, last_epoch: Epoch) -> Result<(), ClientError> {
         for mailbox in client.list_mailboxes()? {
-            let keys = client.get_link(Some(&mailbox.name))?.keys;
+            let keys = *client.get_link(Some(&mailbox.name))?.mailbox();
             let addresses = (0..=last_epoch.0).map(|epoch| keys.derive_address(&client.network_id(), Epoch(epoch)));
             self.owners.addresses.extend(addresses.map(|address| (address, owner)));
         }

@@ -253,7 +253,7 @@ impl World {
 
     /// Returns the link of a device's first mailbox.
     pub fn get_link(&self, index: u32) -> ContactLink {
-        ContactLink { keys: *self.keys.mailboxes[index as usize].keys(), voucher: None }
+        ContactLink::from_mailbox(self.keys.mailboxes[index as usize].keys())
     }
 
     /// Returns a description of each node that failed to start, or stopped by itself.
