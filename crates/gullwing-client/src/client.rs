@@ -83,7 +83,7 @@ impl Client {
         let wallet = TokenWallet::open(router.clone(), store.clone());
         Ok(Self(Arc::new(ClientState {
             sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
-            receive_state: ReceiveState::new(router.clone(), store.clone(), clock.clone()),
+            receive_state: ReceiveState::new(router.clone(), store.clone()),
             store,
             clock,
             router,

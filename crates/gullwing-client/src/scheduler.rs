@@ -3,7 +3,6 @@
 mod delivery_queue;
 mod follow;
 mod inbox;
-mod move_inbox;
 mod poll;
 mod poll_report;
 mod reports;

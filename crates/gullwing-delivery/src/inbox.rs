@@ -13,10 +13,8 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Transaction};
 
-use crate::moves::MoveInbox;
-
 /// The owner of the mailboxes. A method without a `transaction` is called outside of any.
-pub trait Inbox: MoveInbox + Sync {
+pub trait Inbox: Sync {
     /// Returns the mailboxes to poll, oldest first.
     fn list_mailboxes(&self, transaction: &mut dyn Transaction) -> Result<Vec<Mailbox>, StoreError>;
 
@@ -110,10 +108,6 @@ pub struct ReceivedEnvelope<'a> {
     pub epoch: Epoch,
     /// Its plaintext.
     pub content: &'a OpenedEnvelope,
-    /// The mailbox whose key decrypted it. It is that of the address, except after [`MoveInbox::open_answer`].
-    pub key_mailbox_id: MailboxId,
-    /// Whether a subscription got it after its listing.
-    pub is_pushed: bool,
 }
 
 /// The result of [`EnvelopeSink::accept_envelope`].

@@ -6,7 +6,6 @@
 
 mod deadline;
 pub mod inbox;
-pub mod moves;
 pub mod receive;
 pub mod send;
 pub mod tokens;

@@ -17,7 +17,6 @@ mod acknowledgement;
 mod address;
 mod deferral;
 mod departures;
-mod epoch_order;
 mod key_cache;
 mod poll_gate;
 mod progress;
@@ -33,7 +32,6 @@ mod withheld_parts;
 // Planning.
 mod assignment;
 mod cover;
-mod listings;
 mod plan;
 mod redirection;
 

@@ -298,9 +298,8 @@ impl Receiver<'_> {
         let mut report = Round::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
         report.is_complete |= is_routine && !visit.may_hide_messages;
         timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();
-        // The user may reply when the poll returns, or a held message may be released. One of the relays just asked may
-        // be a send guard.
-        if mode == PollMode::Full || (is_routine && visit.may_hide_messages && self.inbox.may_have_held_messages()?) {
+        // The user may reply when the poll returns, and one of the relays just asked may be a send guard.
+        if mode == PollMode::Full {
             self.router().record_delivery(address.epoch)?;
         }
         let guard_class = self.router().select_class(address.epoch, Direction::Receive);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::envelope::{OpenError, open_envelope};
+use gullwing_protocol::envelope::open_envelope;
 use gullwing_protocol::fragment::{EnvelopeId, Manifest};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
@@ -68,7 +68,6 @@ pub(crate) fn commit_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
-    is_pushed: bool,
     released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<(), StoreError> {
     assembly.is_modified = false;
@@ -88,7 +87,7 @@ pub(crate) fn commit_assembly(
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(()),
         None if assembly.is_cover() => EnvelopeRecord::new(plan.address, None),
-        None => open_assembly(receiver, sink, transaction, plan, assembly, is_pushed, released_ids)?,
+        None => open_assembly(receiver, sink, transaction, plan, assembly, released_ids)?,
     };
     assembly.is_withheld = withheld_parts::is_withheld(transaction, assembly.id)?;
     if is_new {
@@ -117,25 +116,18 @@ fn open_assembly(
     transaction: &mut dyn Transaction,
     plan: &Plan,
     assembly: &mut Assembly,
-    is_pushed: bool,
     released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<EnvelopeRecord, StoreError> {
     let content = match assembly.content.take() {
         Some(content) => Ok(*content),
         None => open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain),
     };
-    let content = match content {
-        Err(error @ OpenError::Undecryptable) => {
-            receiver.inbox.open_answer(transaction, plan.mailbox.id, &plan.secrets, &assembly.fragments)?.ok_or(error)
-        }
-        content => content.map(|envelope| (envelope, plan.mailbox.id)),
-    };
     let receipt_signer = match content {
-        Ok((envelope, key_mailbox_id)) => {
-            let (id, epoch) = (assembly.id, plan.address.epoch);
+        Ok(envelope) => {
+            let id = assembly.id;
             let Acceptance { has_delivered, is_complete, related_mailbox_ids } = sink.accept_envelope(
                 transaction,
-                &ReceivedEnvelope { id, epoch, content: &envelope, key_mailbox_id, is_pushed },
+                &ReceivedEnvelope { id, epoch: plan.address.epoch, content: &envelope },
             )?;
             let mut seals = superseded::record_opened_part(
                 transaction,

@@ -78,17 +78,12 @@ impl<'a> Follower<'a> {
     }
 
     /// Returns the earliest start and end of the mailboxes' periods, unless a message may have been missed.
-    pub fn find_complete_period(&self) -> Result<Option<Range<Timestamp>>, StoreError> {
+    fn find_complete_period(&self) -> Result<Option<Range<Timestamp>>, StoreError> {
         if self.receiver.list_deferred_visits()?.iter().any(|visit| visit.may_hide_messages) {
             return Ok(None);
         }
         let periods: Option<Vec<_>> = self.round_periods.lock().values().cloned().collect();
         Ok(periods.into_iter().flatten().reduce(|left, right| left.start.min(right.start)..left.end.min(right.end)))
-    }
-
-    /// Returns the start of the last round of each mailbox whose round has missed no message.
-    pub fn list_round_starts(&self) -> Vec<(MailboxId, Timestamp)> {
-        self.round_periods.lock().iter().filter_map(|(id, period)| Some((*id, period.as_ref()?.start))).collect()
     }
 
     async fn follow_mailboxes(&self) -> Result<Infallible, StoreError> {

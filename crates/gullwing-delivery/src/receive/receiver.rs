@@ -7,14 +7,12 @@ use std::sync::Arc;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_routing::Router;
-use gullwing_runtime::clock::Clock;
 use gullwing_runtime::store::{Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::address::AddressId;
 use super::key_cache::KeyCache;
-use super::listings::Listings;
 use super::poll_gate::PollGate;
 use crate::inbox::{Inbox, Mailbox, MailboxId};
 
@@ -22,30 +20,26 @@ use crate::inbox::{Inbox, Mailbox, MailboxId};
 pub struct ReceiveState {
     router: Router,
     store: Arc<dyn Store>,
-    clock: Arc<dyn Clock>,
     /// Has one more reference for each follower.
     followers: Arc<()>,
     pub(super) poll_gate: PollGate,
     pub(super) key_cache: KeyCache,
     /// When a round last asked other guards for a newer directory.
     pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
-    pub(super) listings: Listings,
     /// Each has a receiver for every deferred visit that is running for its address.
     pub(super) running_visits: Mutex<BTreeMap<AddressId, watch::Sender<()>>>,
 }
 
 impl ReceiveState {
-    /// Creates the state of a client with `router`, `store` and the device's `clock`.
-    pub fn new(router: Router, store: Arc<dyn Store>, clock: Arc<dyn Clock>) -> Self {
+    /// Creates the state of a client with `router` and `store`.
+    pub fn new(router: Router, store: Arc<dyn Store>) -> Self {
         Self {
             router,
             store,
-            clock,
             followers: Arc::default(),
             poll_gate: PollGate::default(),
             key_cache: KeyCache::default(),
             directories_compared_at: Mutex::default(),
-            listings: Listings::default(),
             running_visits: Mutex::default(),
         }
     }
@@ -72,11 +66,6 @@ impl ReceiveState {
 
     pub(super) fn store(&self) -> &dyn Store {
         &*self.store
-    }
-
-    /// Returns the device's clock, which is not corrected.
-    pub(super) fn clock(&self) -> &dyn Clock {
-        &*self.clock
     }
 
     pub(super) fn parameters(&self) -> &Parameters {

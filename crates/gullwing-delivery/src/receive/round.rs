@@ -13,7 +13,6 @@ use tokio_util::sync::CancellationToken;
 use super::address::AddressId;
 use super::assignment::{Contacts, Schedule, assign_relays, list_destinations, schedule_plans};
 use super::deferral::{DEFERRALS, Deferral, draw_delay};
-use super::epoch_order::EpochOrder;
 use super::plan::{Plan, Purpose, Scope, load_plans};
 use super::receiver::Receiver;
 use super::redirection::redirect_acknowledgements;
@@ -126,11 +125,10 @@ impl<'a> Round<'a> {
         let is_complete = self.departed_addresses.iter().copied().all(is_visited);
         // Each visit holds a receiver until it has fetched.
         let fetches = &watch::Sender::new(());
-        let addresses: Vec<_> = self.visits.iter().map(|visit| visit.plan.address).collect();
-        let visits = self.visits.iter_mut().zip(EpochOrder::create_orders(&addresses)).map(|(visit, order)| {
+        let visits = self.visits.iter_mut().map(|visit| {
             let fetch = fetches.subscribe();
             async move {
-                let report = visit.fetch_messages(limit, order).await?;
+                let report = visit.fetch_messages(limit).await?;
                 drop(fetch);
                 visit.receive_pushes(fetches.closed()).await.map(|()| report)
             }

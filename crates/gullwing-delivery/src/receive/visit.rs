@@ -5,7 +5,6 @@ mod commit;
 mod compact;
 mod cursor;
 mod deferred_work;
-mod listing;
 mod paging;
 mod selection;
 mod source;
@@ -35,8 +34,6 @@ use self::source::{Source, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::departures::{Departures, has_just_returned};
-use super::epoch_order::EpochOrder;
-use super::listings::count_new_relays;
 use super::plan::{Plan, Scope};
 use super::poll_gate::MAX_SERIAL_WAIT;
 use super::receiver::Receiver;
@@ -66,7 +63,6 @@ pub(crate) struct Visit<'a> {
     exchange: Exchange,
     sources: Vec<Source>,
     pager: Pager,
-    order: EpochOrder,
     /// The stored cursor, or the start of the mailbox.
     cursor: TokenPrefix,
     /// The withheld parts that the current listing has contained.
@@ -79,10 +75,6 @@ pub(crate) struct Visit<'a> {
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
     sink: Box<dyn EnvelopeSink + 'a>,
-    /// Present while it has a [`Listing`](super::listings::Listing).
-    listing_end_time: Option<Timestamp>,
-    /// Whether it has received a push after its fetch.
-    is_receiving_pushes: bool,
     /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
     renewal_time: Option<Instant>,
     /// Whether the directory lacked a middle.
@@ -125,15 +117,12 @@ impl<'a> Visit<'a> {
             exchange,
             sources: Vec::new(),
             pager: Pager::default(),
-            order: EpochOrder::default(),
             cursor: TokenPrefix::MIN,
             withheld_prefixes: BTreeSet::new(),
             backlog_registration: None,
             active_relays: BTreeSet::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
-            listing_end_time: None,
-            is_receiving_pushes: false,
             needs_newer_directory: false,
             last_response_at: None,
             has_failure: false,
@@ -148,12 +137,7 @@ impl<'a> Visit<'a> {
     }
 
     /// Fetches, commits and acknowledges what the relays hold now.
-    pub(super) async fn fetch_messages(
-        &mut self,
-        limit: TimeLimit,
-        order: EpochOrder,
-    ) -> Result<FetchReport, StoreError> {
-        self.order = order;
+    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<FetchReport, StoreError> {
         self.sink.start_listing();
         self.load_pending_fragments();
         let cursor = self.receiver.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
@@ -171,7 +155,8 @@ impl<'a> Visit<'a> {
     /// Returns whether a visit with the current directory and progress may find more than this one did.
     pub(crate) fn is_stale(&self) -> bool {
         let placement = self.receiver.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
-        let unknown_count = count_new_relays(&self.plan.placement, &placement);
+        let is_unknown = |relay: &&RelayIndex| !self.plan.placement.preference_list.contains(relay);
+        let unknown_count = placement.preference_list.iter().filter(is_unknown).count();
         // A saved message is still seen if the poll overlooked no more relays than may be lost.
         let coding = self.plan.coding();
         let tolerated_count = if self.has_enough_responses() && self.plan.progress.pending.is_empty() {
@@ -207,7 +192,6 @@ impl<'a> Visit<'a> {
                 event = self.exchange.wait_for_push() => event,
             };
             let Some(event) = event else { break };
-            self.is_receiving_pushes = true;
             self.acknowledgements.start_batching();
             self.handle_event(event);
             Box::pin(self.run_until_idle(TimeLimit::new(SEARCH_TIMEOUT, true))).await?;
@@ -221,37 +205,25 @@ impl<'a> Visit<'a> {
             self.plan.deferral.as_ref().map(|deferral| Instant::now() + deferral.get_remaining_delay(self.receiver));
         loop {
             self.verify_compact_fragments().await?;
-            let is_commit_delayed =
-                self.order.has_older_listing() && self.assembler.iter().any(|assembly| assembly.is_modified);
-            if is_commit_delayed
-                || self.commit_changes()?
-                || self.active_relays.len() >= self.plan.coding().required_count.into()
-            {
+            if self.commit_changes()? || self.active_relays.len() >= self.plan.coding().required_count.into() {
                 self.active_relays.clear();
                 limit.record_progress();
             }
             self.enforce_capacity();
             let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
-            self.update_listing();
             if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
                 self.sink.end_listing();
-            }
-            if !is_commit_delayed && !self.is_awaiting_envelopes() && !self.is_resuming() {
-                self.order.end_listing();
             }
             let next_search =
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
             let is_renewal_due =
                 self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
-            let is_idle = !is_commit_delayed
-                && next_search.is_none()
-                && self.acknowledgements.is_empty()
-                && !self.is_awaiting_pages();
+            let is_idle = next_search.is_none() && self.acknowledgements.is_empty() && !self.is_awaiting_pages();
             if is_idle && self.restart_resumed_listing() {
                 continue;
             }
-            let stall_time = self.get_stall_time().filter(|_| next_search.is_none() && !is_commit_delayed);
+            let stall_time = self.get_stall_time().filter(|_| next_search.is_none());
             let is_blocking = stall_time.is_some_and(|time| time <= now) && self.receiver.poll_gate.has_blocked_poll();
             if now >= deadline || is_renewal_due || is_idle || is_blocking {
                 break;
@@ -259,10 +231,7 @@ impl<'a> Visit<'a> {
             let batch_time = self.acknowledgements.get_batch_time(now);
             let gate_check_time = stall_time.map(|time| time.max(now + MAX_SERIAL_WAIT));
             // The deferred visit must not wait for the late relays of this one.
-            if !is_commit_delayed
-                && !self.sources.iter().any(Source::is_responsive)
-                && deferral_time.take_if(|time| *time <= now).is_some()
-            {
+            if !self.sources.iter().any(Source::is_responsive) && deferral_time.take_if(|time| *time <= now).is_some() {
                 self.save_deferral()?;
                 saved_deferral = self.plan.deferral.clone().filter(|deferral| !deferral.withholds_acknowledgements);
             }
@@ -270,17 +239,7 @@ impl<'a> Visit<'a> {
             let timers =
                 [deferral_time, next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
-            let older_listings = is_commit_delayed.then(|| self.order.wait_for_older_listings());
-            let event = async {
-                let Some(older_listings) = older_listings else { return Some(self.wait_for_event().await) };
-                tokio::select! {
-                    biased;
-                    _ = older_listings => None,
-                    Some(event) = self.wait_for_event() => Some(Some(event)),
-                }
-            };
-            let Some(result) = timeout_at(wake_time, event).await.transpose() else { continue };
-            match result {
+            match timeout_at(wake_time, self.wait_for_event()).await {
                 Ok(Some(event)) => self.handle_event(event),
                 Ok(None) if batch_time.is_some() && !self.plan.is_subscription() => sleep_until(wake_time).await,
                 Ok(None) => break,
@@ -295,13 +254,7 @@ impl<'a> Visit<'a> {
         self.commit_changes()?;
         self.abandon_unverified_envelopes();
         self.restart_resumed_listing();
-        self.update_listing();
-        if self.listing_end_time.is_none() && !self.has_enough_responses() {
-            // An envelope may have been saved during an outage since the last listing.
-            self.receiver.listings.remove_listing(self.plan.address, self.opened_at);
-        }
         self.sink.end_listing();
-        self.order.end_listing();
         self.backlog_registration = None;
         if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
             self.save_deferral()?;
@@ -412,8 +365,7 @@ impl<'a> Visit<'a> {
     }
 
     fn request_next_pages(&mut self) {
-        let is_full = self.order.has_older_listing() && self.assembler.iter().nth(PAGING_WINDOW).is_some();
-        if is_full || self.acknowledgements.is_full() {
+        if self.acknowledgements.is_full() {
             return;
         }
         // An unopened envelope counts only for its holders, so invented ones pause no other relay.
@@ -457,19 +409,6 @@ impl<'a> Visit<'a> {
             let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
             assembly.count_indexes() + late_count >= self.plan.coding().required_count.into()
         })
-    }
-
-    /// Returns whether the awaited pages may open an envelope, and not only decide whether the poll is complete. An
-    /// inactive member that is late has most likely left, and counts only for an envelope that was seen.
-    fn is_awaiting_envelopes(&self) -> bool {
-        let possible_holder_count = self.count_sources(|source| {
-            let is_unqueried = source.state == SourceState::Unqueried && !source.is_postponed;
-            source.is_candidate && (source.is_late() || is_unqueried)
-        });
-        self.is_awaiting_pages()
-            && (self.sources.iter().any(Source::is_responsive)
-                || possible_holder_count >= self.plan.coding().required_count.into()
-                || self.can_late_sources_complete_envelope())
     }
 
     /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.

@@ -24,8 +24,7 @@ impl Visit<'_> {
         self.receiver.store().write(|transaction| {
             self.acknowledgements.save_results(transaction, now)?;
             for assembly in self.assembler.iter_mut().filter(|assembly| assembly.is_modified) {
-                let (sink, is_pushed) = (&mut *self.sink, self.is_receiving_pushes);
-                commit_assembly(self.receiver, sink, transaction, &self.plan, assembly, is_pushed, &mut released_ids)?;
+                commit_assembly(self.receiver, &mut *self.sink, transaction, &self.plan, assembly, &mut released_ids)?;
             }
             released_entries = self.load_released_acknowledgements(transaction, released_ids)?;
             self.save_cursor(transaction)

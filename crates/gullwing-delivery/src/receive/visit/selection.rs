@@ -22,10 +22,7 @@ impl Visit<'_> {
             }
         }
         let may_have_displaced_fragments = self.may_have_displaced_fragments();
-        // A pending envelope may be the notice of a move.
-        if matches!(self.plan.scope, Scope::Top(1..))
-            && (may_have_displaced_fragments || (!self.plan.progress.pending.is_empty() && self.is_outbox_waiting()))
-        {
+        if matches!(self.plan.scope, Scope::Top(1..)) && may_have_displaced_fragments {
             self.plan.scope = Scope::All;
         }
         match self.plan.scope {
@@ -35,29 +32,9 @@ impl Visit<'_> {
                     self.count_sources(|source| source.is_usable() || source.state == SourceState::Overloaded);
                 let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
                 self.query_sources(missing_count, |source| source.is_candidate);
-                self.replace_overloaded_sources();
             }
         }
         self.search_for_holders(now);
-    }
-
-    fn is_outbox_waiting(&self) -> bool {
-        // The outbox reports a failure of the store.
-        self.receiver.inbox.may_have_held_messages().unwrap_or_default()
-    }
-
-    /// Asks further first choices if the outbox needs the listing, which one refusal would otherwise prevent.
-    fn replace_overloaded_sources(&mut self) {
-        let missing_count = self.get_min_top_count().saturating_sub(self.count_sources(Source::is_usable));
-        let count = missing_count.min(self.count_sources(|source| source.state == SourceState::Overloaded));
-        if count > 0 && self.is_outbox_waiting() {
-            self.query_sources(count, |source| source.is_first_choice);
-        }
-    }
-
-    /// Returns the fewest first choices of which one is sure to be honest.
-    pub(super) fn get_min_top_count(&self) -> usize {
-        usize::from(self.plan.coding().fragment_count - self.plan.coding().required_count) + 1
     }
 
     /// Returns whether a relay has sent a new hint, or has substituted for a first choice and gets no hints.
