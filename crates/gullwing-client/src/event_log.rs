@@ -1,146 +1,152 @@
-//! A durable, numbered copy of the recent events, from which a consumer resumes after a disconnection.
-
-mod retention;
-
-use std::collections::BTreeSet;
+//! The stored events: a numbered log of the recent ones, and a queue of those that no consumer has shown yet.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 
-pub use self::retention::RetainedEvent;
-use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId};
-use crate::history::{MessageDirection, OUTGOING_STATES, find_delivery, find_message, find_order, sort_messages};
-use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError, ContactChange, Event, MissingMessage, SendReport};
+use crate::model::event::ContactChange;
+use crate::model::ids::ContactId;
+use crate::store::{Index, StoreError, Table, Transaction};
 
-const ENTRIES: Table<u64, Entry> = Table::new("event_log");
+const ENTRIES: Table<u64, Entry> = Table::local("event_log_v4");
+/// The cursors of the entries that a deletion must erase.
+const CURSORS: Index<Subject, u64> = Index::local("event_cursors");
+/// The cursor of the newest entry. Absent until the log is opened, so that other clients write none.
+const LAST_CURSOR: Table<(), u64> = Table::backed_up("event_log_cursor");
 /// The committed deliveries whose events are still held back, so that a backlog is logged in its senders' order.
-const UNLOGGED_DELIVERIES: Table<MessageId, ()> = Table::new("unlogged_deliveries");
-/// The cursor of the newest entry. Absent until [`Client::open_event_log`], so that other clients write no log.
-pub(crate) const LAST_CURSOR: Table<(), u64> = Table::new("event_log_cursor");
-/// The cursors of each sent message's save events, up to [`INDEXED_CURSOR`]. Only deletions maintain it.
-const SAVE_CURSORS: Table<MessageId, Vec<u64>> = Table::new("save_cursors");
-const INDEXED_CURSOR: Table<(), u64> = Table::new("indexed_cursor");
+const DEFERRED_DELIVERIES: Table<MessageId, ()> = Table::local("deferred_deliveries");
+/// The events that have not been consumed, by a random key.
+const RETAINED_ENTRIES: Table<u64, Entry> = Table::local("retained_events_v4");
 
-/// The number of entries that are kept, at about 350 bytes each.
-const MAX_ENTRY_COUNT: u64 = 100_000;
+/// The number of entries that are kept, at 350 to 700 bytes each.
+pub(crate) const MAX_ENTRY_COUNT: u64 = 100_000;
 
 /// An event without the message's content, so that deleting a message leaves nothing of it here.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-enum Entry {
+pub(crate) enum Entry {
     Delivered(MessageId),
     Saved(MessageId, Vec<NodeId>),
     DeliveryChanged(MessageId),
     Missing(Option<ContactId>, Option<MessageId>, Option<Epoch>),
     ContactChanged(Option<ContactId>, Box<ContactChange>),
+    /// The save of a message that the history does not have.
+    ControlSaved(MessageId, Vec<NodeId>),
 }
 
-/// Consecutive events of the log.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct EventPage {
-    /// Each event with its cursor. Those of deleted messages and contacts are omitted.
-    pub events: Vec<(u64, Event)>,
-    /// The cursor from which to continue.
-    pub cursor: u64,
-    /// How many events before these were no longer in the log.
-    pub skipped_count: u64,
+/// What an entry would reveal after a deletion.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+enum Subject {
+    Contact(ContactId),
+    SentMessage(MessageId),
+    /// The relays of a control message, whose entry names no contact.
+    ControlMessage,
 }
 
-impl Event {
-    /// Returns whether [`Client::read_event_log`] returns this event too.
-    pub fn is_durable(&self) -> bool {
-        matches!(
-            self,
-            Self::Delivered(_) | Self::Saved(_) | Self::DeliveryChanged(_) | Self::Missing(_) | Self::ContactChanged(_)
-        )
-    }
-}
-
-/// Appends the durable ones of `events` to the log, if it is open. Returns `events`.
-pub(crate) fn append_events(
-    client: &Client,
-    transaction: &mut dyn Transaction,
-    events: Vec<Event>,
-) -> Result<Vec<Event>, StoreError> {
-    client.retain_events(transaction, &events)?;
-    if events.is_empty() || !LAST_CURSOR.contains(transaction, &())? {
-        return Ok(events);
-    }
-    for event in &events {
-        if let Event::Delivered(delivery) = event {
-            UNLOGGED_DELIVERIES.put(transaction, &delivery.message.id, &())?;
-        } else if let Some(entry) = build_entry(transaction, event)? {
-            append_entry(transaction, &entry)?;
+impl Entry {
+    fn get_subject(&self) -> Option<Subject> {
+        match self {
+            Self::Saved(id, _) => Some(Subject::SentMessage(*id)),
+            Self::ControlSaved(..) => Some(Subject::ControlMessage),
+            Self::Missing(id, ..) | Self::ContactChanged(id, _) => id.map(Subject::Contact),
+            Self::Delivered(_) | Self::DeliveryChanged(_) => None,
         }
     }
-    Ok(events)
+
+    fn with_contact(mut self, contact_id: ContactId) -> Self {
+        if let Self::Missing(id, ..) | Self::ContactChanged(id, _) = &mut self {
+            *id = Some(contact_id);
+        }
+        self
+    }
 }
 
-fn append_entry(transaction: &mut dyn Transaction, entry: &Entry) -> Result<(), StoreError> {
-    let cursor = LAST_CURSOR.get(transaction, &())?.unwrap_or(0) + 1;
-    if cursor > MAX_ENTRY_COUNT {
-        ENTRIES.delete(transaction, &(cursor - MAX_ENTRY_COUNT))?;
+/// Returns the cursor of the newest entry, if the log is open.
+pub(crate) fn get_last_cursor(transaction: &mut dyn Transaction) -> Result<Option<u64>, StoreError> {
+    LAST_CURSOR.get(transaction, &())
+}
+
+/// Opens the log unless it is open, and returns the cursor of its newest entry.
+pub(crate) fn open_log(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
+    let cursor = get_last_cursor(transaction)?.unwrap_or(0);
+    LAST_CURSOR.put(transaction, &(), &cursor).map(|()| cursor)
+}
+
+/// Makes a restored log, which has no entries, continue from cursor 0 if it was open.
+pub(crate) fn reset_cursor(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    get_last_cursor(transaction)?.map_or(Ok(()), |_| LAST_CURSOR.put(transaction, &(), &0))
+}
+
+pub(crate) fn get_entry(transaction: &mut dyn Transaction, cursor: u64) -> Result<Option<Entry>, StoreError> {
+    ENTRIES.get(transaction, &cursor)
+}
+
+pub(crate) fn insert_entry(transaction: &mut dyn Transaction, cursor: u64, entry: &Entry) -> Result<(), StoreError> {
+    if let Some(subject) = entry.get_subject() {
+        CURSORS.insert(transaction, &subject, &cursor)?;
     }
-    ENTRIES.put(transaction, &cursor, entry)?;
+    ENTRIES.put(transaction, &cursor, entry)
+}
+
+pub(crate) fn append_entry(transaction: &mut dyn Transaction, entry: &Entry) -> Result<(), StoreError> {
+    let cursor = get_last_cursor(transaction)?.unwrap_or(0) + 1;
+    if let Some(expired_cursor) = cursor.checked_sub(MAX_ENTRY_COUNT) {
+        if let Some(subject) = get_entry(transaction, expired_cursor)?.and_then(|entry| entry.get_subject()) {
+            CURSORS.remove(transaction, &subject, &expired_cursor)?;
+        }
+        ENTRIES.delete(transaction, &expired_cursor)?;
+    }
+    insert_entry(transaction, cursor, entry)?;
     LAST_CURSOR.put(transaction, &(), &cursor)
 }
 
-fn build_entry(transaction: &mut dyn Transaction, event: &Event) -> Result<Option<Entry>, StoreError> {
-    Ok(Some(match event {
-        Event::Delivered(delivery) => Entry::Delivered(delivery.message.id),
-        Event::Saved(report) => Entry::Saved(report.id, report.relays.clone()),
-        Event::DeliveryChanged(message) => Entry::DeliveryChanged(message.id),
-        Event::Missing(MissingMessage { id, contact, epoch }) => {
-            let contact_id = contact.as_ref().map_or(Ok(None), |name| CONTACTS_BY_NAME.get(transaction, name))?;
-            Entry::Missing(contact_id, *id, *epoch)
-        }
-        Event::ContactChanged(change) => {
-            Entry::ContactChanged(CONTACTS_BY_NAME.get(transaction, &change.name)?, change.clone())
-        }
-        _ => return Ok(None),
-    }))
+pub(crate) fn defer_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    DEFERRED_DELIVERIES.put(transaction, &id, &())
 }
 
-fn load_event(
-    transaction: &mut dyn Transaction,
-    entry: Entry,
-    oldest_epoch: Epoch,
-) -> Result<Option<Event>, StoreError> {
-    Ok(match entry {
-        Entry::Delivered(id) => find_delivery(transaction, id)?.map(Event::Delivered),
-        Entry::Saved(id, relays) => Some(Event::Saved(SendReport::from_relays(id, relays))),
-        Entry::DeliveryChanged(id) => {
-            find_message(transaction, (MessageDirection::Outgoing, id), oldest_epoch)?.map(Event::DeliveryChanged)
-        }
-        Entry::Missing(contact_id, id, epoch) => {
-            let contact = contact_id.map_or(Ok(None), |id| CONTACTS.get(transaction, &id))?;
-            Some(Event::Missing(MissingMessage { id, contact: contact.map(|contact| contact.name), epoch }))
-        }
-        Entry::ContactChanged(_, change) => Some(Event::ContactChanged(change)),
-    })
+pub(crate) fn list_deferred_deliveries(transaction: &mut dyn Transaction) -> Result<Vec<MessageId>, StoreError> {
+    Ok(DEFERRED_DELIVERIES.list(transaction)?.into_iter().map(|(id, ())| id).collect())
 }
 
-/// Removes the copy of a message's position that version 2 stored after the id of each delivery.
-pub(crate) fn remove_logged_orders(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-    for (key, value) in transaction.list_records(ENTRIES.name(), usize::MAX)? {
-        if let Ok(entry @ Entry::Delivered(_)) = Entry::deserialize(&mut value.as_slice()) {
-            transaction.put_record(ENTRIES.name(), &key, &encode_value(&entry))?;
-        }
+/// Appends the deferred delivery of the message `id`.
+pub(crate) fn release_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    DEFERRED_DELIVERIES.delete(transaction, &id)?;
+    append_entry(transaction, &Entry::Delivered(id))
+}
+
+pub(crate) fn retain_entry(transaction: &mut dyn Transaction, key: u64, entry: &Entry) -> Result<(), StoreError> {
+    RETAINED_ENTRIES.put(transaction, &key, entry)
+}
+
+pub(crate) fn is_retained(transaction: &mut dyn Transaction, key: u64) -> Result<bool, StoreError> {
+    RETAINED_ENTRIES.contains(transaction, &key)
+}
+
+pub(crate) fn list_retained_entries(transaction: &mut dyn Transaction) -> Result<Vec<(u64, Entry)>, StoreError> {
+    RETAINED_ENTRIES.list(transaction)
+}
+
+pub(crate) fn delete_retained_entry(transaction: &mut dyn Transaction, key: u64) -> Result<(), StoreError> {
+    RETAINED_ENTRIES.delete(transaction, &key).map(drop)
+}
+
+/// Deletes the logged entries of `subject`, and returns them with their cursors.
+fn take_entries(transaction: &mut dyn Transaction, subject: Subject) -> Result<Vec<(u64, Entry)>, StoreError> {
+    let mut entries = Vec::new();
+    for cursor in CURSORS.delete_partition(transaction, &subject)? {
+        entries.extend(get_entry(transaction, cursor)?.map(|entry| (cursor, entry)));
+        ENTRIES.delete(transaction, &cursor)?;
     }
-    let records = transaction.list_records(UNLOGGED_DELIVERIES.name(), usize::MAX)?;
-    records.iter().try_for_each(|(key, _)| transaction.put_record(UNLOGGED_DELIVERIES.name(), key, &[]))
+    Ok(entries)
 }
 
 pub(crate) fn delete_contact_events(
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
 ) -> Result<(), StoreError> {
-    let concerns_contact = |_: &u64, entry: &Entry| matches!(entry, Entry::Missing(Some(id), ..) | Entry::ContactChanged(Some(id), _) if *id == contact_id);
-    retention::RETAINED_ENTRIES.delete_matching(transaction, concerns_contact)?;
-    ENTRIES.delete_matching(transaction, concerns_contact).map(drop)
+    let subject = Subject::Contact(contact_id);
+    RETAINED_ENTRIES.delete_matching(transaction, |_, entry| entry.get_subject() == Some(subject))?;
+    take_entries(transaction, subject).map(drop)
 }
 
 /// Gives the logged and retained events of the contact `source_id` to `target_id`.
@@ -149,108 +155,27 @@ pub(crate) fn reassign_contact_events(
     source_id: ContactId,
     target_id: ContactId,
 ) -> Result<(), StoreError> {
-    for table in [ENTRIES, retention::RETAINED_ENTRIES] {
-        for (cursor, mut entry) in table.list(transaction)? {
-            if let Entry::Missing(Some(id), ..) | Entry::ContactChanged(Some(id), _) = &mut entry
-                && *id == source_id
-            {
-                *id = target_id;
-                table.put(transaction, &cursor, &entry)?;
-            }
+    let subject = Subject::Contact(source_id);
+    for (cursor, entry) in take_entries(transaction, subject)? {
+        insert_entry(transaction, cursor, &entry.with_contact(target_id))?;
+    }
+    for (key, entry) in list_retained_entries(transaction)? {
+        if entry.get_subject() == Some(subject) {
+            retain_entry(transaction, key, &entry.with_contact(target_id))?;
         }
     }
     Ok(())
 }
 
-/// Deletes the save events of `ids`, and erases the relays from those of control messages, which name no contact.
-pub(crate) fn delete_save_events(
-    transaction: &mut dyn Transaction,
-    ids: &BTreeSet<MessageId>,
-) -> Result<(), StoreError> {
-    let Some(last_cursor) = LAST_CURSOR.get(transaction, &())? else { return Ok(()) };
-    let indexed_cursor = INDEXED_CURSOR.get(transaction, &())?.unwrap_or(0);
-    for cursor in indexed_cursor.max(last_cursor.saturating_sub(MAX_ENTRY_COUNT)) + 1..=last_cursor {
-        let Some(Entry::Saved(id, _)) = ENTRIES.get(transaction, &cursor)? else { continue };
-        if ids.contains(&id) {
-            ENTRIES.delete(transaction, &cursor)?;
-        } else if OUTGOING_STATES.contains(transaction, &id)? {
-            let mut cursors = SAVE_CURSORS.get(transaction, &id)?.unwrap_or_default();
-            cursors.push(cursor);
-            SAVE_CURSORS.put(transaction, &id, &cursors)?;
-        } else {
-            ENTRIES.put(transaction, &cursor, &Entry::Saved(id, Vec::new()))?;
-        }
-    }
+/// Deletes the save events of `ids`, and erases the relays from those of all control messages.
+pub(crate) fn delete_save_events(transaction: &mut dyn Transaction, ids: &[MessageId]) -> Result<(), StoreError> {
     for id in ids {
-        for cursor in SAVE_CURSORS.get(transaction, id)?.unwrap_or_default() {
-            ENTRIES.delete(transaction, &cursor)?;
+        take_entries(transaction, Subject::SentMessage(*id))?;
+    }
+    for (cursor, entry) in take_entries(transaction, Subject::ControlMessage)? {
+        if let Entry::ControlSaved(id, _) = entry {
+            ENTRIES.put(transaction, &cursor, &Entry::ControlSaved(id, Vec::new()))?;
         }
-        SAVE_CURSORS.delete(transaction, id)?;
     }
-    INDEXED_CURSOR.put(transaction, &(), &last_cursor)
-}
-
-impl Client {
-    /// Gives cursors to the committed deliveries that `is_released` selects.
-    pub(crate) fn log_deliveries(&self, is_released: impl Fn(&MessageId) -> bool + Sync) -> Result<(), StoreError> {
-        if !self
-            .store()
-            .read(|transaction| UNLOGGED_DELIVERIES.list(transaction))?
-            .iter()
-            .any(|(id, _)| is_released(id))
-        {
-            return Ok(());
-        }
-        self.store().write(|transaction| {
-            let mut deliveries = Vec::new();
-            for (id, ()) in UNLOGGED_DELIVERIES.list(transaction)?.into_iter().filter(|(id, ())| is_released(id)) {
-                deliveries.push((id, find_order(transaction, id)?));
-            }
-            sort_messages(&mut deliveries, |(_, order)| *order);
-            deliveries.into_iter().try_for_each(|(id, _)| {
-                UNLOGGED_DELIVERIES.delete(transaction, &id)?;
-                append_entry(transaction, &Entry::Delivered(id))
-            })
-        })
-    }
-
-    /// Makes every process of this identity log its latest 100,000 events from now on, except the transient ones such
-    /// as [`Event::Pending`]. Returns the cursor of the newest, which is 0 at first.
-    pub fn open_event_log(&self) -> Result<u64, ClientError> {
-        self.log_released_deliveries()?;
-        if let Some(cursor) = self.store().read(|transaction| LAST_CURSOR.get(transaction, &()))? {
-            return Ok(cursor);
-        }
-        Ok(self.store().write(|transaction| {
-            let cursor = LAST_CURSOR.get(transaction, &())?.unwrap_or(0);
-            LAST_CURSOR.put(transaction, &(), &cursor).map(|()| cursor)
-        })?)
-    }
-
-    /// Returns at most `limit` of the logged events after `cursor`, which defaults to the newest.
-    pub fn read_event_log(&self, cursor: Option<u64>, limit: u32) -> Result<EventPage, ClientError> {
-        let oldest_epoch = self.get_oldest_retained_epoch();
-        self.store().read(|transaction| {
-            let last_cursor = LAST_CURSOR.get(transaction, &())?.unwrap_or(0);
-            let cursor = cursor.unwrap_or(last_cursor);
-            if cursor > last_cursor {
-                return Err(ClientError::UnknownCursor { cursor, last_cursor });
-            }
-            let start_cursor = cursor.max(last_cursor.saturating_sub(MAX_ENTRY_COUNT));
-            let end_cursor = last_cursor.min(start_cursor + u64::from(limit));
-            let mut events = Vec::new();
-            for cursor in start_cursor + 1..=end_cursor {
-                if let Some(entry) = ENTRIES.get(transaction, &cursor)? {
-                    events.extend(load_event(transaction, entry, oldest_epoch)?.map(|event| (cursor, event)));
-                }
-            }
-            Ok(EventPage { events, cursor: end_cursor, skipped_count: start_cursor - cursor })
-        })
-    }
-
-    /// Logs every committed delivery that this client does not withhold.
-    pub(crate) fn log_released_deliveries(&self) -> Result<(), StoreError> {
-        let withheld_ids = self.delivery_queue().list_withheld_ids();
-        self.log_deliveries(|id| !withheld_ids.contains(id))
-    }
+    Ok(())
 }

@@ -1,255 +1,228 @@
-//! The sent and received messages.
+//! The sent and received messages, in the order of [`crate::model::order`].
 
-mod order;
-mod record;
+mod ranks;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
+use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
 use gullwing_protocol::time::Timestamp;
-use serde::Serialize;
 
-pub use self::order::sort_deliveries;
-pub(crate) use self::order::{SenderOrder, StreamId, sort_messages};
-pub(crate) use self::record::{
-    BODIES, HISTORY, HistoryKey, HistoryRecord, OUTGOING_STATES, OutgoingState, find_delivery, find_message, find_order,
-};
-use crate::contacts::{CONTACTS, ContactId, RECENT_MESSAGES, find_contact};
-use crate::delivery_reports::{CONFIRMATION_SOURCES, CONFIRMATIONS, FORMER_MAILBOX_SAVES};
-use crate::event_log::delete_save_events;
-use crate::incoming::{PARTIAL_MESSAGES, delete_partial_messages};
-use crate::outbox::{erase_request_hashes, withdraw_message};
-use crate::store::{StoreError, Transaction};
-use crate::{Client, ClientError, Delivery};
+use crate::model::ids::{ContactId, ConversationId};
+use crate::model::message::MessageDirection;
+use crate::model::order::{Position, SenderOrder};
+use crate::store::{Index, Order, StoreError, Table, Transaction};
 
-pub(crate) const BACKUP_TABLES: &[&str] = &[
-    HISTORY.name(),
-    BODIES.name(),
-    OUTGOING_STATES.name(),
-    CONFIRMATIONS.name(),
-    CONFIRMATION_SOURCES.name(),
-    FORMER_MAILBOX_SAVES.name(),
-];
+/// The direction is part of the key, because a message to oneself appears twice.
+pub(crate) type HistoryKey = (MessageDirection, MessageId);
 
-/// Whether a message was received or sent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum MessageDirection {
-    /// From the contact.
-    Incoming,
-    /// To the contact.
-    Outgoing,
+const RECORDS: Table<HistoryKey, HistoryRecord> = Table::backed_up("history_v4");
+const BODIES: Table<HistoryKey, Vec<u8>> = Table::backed_up("message_bodies");
+/// The messages of each contact, and under `None` those of all.
+const ENTRIES: Index<Option<ContactId>, Entry> = Index::backed_up("history_entries");
+const COMMIT_COUNT: Table<(), u64> = Table::backed_up("history_commit_count");
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Entry {
+    position: Position,
+    id: MessageId,
+    /// The sent copy of a message to oneself is first.
+    is_received: bool,
 }
 
-/// Whether the recipient of a sent message is known to have it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DeliveryState {
-    /// No message from the recipient has acknowledged it yet.
-    Unconfirmed,
-    /// The recipient's device has committed it to its history.
-    Confirmed,
-    /// Its retention ended without a confirmation. A later message from the recipient can still confirm it.
-    Expired,
-    /// It was confirmed, and the recipient's device has since reported that it lacks it, as after a restore. A thief of
-    /// that device could do the same, so only [`Client::resend_message`] sends it again.
-    Missing,
-    /// It is unconfirmed, and was saved at a mailbox that the contact has since left, so it may never arrive. The new keys
-    /// may be a thief's, so only [`Client::resend_message`] sends it to them.
-    FormerMailbox,
+impl Entry {
+    fn new((direction, id): HistoryKey, position: Position) -> Self {
+        Self { position, id, is_received: direction == MessageDirection::Incoming }
+    }
+
+    fn get_key(&self) -> HistoryKey {
+        (if self.is_received { MessageDirection::Incoming } else { MessageDirection::Outgoing }, self.id)
+    }
 }
 
-/// An entry of the history.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Message {
-    /// The id, which is the same for the sender and the recipient.
-    pub id: MessageId,
-    /// Whether it was received or sent.
-    pub direction: MessageDirection,
-    /// The name of the other party.
-    pub contact: String,
-    /// The name of the local mailbox.
+/// A message without its body.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct HistoryRecord {
+    pub contact_id: ContactId,
+    /// The name of the local mailbox, which outlasts the mailbox.
     pub mailbox: String,
-    /// When it was written, according to its sender. It does not determine the order of the history.
     pub timestamp: Timestamp,
-    /// The content.
-    pub body: Vec<u8>,
-    /// Whether it is outgoing, not saved yet, and being retried.
-    pub is_pending: bool,
-    /// Whether it is outgoing, not saved, and not retried until [`Client::resend_message`].
-    pub is_failed: bool,
-    /// Present if it is outgoing.
-    pub delivery: Option<DeliveryState>,
-    /// The broadcast list to which it was sent.
-    pub list: Option<String>,
+    pub kind: MessageKind,
+    pub group_id: Option<GroupId>,
+    pub timer_seconds: Option<u32>,
+    /// Present for a received message.
+    pub origin: Option<Origin>,
+    /// Assigned by [`insert_message`].
+    pub position: Position,
 }
 
-impl fmt::Debug for Message {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Message({:?}, {:?}, <redacted>)", self.id, self.direction)
-    }
+/// Where a received message came from.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Origin {
+    pub conversation_id: ConversationId,
+    pub order: SenderOrder,
+    /// The message that its header names as the previous one.
+    pub previous_id: Option<MessageId>,
+    /// Whether it arrived in a revoked mailbox.
+    pub is_forgeable: bool,
 }
 
-/// A page of the history. The default selects all messages.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct HistoryQuery {
-    /// Only the messages exchanged with this contact.
-    pub contact: Option<String>,
-    /// Only the messages before this one.
-    pub before: Option<MessageId>,
-    /// Only this many of the newest messages that remain, and one more if that is the other copy of a message to oneself.
-    pub limit: Option<usize>,
-}
-
-impl Client {
-    /// Returns the messages exchanged with `contact`, or with everyone, oldest first.
-    pub fn list_history(&self, contact: Option<&str>) -> Result<Vec<Message>, ClientError> {
-        self.query_history(&HistoryQuery { contact: contact.map(str::to_owned), ..HistoryQuery::default() })
-    }
-
-    /// Returns the messages of `query` in the order in which this device wrote and received them. One that arrived
-    /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
-    pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
-        let oldest_epoch = self.get_oldest_retained_epoch();
-        self.store().read(|transaction| {
-            let contacts = match &query.contact {
-                Some(name) => vec![find_contact(transaction, name)?],
-                None => CONTACTS.list_values(transaction)?,
-            };
-            let names: BTreeMap<_, _> = contacts.into_iter().map(|contact| (contact.id, contact.name)).collect();
-            let mut records = HISTORY.list(transaction)?;
-            sort_messages(&mut records, |(_, record)| record.order);
-            // `before` cannot distinguish two copies with one id, so no page boundary may separate them.
-            let first_indexes =
-                BTreeMap::from_iter(records.iter().enumerate().rev().map(|(index, (key, _))| (key.1, index)));
-            records.sort_by_key(|(key, _)| first_indexes[&key.1]);
-            if let Some(id) = query.before {
-                let index = records.iter().position(|(key, _)| key.1 == id).ok_or(ClientError::UnknownMessage(id))?;
-                records.truncate(index);
-            }
-            records.retain(|(_, record)| names.contains_key(&record.contact_id));
-            let mut start_index = records.len().saturating_sub(query.limit.unwrap_or(usize::MAX));
-            if (1..records.len()).contains(&start_index) && records[start_index - 1].0.1 == records[start_index].0.1 {
-                start_index -= 1;
-            }
-            let page = records.split_off(start_index);
-            let load_message = |(key, record): (_, HistoryRecord)| {
-                let name = names[&record.contact_id].clone();
-                Ok(record.load_message(transaction, key, name, oldest_epoch)?)
-            };
-            page.into_iter().map(load_message).collect()
-        })
-    }
-
-    /// Erases a message from the local store, and stops sending it if it is pending. Only its id remains, so that
-    /// it is not delivered again.
-    pub fn delete_message(&self, id: MessageId) -> Result<(), ClientError> {
-        self.store().erase(|transaction| {
-            let was_received = delete_entry(transaction, (MessageDirection::Incoming, id))?;
-            let was_sent = delete_entry(transaction, (MessageDirection::Outgoing, id))?;
-            if was_received {
-                PARTIAL_MESSAGES.delete_matching(transaction, |key, _| key.id == id)?;
-            }
-            if was_sent {
-                erase_send_records(self, transaction, [id].into())?;
-            }
-            if was_received || was_sent { Ok(()) } else { Err(ClientError::UnknownMessage(id)) }
-        })
-    }
-
-    /// Applies [`Client::delete_message`] to every message exchanged with `contact`, and returns their number.
-    pub fn delete_conversation(&self, contact: &str) -> Result<usize, ClientError> {
-        self.store().erase(|transaction| {
-            let contact = find_contact(transaction, contact)?;
-            delete_partial_messages(transaction, &contact)?;
-            Ok(delete_contact_history(self, transaction, contact.id)?)
-        })
+impl HistoryRecord {
+    /// Returns the record of a sent text.
+    pub(crate) fn new(contact_id: ContactId, mailbox: String, timestamp: Timestamp) -> Self {
+        let (kind, position) = (MessageKind::TEXT, Position { anchor: 0, rank: None });
+        Self { contact_id, mailbox, timestamp, kind, group_id: None, timer_seconds: None, origin: None, position }
     }
 }
 
-/// Returns whether the history or the outbox had the message.
-fn delete_entry(transaction: &mut dyn Transaction, key @ (direction, id): HistoryKey) -> Result<bool, StoreError> {
-    let mut was_queued = false;
-    if direction == MessageDirection::Outgoing {
-        was_queued = withdraw_message(transaction, id)?;
-        OUTGOING_STATES.delete(transaction, &id)?;
-        CONFIRMATIONS.delete(transaction, &id)?;
-        CONFIRMATION_SOURCES.delete(transaction, &id)?;
-        FORMER_MAILBOX_SAVES.delete(transaction, &id)?;
-    } else {
-        RECENT_MESSAGES.delete(transaction, &id)?;
-    }
-    BODIES.delete(transaction, &key)?;
-    Ok(HISTORY.delete(transaction, &key)? || was_queued)
-}
-
-/// Erases the relays and the hashes of the texts of the deleted messages `ids`.
-fn erase_send_records(
-    client: &Client,
+/// Adds the new message `id`, which is a received one if `record` has an origin. Returns the stored record.
+pub(crate) fn insert_message(
     transaction: &mut dyn Transaction,
-    ids: BTreeSet<MessageId>,
+    id: MessageId,
+    record: HistoryRecord,
+    body: &Vec<u8>,
+) -> Result<HistoryRecord, StoreError> {
+    let direction = if record.origin.is_some() { MessageDirection::Incoming } else { MessageDirection::Outgoing };
+    BODIES.put(transaction, &(direction, id), body)?;
+    insert_record(transaction, (direction, id), record)
+}
+
+/// Gives `record` its position and stores it. A record that had a position keeps the number of its commit.
+pub(crate) fn insert_record(
+    transaction: &mut dyn Transaction,
+    key @ (_, id): HistoryKey,
+    mut record: HistoryRecord,
+) -> Result<HistoryRecord, StoreError> {
+    let mut commit = record.position.rank.map_or(record.position.anchor, |rank| rank.commit);
+    if commit == 0 {
+        commit = COMMIT_COUNT.get(transaction, &())?.unwrap_or(0) + 1;
+        COMMIT_COUNT.put(transaction, &(), &commit)?;
+    }
+    record.position = match (record.origin, get_record(transaction, (MessageDirection::Outgoing, id))?) {
+        (None, _) => Position { anchor: commit, rank: None },
+        (Some(_), Some(sent_copy)) => sent_copy.position,
+        (Some(origin), None) => {
+            let previous_key = origin.previous_id.map(|id| (MessageDirection::Incoming, id));
+            let previous = previous_key.map_or(Ok(None), |key| get_record(transaction, key))?.filter(|previous| {
+                previous.origin.is_some_and(|other| other.conversation_id == origin.conversation_id)
+            });
+            ranks::insert_rank(transaction, &origin, commit, previous.and_then(|previous| previous.position.rank))?
+        }
+    };
+    for partition in [None, Some(record.contact_id)] {
+        ENTRIES.insert(transaction, &partition, &Entry::new(key, record.position))?;
+    }
+    RECORDS.put(transaction, &key, &record).map(|()| record)
+}
+
+pub(crate) fn get_record(
+    transaction: &mut dyn Transaction,
+    key: HistoryKey,
+) -> Result<Option<HistoryRecord>, StoreError> {
+    RECORDS.get(transaction, &key)
+}
+
+pub(crate) fn get_body(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Option<Vec<u8>>, StoreError> {
+    BODIES.get(transaction, &key)
+}
+
+/// Replaces the timestamp of the sent message `id`, unless it has been deleted.
+pub(crate) fn set_timestamp(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    timestamp: Timestamp,
 ) -> Result<(), StoreError> {
-    delete_save_events(transaction, &ids)?;
-    erase_request_hashes(transaction, &ids, client.router().get_current_epoch())
+    let key = (MessageDirection::Outgoing, id);
+    let Some(record) = get_record(transaction, key)? else { return Ok(()) };
+    RECORDS.put(transaction, &key, &HistoryRecord { timestamp, ..record })
 }
 
-pub(crate) fn list_contact_records(
-    transaction: &mut dyn Transaction,
-    contact_id: ContactId,
-) -> Result<Vec<(HistoryKey, HistoryRecord)>, StoreError> {
-    Ok(HISTORY.list(transaction)?.into_iter().filter(|(_, record)| record.contact_id == contact_id).collect())
+pub(crate) fn count_messages(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+    RECORDS.count(transaction)
 }
 
-pub(crate) fn delete_contact_history(
-    client: &Client,
-    transaction: &mut dyn Transaction,
-    contact_id: ContactId,
-) -> Result<usize, StoreError> {
-    let records = list_contact_records(transaction, contact_id)?;
-    for (key, _) in records.iter().rev() {
-        delete_entry(transaction, *key)?;
+/// Returns the first entry of the message `id`.
+pub(crate) fn find_start(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Entry>, StoreError> {
+    for key in [(MessageDirection::Outgoing, id), (MessageDirection::Incoming, id)] {
+        if let Some(record) = get_record(transaction, key)? {
+            return Ok(Some(Entry::new(key, record.position)));
+        }
     }
-    erase_send_records(client, transaction, records.iter().map(|((_, id), _)| *id).collect())?;
-    Ok(records.len())
+    Ok(None)
 }
 
-/// Attributes the messages of the contact `source_id` to `contact_id`, and replaces their streams by `stream_ids`.
+/// Returns the last `limit` messages before `end`, oldest first. It has one more if that is the other copy of the
+/// first, because an id cannot name the boundary between them.
+pub(crate) fn list_page(
+    transaction: &mut dyn Transaction,
+    contact_id: Option<ContactId>,
+    end: Option<Entry>,
+    limit: usize,
+) -> Result<Vec<HistoryKey>, StoreError> {
+    let range = (Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded));
+    let mut entries =
+        ENTRIES.list_range(transaction, &contact_id, range, Order::Descending, limit.saturating_add(1))?;
+    if !entries
+        .get(limit.saturating_sub(1)..)
+        .is_some_and(|tail| matches!(tail, [first, extra] if first.id == extra.id))
+    {
+        entries.truncate(limit);
+    }
+    Ok(entries.iter().rev().map(Entry::get_key).collect())
+}
+
+/// Removes the record with `key` from its table and from the indexes, and returns it.
+fn take_record(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Option<HistoryRecord>, StoreError> {
+    let Some(record) = get_record(transaction, key)? else { return Ok(None) };
+    for partition in [None, Some(record.contact_id)] {
+        ENTRIES.remove(transaction, &partition, &Entry::new(key, record.position))?;
+    }
+    if let Some(origin) = &record.origin {
+        ranks::delete_rank(transaction, origin, record.position)?;
+    }
+    RECORDS.delete(transaction, &key).map(|_| Some(record))
+}
+
+/// Deletes a message, and returns whether it existed.
+pub(crate) fn delete_message(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<bool, StoreError> {
+    BODIES.delete(transaction, &key)?;
+    Ok(take_record(transaction, key)?.is_some())
+}
+
+/// Deletes the messages exchanged with `contact_id`, and returns their keys, oldest first.
+pub(crate) fn delete_contact_messages(
+    transaction: &mut dyn Transaction,
+    contact_id: ContactId,
+) -> Result<Vec<HistoryKey>, StoreError> {
+    let entries = ENTRIES.delete_partition(transaction, &Some(contact_id))?;
+    let mut conversation_ids = BTreeSet::new();
+    for entry in &entries {
+        let key = entry.get_key();
+        conversation_ids.extend(get_record(transaction, key)?.and_then(|record| Some(record.origin?.conversation_id)));
+        ENTRIES.remove(transaction, &None, entry)?;
+        RECORDS.delete(transaction, &key)?;
+        BODIES.delete(transaction, &key)?;
+    }
+    conversation_ids.into_iter().try_for_each(|id| ranks::delete_conversation_ranks(transaction, id))?;
+    Ok(entries.iter().map(Entry::get_key).collect())
+}
+
+/// Gives the messages of the contact `source_id` to `contact_id`. `map_conversation` returns the conversation that
+/// replaces one of theirs.
 pub(crate) fn reassign_history(
     transaction: &mut dyn Transaction,
     source_id: ContactId,
     contact_id: ContactId,
-    stream_ids: &BTreeMap<StreamId, StreamId>,
+    map_conversation: impl Fn(ConversationId) -> ConversationId,
 ) -> Result<(), StoreError> {
-    for (key, mut record) in list_contact_records(transaction, source_id)? {
-        if let Some(order) = &mut record.order {
-            order.stream_id = stream_ids.get(&order.stream_id).copied().unwrap_or(order.stream_id);
-        }
-        HISTORY.put(transaction, &key, &HistoryRecord { contact_id, ..record })?;
+    for key in list_page(transaction, Some(source_id), None, usize::MAX)? {
+        let Some(record) = take_record(transaction, key)? else { continue };
+        let origin =
+            record.origin.map(|origin| Origin { conversation_id: map_conversation(origin.conversation_id), ..origin });
+        insert_record(transaction, key, HistoryRecord { contact_id, origin, ..record })?;
     }
     Ok(())
-}
-
-impl Client {
-    /// Gives `deliveries` the sender and the position that they have now, and sorts them. Since their commit, a move
-    /// may have joined a stranger with a contact.
-    pub(crate) fn refresh_deliveries(&self, deliveries: &mut [Delivery]) {
-        let refresh_delivery = |transaction: &mut dyn Transaction, delivery: &mut Delivery| {
-            if let Some(record) = HISTORY.get(transaction, &(MessageDirection::Incoming, delivery.message.id))?
-                && let Some(contact) = CONTACTS.get(transaction, &record.contact_id)?
-            {
-                (delivery.message.contact, delivery.order) = (contact.name, record.order.unwrap_or(delivery.order));
-            }
-            Ok::<_, StoreError>(())
-        };
-        if !deliveries.is_empty()
-            && let Err(error) = self.store().read(|transaction| {
-                deliveries.iter_mut().try_for_each(|delivery| refresh_delivery(transaction, delivery))
-            })
-        {
-            tracing::warn!(%error, "deliveries keep the sender that they had at their commit");
-        }
-        sort_deliveries(deliveries);
-    }
 }

@@ -7,15 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use gullwing_runtime::files::{FileError, WithPath as _};
-use rand::RngExt as _;
 
-use super::{Entry, build_entry, load_event};
-use crate::history::sort_messages;
-use crate::store::{StoreError, Table, Transaction};
-use crate::{Client, ClientError, Event};
-
-/// The events that have not been consumed, by a random key.
-pub(super) const RETAINED_ENTRIES: Table<u64, Entry> = Table::new("retained_events");
+use super::events::load_event;
+use crate::store::StoreError;
+use crate::{Client, ClientError, Event, event_log};
 
 /// An event that waits for [`Client::consume_event`].
 pub struct RetainedEvent {
@@ -31,17 +26,6 @@ impl Client {
         self.is_retaining_events().store(true, Ordering::Relaxed);
     }
 
-    pub(super) fn retain_events(&self, transaction: &mut dyn Transaction, events: &[Event]) -> Result<(), StoreError> {
-        for event in events.iter().filter(|_| self.is_retaining_events().load(Ordering::Relaxed)) {
-            if matches!(event, Event::Delivered(_) | Event::Missing(_) | Event::ContactChanged(_))
-                && let Some(entry) = build_entry(transaction, event)?
-            {
-                RETAINED_ENTRIES.put(transaction, &self.router().fork_rng().random(), &entry)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the retained events of all processes. The deliveries are last, in their senders' order. Deletes the
     /// files that failed consumers of other events have left in `marker_directory`.
     pub fn list_retained_events(&self, marker_directory: &Path) -> Result<Vec<RetainedEvent>, ClientError> {
@@ -49,8 +33,8 @@ impl Client {
         let mut marker_paths = list_marker_paths(marker_directory);
         let (mut events, mut obsolete_keys) = (Vec::new(), Vec::new());
         self.store().read(|transaction| {
-            RETAINED_ENTRIES.list(transaction)?.into_iter().try_for_each(|(key, entry)| {
-                load_event(transaction, entry, self.get_oldest_retained_epoch()).map(|event| match event {
+            event_log::list_retained_entries(transaction)?.into_iter().try_for_each(|(key, entry)| {
+                load_event(self.router(), transaction, entry).map(|event| match event {
                     Some(event) => events.push(RetainedEvent { event, key }),
                     None => obsolete_keys.push(key),
                 })
@@ -58,17 +42,15 @@ impl Client {
         })?;
         if !obsolete_keys.is_empty() {
             self.store().write(|transaction| {
-                obsolete_keys.iter().try_for_each(|key| RETAINED_ENTRIES.delete(transaction, key).map(drop))
+                obsolete_keys.iter().try_for_each(|key| event_log::delete_retained_entry(transaction, *key))
             })?;
         }
         events.iter().for_each(|event| _ = marker_paths.remove(&event.key));
         marker_paths.values().for_each(|path| _ = std::fs::remove_file(path));
-        let get_order = |retained: &RetainedEvent| match &retained.event {
+        events.sort_by_key(|retained| match &retained.event {
             Event::Delivered(delivery) => Some(delivery.order),
             _ => None,
-        };
-        sort_messages(&mut events, get_order);
-        events.sort_by_key(|event| get_order(event).is_some());
+        });
         Ok(events)
     }
 
@@ -86,14 +68,14 @@ impl Client {
             let Some(marker) = OutputMarker::lock_file(marker_directory.join(format!("output-{key:016x}")))? else {
                 return Ok(Ok(()));
             };
-            if !marker.is_started()? && self.store().read(|transaction| RETAINED_ENTRIES.contains(transaction, key))? {
+            if !marker.is_started()? && self.store().read(|transaction| event_log::is_retained(transaction, *key))? {
                 File::open(marker_directory).and_then(|directory| directory.sync_all()).with_path(marker_directory)?;
                 let result = marker.set_started(true).map(|()| show_event(event));
                 if !matches!(result, Ok(Ok(()))) {
                     return Ok(marker.set_started(false).and(result)?);
                 }
             }
-            self.store().write(|transaction| RETAINED_ENTRIES.delete(transaction, key))?;
+            self.store().write(|transaction| event_log::delete_retained_entry(transaction, *key))?;
             // The entry is gone, so a second file with this name cannot repeat the event.
             std::fs::remove_file(&marker.path).ok();
             Ok(Ok(()))

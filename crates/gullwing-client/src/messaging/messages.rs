@@ -1,0 +1,113 @@
+//! Messages and deliveries with the names that their contacts have now.
+
+use gullwing_protocol::message::MessageId;
+
+use crate::contacts;
+use crate::history::{self, HistoryKey, HistoryRecord, Origin};
+use crate::model::attribution::{Attribution, ReceivedEnvelope};
+use crate::model::event::Delivery;
+use crate::model::ids::{ContactId, ConversationId};
+use crate::model::message::{Message, MessageDirection};
+use crate::model::order::SenderOrder;
+use crate::routing::Router;
+use crate::store::{Store, StoreError, Transaction};
+
+/// Returns the message of `record`, without the state of its sending and without the flag that a later stream can set.
+pub(crate) fn build_message(
+    transaction: &mut dyn Transaction,
+    key @ (direction, id): HistoryKey,
+    record: &HistoryRecord,
+) -> Result<Option<Message>, StoreError> {
+    let Some(names) = contacts::get_names(transaction, record.contact_id)? else { return Ok(None) };
+    Ok(Some(Message {
+        id,
+        direction,
+        contact: names.name,
+        revoked_contact: names.revoked_contact,
+        may_be_forged: record.origin.is_some_and(|origin| origin.is_forgeable),
+        mailbox: record.mailbox.clone(),
+        timestamp: record.timestamp,
+        content_kind: record.kind.0,
+        body: history::get_body(transaction, key)?.unwrap_or_default(),
+        is_pending: false,
+        is_failed: false,
+        delivery: None,
+        list: None,
+    }))
+}
+
+/// Applies [`build_message`] to the message with `key`, unless it has been deleted.
+pub(crate) fn find_message(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Option<Message>, StoreError> {
+    history::get_record(transaction, key)?.map_or(Ok(None), |record| build_message(transaction, key, &record))
+}
+
+/// Returns the received message `id` without its envelopes, unless it has been deleted.
+pub(crate) fn find_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Delivery>, StoreError> {
+    let key = (MessageDirection::Incoming, id);
+    let Some(record) = history::get_record(transaction, key)? else { return Ok(None) };
+    let message = build_message(transaction, key, &record)?;
+    Ok(message.map(|message| Delivery { message, envelope_ids: Vec::new(), order: record.position }))
+}
+
+/// A message that its last envelope has completed.
+pub(crate) struct CompletedMessage<'a> {
+    pub id: MessageId,
+    pub contact_id: ContactId,
+    pub conversation_id: ConversationId,
+    /// The name of the local mailbox.
+    pub mailbox: String,
+    pub received: ReceivedEnvelope<'a>,
+    /// The result of applying its header.
+    pub is_forked: bool,
+    pub body: Vec<u8>,
+}
+
+/// Adds `message`, whose contact must be stored, to the history. Returns its delivery without the envelopes.
+pub(crate) fn insert_received_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: CompletedMessage<'_>,
+) -> Result<Delivery, StoreError> {
+    let CompletedMessage { id, contact_id, conversation_id, mailbox, received, is_forked, body } = message;
+    let (part, header) = (&received.envelope.part, &received.envelope.part.header);
+    let origin = Origin {
+        conversation_id,
+        order: SenderOrder::new(header, part.sent_at.min(router.now()), is_forked),
+        previous_id: header.previous.map(|previous| previous.id),
+        is_forgeable: received.attribution == Attribution::Forgeable,
+    };
+    let record = HistoryRecord {
+        kind: part.kind,
+        group_id: header.group_id,
+        timer_seconds: header.timer_seconds,
+        origin: Some(origin),
+        ..HistoryRecord::new(contact_id, mailbox, part.sent_at)
+    };
+    history::insert_message(transaction, id, record, &body)?;
+    find_delivery(transaction, id)?.ok_or_else(|| StoreError::Corrupt("a delivered message has no contact".into()))
+}
+
+/// Puts `deliveries` in the order of the history.
+pub fn sort_deliveries(deliveries: &mut [Delivery]) {
+    deliveries.sort_by_key(|delivery| delivery.order);
+}
+
+/// Gives `deliveries` the names and the positions that they have now, and sorts them. Since their commit, a stranger
+/// may have been joined with a contact.
+pub(crate) fn refresh_deliveries(store: &dyn Store, deliveries: &mut [Delivery]) {
+    let refresh_delivery = |transaction: &mut dyn Transaction, Delivery { message, order, .. }: &mut Delivery| {
+        if let Some(record) = history::get_record(transaction, (MessageDirection::Incoming, message.id))?
+            && let Some(names) = contacts::get_names(transaction, record.contact_id)?
+        {
+            (message.contact, message.revoked_contact, *order) = (names.name, names.revoked_contact, record.position);
+        }
+        Ok::<_, StoreError>(())
+    };
+    if !deliveries.is_empty()
+        && let Err(error) = store
+            .read(|transaction| deliveries.iter_mut().try_for_each(|delivery| refresh_delivery(transaction, delivery)))
+    {
+        tracing::warn!(%error, "deliveries keep the sender that they had at their commit");
+    }
+    sort_deliveries(deliveries);
+}
