@@ -1,4 +1,11 @@
 //! The public methods of [`crate::Client`].
 
+pub(crate) mod contacts;
+pub(crate) mod events;
+pub(crate) mod history;
+pub(crate) mod mailboxes;
 mod receive;
+pub(crate) mod recovery;
+pub(crate) mod retained_events;
+pub(crate) mod status;
 mod tokens;

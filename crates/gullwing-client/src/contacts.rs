@@ -1,300 +1,247 @@
-//! The people that an identity exchanges messages with.
+//! The stored contacts, and their indexes by name, sender and conversation.
 
-mod attribution;
-mod backlog;
-mod endpoint;
-mod finality;
-mod key_change;
-mod move_order;
-mod moves;
-mod predecessors;
-mod recent_messages;
 mod record;
 
-use gullwing_protocol::contact_link::ContactLink;
-use gullwing_protocol::hash::compute_truncated_hash;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::identity::{Certificate, RevocationId, SignedRoute};
 use gullwing_protocol::time::Epoch;
-use itertools::Itertools as _;
+use gullwing_routing::revocations::{unwatch_revocation, watch_revocation};
 
-pub(crate) use self::attribution::{Arrival, CONFIRMATION_REQUESTS, Sender};
-pub(crate) use self::backlog::ENDPOINT_LOGS;
-pub(crate) use self::endpoint::Endpoint;
-pub(crate) use self::finality::{REPLACEABLE_MOVES, finalize_moves, record_round_starts};
-pub(crate) use self::move_order::MOVE_ORIGINS;
-pub(crate) use self::moves::{
-    Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, RECENT_DEPARTURES, UNREVIEWED_MAILBOXES, delete_proofs,
-    report_unfollowed_moves, store_proof,
-};
-use self::moves::{PENDING_PROOFS, PROOF_SOURCES, apply_proofs, apply_related_proofs};
-use self::predecessors::LISTED_PREDECESSORS;
-pub(crate) use self::recent_messages::RECENT_MESSAGES;
-pub(crate) use self::record::{
-    CONTACTS, CONTACTS_BY_NAME, ContactId, ContactRecord, deserialize_stored_link, find_contact, find_owner,
-};
-use self::record::{CONTACTS_BY_MAILBOX, list_contacts_at};
-use crate::conversation::{Conversation, delete_conversations};
-use crate::event_log::{append_events, delete_contact_events};
-use crate::history::delete_contact_history;
-use crate::incoming::delete_partial_messages;
-use crate::lists::replace_list_member;
-use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, SUCCESSORS, find_mailbox_in_use};
-use crate::names::parse_name;
-use crate::outbox::{SUSPENDED_NOTICES, resume_notices, withdraw_contact_messages};
+pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
+use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
+use crate::model::peer_state::PeerState;
 use crate::store::{StoreError, Table, Transaction};
-use crate::tokens::delete_unused_link_tokens;
-use crate::{Client, ClientError, ContactChangeReason};
+use crate::{ClientError, names};
 
-/// The mailboxes of contacts that were removed while they were blocked.
-const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::new("blocked_mailboxes");
+const CONTACTS: Table<ContactId, ContactRecord> = Table::backed_up("contacts_v4");
+const CONTACTS_BY_NAME: Table<String, ContactId> = Table::backed_up("contacts_by_name");
+const CONTACTS_BY_SENDER: Table<SenderKey, ContactId> = Table::backed_up("contacts_by_sender");
+const CONTACTS_BY_FORMER_MAILBOX: Table<MailboxId, ContactId> = Table::backed_up("contacts_by_former_mailbox");
+const CONTACTS_BY_REVOCATION: Table<RevocationId, ContactId> = Table::backed_up("contacts_by_revocation");
+const CONTACTS_BY_CONVERSATION: Table<ConversationId, ContactId> = Table::backed_up("contacts_by_conversation");
+/// The senders of the contacts that were removed while they were blocked.
+const BLOCKED_SENDERS: Table<SenderKey, ()> = Table::backed_up("blocked_senders");
+/// The same from earlier releases, which kept only a hash from which no [`SenderKey`] derives.
+const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::backed_up("blocked_mailboxes");
+/// The routes of senders without a contact, with their last epoch. An announcement can overtake a first message.
+const EARLY_STATES: Table<(SenderKey, LocalIdentityId), (Epoch, PeerState)> = Table::local("early_peer_states");
 
-/// The epoch in which a contact's notice to a former local mailbox was last answered, by that mailbox and the target of
-/// its move.
-pub(crate) const ANSWERED_NOTICES: Table<(ContactId, [MailboxId; 2]), Epoch> = Table::new("answered_notices");
-
-/// Each contact and claimant whose conflict has been reported, even if the user has resolved it.
-pub(crate) const REPORTED_CLAIMS: Table<[ContactId; 2], ()> = Table::new("reported_claims");
-
-pub(crate) const BACKUP_TABLES: &[&str] = &[
-    CONTACTS.name(),
-    CONTACTS_BY_NAME.name(),
-    CONTACTS_BY_MAILBOX.name(),
-    FORMER_MAILBOXES.name(),
-    PENDING_PROOFS.name(),
-    PROOF_SOURCES.name(),
-    REPORTED_CLAIMS.name(),
-    LISTED_PREDECESSORS.name(),
-    UNREVIEWED_MAILBOXES.name(),
-    BLOCKED_MAILBOXES.name(),
-    SUSPENDED_NOTICES.name(),
-];
-
-/// A safety number has this many groups of five digits, or 199 bits.
-const SAFETY_NUMBER_GROUP_COUNT: u8 = 12;
-
-/// A contact, as the application sees it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Contact {
-    /// The local name. A sender that was not added is named `stranger-` and some hexadecimal digits.
+/// The names under which a contact's messages are shown.
+pub(crate) struct ContactNames {
     pub name: String,
-    /// The contact's current mailbox.
-    pub link: ContactLink,
-    /// The local mailbox that messages to the contact come from. Empty once that mailbox has been erased.
-    pub mailbox: String,
-    /// Whether its messages are discarded.
-    pub is_blocked: bool,
-    /// Whether a second party has claimed to be this contact. [`Client::add_contact`] resolves the conflict.
-    pub has_conflict: bool,
-    /// Whether it may still have an old link: it has not written to the mailbox to which it was moved, or `mailbox` is retired.
-    pub has_unacknowledged_move: bool,
+    /// If the contact stands for a revoked device, the name of the contact whose device it was.
+    pub revoked_contact: Option<String>,
 }
 
-/// Erases `contact` with its indexes and conversation state.
-fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
-    contact.unindex_mailbox(transaction)?;
-    let former_ids = FORMER_MAILBOXES.delete_matching(transaction, |_, former| former.contact_id == contact.id)?;
-    for mailbox_id in former_ids.iter().chain([&contact.get_mailbox_id()]).filter(|_| contact.is_blocked) {
-        BLOCKED_MAILBOXES.put(transaction, mailbox_id, &())?;
-    }
-    delete_conversations(transaction, contact)?;
-    ENDPOINT_LOGS.delete(transaction, &contact.id)?;
-    MOVE_ORIGINS.delete(transaction, &contact.id)?;
-    REPLACEABLE_MOVES.delete(transaction, &contact.id)?;
-    LISTED_PREDECESSORS.delete_matching(transaction, |id, _| id.contact_id == contact.id)?;
-    REPORTED_CLAIMS.delete_matching(transaction, |ids, _| ids.contains(&contact.id))?;
-    ANSWERED_NOTICES.delete_matching(transaction, |(id, _), _| *id == contact.id)?;
-    SUSPENDED_NOTICES.delete(transaction, &contact.id)?;
-    delete_contact_events(transaction, contact.id)?;
-    replace_list_member(transaction, contact.id, None)?;
-    CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
-    CONTACTS.delete(transaction, &contact.id)?;
-    delete_unused_link_tokens(transaction, |transaction| {
-        Ok(CONTACTS.list_values(transaction)?.into_iter().filter_map(|contact| contact.link.voucher).collect())
-    })
-}
-
-impl Client {
-    /// Gives `name` to the owner of `link`, also if it has already written as a stranger. Repeating the call has
-    /// no effect. Messages to the contact come from the default mailbox until the contact writes to another.
-    ///
-    /// If `name` has another link, `link` replaces it, the history stays, and [`crate::Event::ContactChanged`] is emitted.
-    pub fn add_contact(&self, name: &str, link: &ContactLink) -> Result<(), ClientError> {
-        self.add_contact_to_mailbox(name, link, None)
-    }
-
-    /// Like [`Client::add_contact`], but if `mailbox` is given, messages to the contact come from it until the
-    /// contact writes to another.
-    pub fn add_contact_to_mailbox(
-        &self,
-        name: &str,
-        link: &ContactLink,
-        mailbox: Option<&str>,
-    ) -> Result<(), ClientError> {
-        let name = parse_name(name)?;
-        let events = self.store().write(|transaction| {
-            let local_mailbox = find_mailbox_in_use(transaction, mailbox)?.id;
-            let named_contact = CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?;
-            let mailbox_id = MailboxId::from(&link.keys);
-            let owner =
-                find_owner(transaction, mailbox_id)?.filter(|owner| owner.is_stranger || owner.link.keys == link.keys);
-            let mut events = Vec::new();
-            let mut contact = match (named_contact, owner) {
-                (Some(contact), _) if contact.link.keys == link.keys => contact,
-                (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
-                (Some(mut contact), _) => {
-                    for endpoint in contact.endpoints.iter_mut().filter(|_| mailbox.is_some()) {
-                        // A pending message goes to the new link.
-                        if Conversation::load(transaction, endpoint.conversation_id)?.sent.pending_sequences.is_empty()
-                        {
-                            (endpoint.precedes_link, endpoint.is_accepted) = (true, false);
-                        }
-                    }
-                    contact.replace_keys(transaction, link.keys, None, &mut events).map(|()| contact)?
-                }
-                (None, Some(stranger)) => stranger,
-                (None, None) => ContactRecord::create(transaction, *link, local_mailbox)?,
-            };
-            // The successor of the contact's retired mailbox is announced, and needs no endpoint of its own.
-            let selects_mailbox = mailbox.is_some()
-                && (contact.is_blocked
-                    || !MAILBOXES.contains(transaction, &contact.get_reply_mailbox())?
-                    || SUCCESSORS.get(transaction, &contact.get_reply_mailbox())? != Some(local_mailbox));
-            if selects_mailbox {
-                // A mailbox that the contact got only by default must not notify it of its retirement.
-                if let [endpoint] = contact.endpoints.as_mut_slice()
-                    && endpoint.count_moves() == 0
-                    && !Conversation::exists(transaction, endpoint.conversation_id)?
-                {
-                    *endpoint = Endpoint::new(contact.id, local_mailbox);
-                }
-                contact.select_mailbox(local_mailbox);
-                ENDPOINT_LOGS.delete(transaction, &contact.id)?;
-            }
-            contact.link.voucher = link.voucher.or(contact.link.voucher);
-            contact.claimant_ids.clear();
-            for endpoint in &mut contact.endpoints {
-                (endpoint.withholds_successor, endpoint.has_exchanged_links) = (false, true);
-            }
-            BLOCKED_MAILBOXES.delete(transaction, &mailbox_id)?;
-            contact.save_with_name(transaction, &name)?;
-            if events.is_empty() && contact.link.keys != link.keys {
-                contact.report_change(ContactChangeReason::Moved, *link, &mut events);
-                contact.save(transaction)?;
-            }
-            if !selects_mailbox {
-                self.move_unblocked_contact(transaction, &mut contact)?;
-            }
-            apply_related_proofs(transaction, &contact, &mut events)?;
-            Ok(append_events(self, transaction, events)?)
-        })?;
-        self.emit_events(events);
-        Ok(())
-    }
-
-    /// Changes the name of a contact, in the history too.
-    pub fn rename_contact(&self, name: &str, new_name: &str) -> Result<(), ClientError> {
-        self.store().write(|transaction| {
-            let mut contact = find_contact(transaction, name)?;
-            for endpoint in &mut contact.endpoints {
-                endpoint.withholds_successor |=
-                    contact.is_stranger && SUCCESSORS.contains(transaction, &endpoint.get_mailbox())?;
-            }
-            contact.save_with_name(transaction, new_name)
-        })
-    }
-
-    /// Erases a contact with its history and its pending messages. A blocked contact stays blocked until its link is
-    /// added again.
-    pub fn remove_contact(&self, name: &str) -> Result<(), ClientError> {
-        self.store().erase(|transaction| {
-            let contact = find_contact(transaction, name)?;
-            withdraw_contact_messages(transaction, contact.id)?;
-            delete_contact_history(self, transaction, contact.id)?;
-            delete_partial_messages(transaction, &contact)?;
-            delete_proofs(transaction, |id, proof| contact.has_had_mailbox(id) || contact.link.keys == proof.keys)?;
-            Ok(delete_contact(transaction, &contact)?)
-        })
-    }
-
-    /// Discards the later messages of a contact, and withdraws the pending ones to it. The contact is not told.
-    pub fn block_contact(&self, name: &str) -> Result<(), ClientError> {
-        self.store().write(|transaction| {
-            let contact = ContactRecord { is_blocked: true, ..find_contact(transaction, name)? };
-            withdraw_contact_messages(transaction, contact.id)?;
-            Ok(contact.save(transaction)?)
-        })
-    }
-
-    /// Receives the later messages of a blocked contact again. Emits [`crate::Event::ContactChanged`] if its keys changed during
-    /// the block. A named contact is told the successor of a mailbox that was retired meanwhile.
-    pub fn unblock_contact(&self, name: &str) -> Result<(), ClientError> {
-        let events = self.store().write(|transaction| {
-            let mut contact = find_contact(transaction, name)?;
-            let was_blocked = std::mem::take(&mut contact.is_blocked);
-            let mut events = Vec::new();
-            if let Some(link) = contact.last_reported_link.take().filter(|link| link.keys != contact.link.keys) {
-                contact.report_change(ContactChangeReason::Moved, link, &mut events);
-            }
-            contact.save(transaction)?;
-            resume_notices(transaction, contact.id)?;
-            if was_blocked {
-                self.move_unblocked_contact(transaction, &mut contact)?;
-            }
-            for mailbox_id in contact.former_mailboxes.iter().copied().chain([contact.get_mailbox_id()]) {
-                apply_proofs(transaction, mailbox_id, &mut events)?;
-            }
-            append_events(self, transaction, events).map_err(ClientError::from)
-        })?;
-        self.emit_events(events);
-        Ok(())
-    }
-
-    /// Returns 60 digits that are equal at both ends if each has the other's mailbox, and not an intermediary's.
-    pub fn get_safety_number(&self, name: &str) -> Result<String, ClientError> {
-        let mut keys = self.store().read(|transaction| {
-            let contact = find_contact(transaction, name)?;
-            match MAILBOX_SECRETS.get(transaction, &contact.get_reply_mailbox())? {
-                Some(secrets) => Ok([*secrets.secret.keys(), contact.link.keys]),
-                None => Err(ClientError::ContactWithoutMailbox(contact.name)),
-            }
-        })?;
-        keys.sort();
-        let format_group = |index: u8| {
-            let number = u64::from_le_bytes(compute_truncated_hash("gullwing/v1/safety-number", &(keys, index)));
-            format!("{:05}", number % 100_000)
-        };
-        Ok((0..SAFETY_NUMBER_GROUP_COUNT).map(format_group).join(" "))
-    }
-
-    /// Returns the contacts in the order in which they were added.
-    pub fn list_contacts(&self) -> Result<Vec<Contact>, ClientError> {
-        Ok(self.store().read(|transaction| {
-            let records = CONTACTS.list_values(transaction)?;
-            build_contacts(transaction, records)
-        })?)
-    }
-}
-
-pub(crate) fn build_contacts(
+pub(crate) fn get_contact(
     transaction: &mut dyn Transaction,
-    records: Vec<ContactRecord>,
-) -> Result<Vec<Contact>, StoreError> {
-    let build_contact = |record: ContactRecord| {
-        let mailbox = MAILBOXES.get(transaction, &record.get_reply_mailbox())?;
-        // Only an envelope to the reply endpoint gives it an advertised key.
-        let (is_link_known, mut has_unacknowledged_move) =
-            (record.get_reply_endpoint().advertised_key.is_some(), false);
-        for (index, endpoint) in record.endpoints.iter().enumerate() {
-            let may_be_in_use = index == record.get_reply_index() || !(is_link_known || endpoint.is_obsolete());
-            let is_retired =
-                MAILBOXES.get(transaction, &endpoint.get_mailbox())?.is_none_or(|mailbox| mailbox.last_epoch.is_some());
-            has_unacknowledged_move |= (may_be_in_use && is_retired)
-                || (endpoint.acknowledged_index < endpoint.count_moves()
-                    && (may_be_in_use || !endpoint.has_exchanged_links));
+    id: ContactId,
+) -> Result<Option<ContactRecord>, StoreError> {
+    CONTACTS.get(transaction, &id)
+}
+
+/// Returns the contacts in the order in which they were added.
+pub(crate) fn list_contacts(transaction: &mut dyn Transaction) -> Result<Vec<ContactRecord>, StoreError> {
+    CONTACTS.list_values(transaction)
+}
+
+pub(crate) fn find_by_name(transaction: &mut dyn Transaction, name: &str) -> Result<Option<ContactRecord>, StoreError> {
+    names::find_by_name(name, |name| CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, name))
+}
+
+/// Like [`find_by_name`], and fails if no contact has `name`.
+pub(crate) fn find_contact(transaction: &mut dyn Transaction, name: &str) -> Result<ContactRecord, ClientError> {
+    find_by_name(transaction, name)?.ok_or_else(|| ClientError::UnknownContact(name.to_owned()))
+}
+
+pub(crate) fn find_by_sender(
+    transaction: &mut dyn Transaction,
+    sender: SenderKey,
+) -> Result<Option<ContactRecord>, StoreError> {
+    CONTACTS.get_by_index(transaction, &CONTACTS_BY_SENDER, &sender)
+}
+
+pub(crate) fn find_by_former_mailbox(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Option<ContactRecord>, StoreError> {
+    CONTACTS.get_by_index(transaction, &CONTACTS_BY_FORMER_MAILBOX, &id)
+}
+
+pub(crate) fn find_by_conversation(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Option<ContactRecord>, StoreError> {
+    CONTACTS.get_by_index(transaction, &CONTACTS_BY_CONVERSATION, &id)
+}
+
+pub(crate) fn find_by_revocation(
+    transaction: &mut dyn Transaction,
+    id: RevocationId,
+) -> Result<Option<ContactRecord>, StoreError> {
+    CONTACTS.get_by_index(transaction, &CONTACTS_BY_REVOCATION, &id)
+}
+
+pub(crate) fn get_names(transaction: &mut dyn Transaction, id: ContactId) -> Result<Option<ContactNames>, StoreError> {
+    let Some(contact) = get_contact(transaction, id)? else { return Ok(None) };
+    Ok(Some(ContactNames { revoked_contact: find_device_owner(transaction, &contact)?, name: contact.name }))
+}
+
+/// Returns the name of the contact that had the revoked device for which `contact` stands.
+pub(crate) fn find_device_owner(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<Option<String>, StoreError> {
+    let SenderKey::RevokedDevice(certificate) = contact.sender else { return Ok(None) };
+    let mut owners = Vec::new();
+    for certificate in [certificate].into_iter().chain(contact.predecessor) {
+        owners.extend(find_by_sender(transaction, SenderKey::Identity(certificate.identity_id()))?);
+    }
+    Ok(owners.into_iter().min_by_key(|owner| owner.is_stranger).map(|owner| owner.name))
+}
+
+/// Returns the record of a new stranger with an unused id and name, without saving it.
+pub(crate) fn create_stranger(
+    transaction: &mut dyn Transaction,
+    sender: SenderKey,
+    conversation: Conversation,
+) -> Result<ContactRecord, StoreError> {
+    let mut id = ContactId(compute_hash("gullwing/v4/contact-id", &sender));
+    loop {
+        let name = format!("stranger-{}", hex::encode(&id.0[..4]));
+        if !CONTACTS.contains(transaction, &id)? && !CONTACTS_BY_NAME.contains(transaction, &name)? {
+            return Ok(ContactRecord::new(id, name, sender, conversation));
         }
-        let mailbox = mailbox.map(|mailbox| mailbox.name).unwrap_or_default();
-        let ContactRecord { name, link, is_blocked, claimant_ids, .. } = record;
-        let has_conflict = !claimant_ids.is_empty();
-        Ok(Contact { name, link, mailbox, is_blocked, has_conflict, has_unacknowledged_move })
-    };
-    records.into_iter().map(build_contact).collect()
+        id = ContactId(compute_hash("gullwing/v1/next-contact-id", &id));
+    }
+}
+
+/// Stores `contact`, and updates the indexes and the watched revocations if their keys have changed.
+pub(crate) fn save_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
+    let previous = get_contact(transaction, contact.id)?;
+    if previous.as_ref().is_none_or(|previous| !previous.has_same_index_keys(contact)) {
+        let revocation_ids = contact.list_revocation_ids();
+        previous.map_or(Ok(()), |previous| delete_index_entries(transaction, &previous, &revocation_ids))?;
+        CONTACTS_BY_NAME.put(transaction, &contact.name, &contact.id)?;
+        for sender in contact.list_senders() {
+            insert_index_entry(transaction, &CONTACTS_BY_SENDER, &sender, contact.id)?;
+        }
+        for id in &revocation_ids {
+            if matches!(contact.sender, SenderKey::Identity(_)) {
+                CONTACTS_BY_REVOCATION.put(transaction, id, &contact.id)?;
+                watch_revocation(transaction, id)?;
+            }
+        }
+        for former in &contact.former_mailboxes {
+            CONTACTS_BY_FORMER_MAILBOX.put(transaction, &former.id, &contact.id)?;
+        }
+        for conversation in &contact.conversations {
+            CONTACTS_BY_CONVERSATION.put(transaction, &conversation.id, &contact.id)?;
+        }
+    }
+    CONTACTS.put(transaction, &contact.id, contact)
+}
+
+/// A key that another contact has stays with that contact. Earlier releases let two contacts share a mailbox.
+fn insert_index_entry<K: BorshSerialize + BorshDeserialize>(
+    transaction: &mut dyn Transaction,
+    index: &Table<K, ContactId>,
+    key: &K,
+    id: ContactId,
+) -> Result<(), StoreError> {
+    if index.contains(transaction, key)? { Ok(()) } else { index.put(transaction, key, &id) }
+}
+
+fn delete_index_entry<K: BorshSerialize + BorshDeserialize>(
+    transaction: &mut dyn Transaction,
+    index: &Table<K, ContactId>,
+    key: &K,
+    id: ContactId,
+) -> Result<(), StoreError> {
+    if index.get(transaction, key)? == Some(id) { index.delete(transaction, key).map(drop) } else { Ok(()) }
+}
+
+/// Deletes the entries of `contact`, and stops watching its revocations except `retained_ids`.
+fn delete_index_entries(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+    retained_ids: &[RevocationId],
+) -> Result<(), StoreError> {
+    CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
+    for sender in contact.list_senders() {
+        delete_index_entry(transaction, &CONTACTS_BY_SENDER, &sender, contact.id)?;
+    }
+    for id in contact.list_revocation_ids() {
+        delete_index_entry(transaction, &CONTACTS_BY_REVOCATION, &id, contact.id)?;
+        if !retained_ids.contains(&id) && !CONTACTS_BY_REVOCATION.contains(transaction, &id)? {
+            unwatch_revocation(transaction, &id)?;
+        }
+    }
+    for former in &contact.former_mailboxes {
+        delete_index_entry(transaction, &CONTACTS_BY_FORMER_MAILBOX, &former.id, contact.id)?;
+    }
+    for conversation in &contact.conversations {
+        delete_index_entry(transaction, &CONTACTS_BY_CONVERSATION, &conversation.id, contact.id)?;
+    }
+    Ok(())
+}
+
+/// Deletes the contact `id` and its index entries.
+pub(crate) fn delete_contact(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {
+    get_contact(transaction, id)?.map_or(Ok(()), |contact| delete_index_entries(transaction, &contact, &[]))?;
+    CONTACTS.delete(transaction, &id).map(drop)
+}
+
+/// Blocks or unblocks `sender`, which has no contact.
+pub(crate) fn set_sender_blocked(
+    transaction: &mut dyn Transaction,
+    sender: SenderKey,
+    is_blocked: bool,
+) -> Result<(), StoreError> {
+    match is_blocked {
+        true => BLOCKED_SENDERS.put(transaction, &sender, &()),
+        false => BLOCKED_SENDERS.delete(transaction, &sender).map(drop),
+    }
+}
+
+/// Returns whether the contact of `sender` is blocked, or was blocked when it was removed.
+pub(crate) fn is_sender_blocked(transaction: &mut dyn Transaction, sender: SenderKey) -> Result<bool, StoreError> {
+    match find_by_sender(transaction, sender)? {
+        Some(contact) => Ok(contact.is_blocked),
+        None => BLOCKED_SENDERS.contains(transaction, &sender),
+    }
+}
+
+/// Moves an earlier release's block of the mailbox of `route` to the identity that the mailbox has.
+pub(crate) fn convert_mailbox_block(transaction: &mut dyn Transaction, route: &SignedRoute) -> Result<(), StoreError> {
+    let mailbox = &route.route().mailbox;
+    if BLOCKED_MAILBOXES.delete(transaction, &mailbox.into())? {
+        set_sender_blocked(transaction, SenderKey::Identity(Certificate::from_mailbox(mailbox).identity_id()), true)?;
+    }
+    Ok(())
+}
+
+/// Keeps `state`, from an envelope of `epoch`, for a conversation that does not exist yet.
+pub(crate) fn save_early_state(
+    transaction: &mut dyn Transaction,
+    key: (SenderKey, LocalIdentityId),
+    epoch: Epoch,
+    state: PeerState,
+) -> Result<(), StoreError> {
+    let previous = EARLY_STATES.get(transaction, &key)?;
+    let value = previous.map_or((epoch, state), |(other_epoch, other)| (epoch.max(other_epoch), state.merge(other)));
+    EARLY_STATES.put(transaction, &key, &value)
+}
+
+pub(crate) fn take_early_state(
+    transaction: &mut dyn Transaction,
+    key: (SenderKey, LocalIdentityId),
+) -> Result<Option<PeerState>, StoreError> {
+    let value = EARLY_STATES.get(transaction, &key)?;
+    EARLY_STATES.delete(transaction, &key).map(|_| value.map(|(_, state)| state))
+}
+
+pub(crate) fn delete_expired_states(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    EARLY_STATES.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch).map(drop)
 }

@@ -59,12 +59,30 @@ pub enum ClientError {
     LastMailbox(String),
     /// Writing from another mailbox would reveal that mailbox to the contact, so the caller must choose one.
     #[error(
-        "the mailbox of contact {0:?} is retired: move the contact to another mailbox, or, if the retired one is erased, add the contact again with another mailbox"
+        "the mailbox of contact {0:?} is retired: move the contact to another mailbox"
     )]
     ContactWithoutMailbox(String),
-    /// The message was written for keys that two parties now claim to have replaced.
-    #[error("two parties claim to be contact {0:?}: verify the contact, and add its link again")]
-    ConflictingContact(String),
+    /// No envelope of the contact has had room for its route.
+    #[error("the link of contact {0:?} is not known: wait for its next message, or add its link")]
+    ContactWithoutLink(String),
+    /// A user has one recovery code.
+    #[error("this identity already has a recovery code")]
+    RecoveryCodeExists,
+    /// The code is valid, and belongs to another user.
+    #[error("the recovery code is not that of this identity")]
+    IncorrectRecoveryCode,
+    /// Only the keys in a backup can revoke a link without a recovery key.
+    #[error("the link was not created under this recovery code: restore a backup that has its mailbox")]
+    UnrecoverableLink,
+    /// See [`crate::Client::requires_recovery`].
+    #[error("mailbox {0:?} is from a backup, and retiring it locks out no lost device: run a recovery")]
+    RecoveryRequired(String),
+    /// Two processes ran a recovery at once, and the other has replaced the keys.
+    #[error("another process has just replaced the keys of this identity")]
+    ConcurrentRecovery,
+    /// All 65,535 generations are revoked.
+    #[error("the identity has no generation left: create a new one")]
+    NoGenerationLeft,
     /// Neither the history nor the outbox has this message.
     #[error("unknown message {0}")]
     UnknownMessage(MessageId),
@@ -140,6 +158,8 @@ impl ClientError {
             | Self::InvalidMemberCount { .. }
             | Self::InvalidIdempotencyKey(_)
             | Self::InvalidProxy(_)
+            | Self::IncorrectRecoveryCode
+            | Self::UnrecoverableLink
             | Self::MessageTooLong(_)
             | Self::Genesis(_)
             | Self::Send(SendError::Seal(_))
@@ -149,7 +169,10 @@ impl ClientError {
             | Self::RetiredMailbox(_)
             | Self::LastMailbox(_)
             | Self::ContactWithoutMailbox(_)
-            | Self::ConflictingContact(_)
+            | Self::ContactWithoutLink(_)
+            | Self::RecoveryRequired(_)
+            | Self::ConcurrentRecovery
+            | Self::NoGenerationLeft
             | Self::ConfirmedMessage(_)
             | Self::MessageWithoutSeed(_) => ErrorKind::InvalidState,
             Self::UnknownContact(_)
@@ -162,6 +185,7 @@ impl ClientError {
             | Self::DuplicateLink(_)
             | Self::DuplicateList(_)
             | Self::DuplicateMailbox(_)
+            | Self::RecoveryCodeExists
             | Self::IdempotencyKeyConflict(_)
             | Self::Store(StoreError::AlreadyExists(_)) => ErrorKind::AlreadyExists,
             Self::Store(StoreError::IncorrectPassphrase) => ErrorKind::IncorrectPassphrase,

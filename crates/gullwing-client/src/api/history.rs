@@ -69,7 +69,7 @@ impl Client {
     pub fn delete_conversation(&self, contact: &str) -> Result<usize, ClientError> {
         self.store().erase(|transaction| {
             let contact = find_contact(transaction, contact)?;
-            delete_contact_parts(transaction, &contact)?;
+            delete_contact_parts(transaction, contact.id)?;
             Ok(delete_contact_history(self.router(), transaction, contact.id)?)
         })
     }

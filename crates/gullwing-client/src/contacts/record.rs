@@ -1,28 +1,28 @@
-//! The stored form of a contact, and its indexes.
+//! The stored form of a contact and of its conversations.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
-use gullwing_protocol::define_bytes_type;
-use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::identity::{Certificate, Endorsement, IdentityId, RevocationId, SignedRoute};
+use gullwing_protocol::key_chain::AdvertisedKey;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::voucher::Voucher;
 
-use super::moves::find_former_owner;
-use super::{Endpoint, FORMER_MAILBOXES};
-use crate::ClientError;
-use crate::lists::LISTS;
-use crate::mailboxes::MailboxId;
-use crate::names::{normalize_name, parse_name};
-use crate::store::{StoreError, Table, Transaction};
+use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
+use crate::model::peer_state::PeerState;
 
-pub(crate) const CONTACTS: Table<ContactId, ContactRecord> = Table::new("contacts_v3");
-pub(crate) const CONTACTS_BY_NAME: Table<String, ContactId> = Table::new("contacts_by_name");
-/// Indexes current mailboxes only. Contacts share one if one of them has moved to the other's.
-pub(super) const CONTACTS_BY_MAILBOX: Table<MailboxId, Vec<ContactId>> = Table::new("contacts_by_mailbox_v3");
+/// Bounds the record of a contact whose generation 0 keeps endorsing new identities.
+const MAX_CLAIM_COUNT: usize = 16;
 
-define_bytes_type!(
-    /// Identifies a contact across changes of its name and link.
-    redacted ContactId, 32
-);
+/// The envelopes that are delivered under one name.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum SenderKey {
+    /// Those of the identity's current device.
+    Identity(IdentityId),
+    /// Those of a device that is revoked or replaced.
+    RevokedDevice(Certificate),
+    /// Those that the identity has addressed to an identity which the receiving mailbox does not have.
+    Misaddressed(IdentityId),
+}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ContactRecord {
@@ -31,148 +31,241 @@ pub(crate) struct ContactRecord {
     /// Whether the user has neither added nor renamed the contact.
     pub is_stranger: bool,
     pub is_blocked: bool,
-    /// The second parties that have claimed to succeed a mailbox of this contact.
-    pub claimant_ids: Vec<ContactId>,
-    #[borsh(deserialize_with = "deserialize_stored_link")]
-    pub link: ContactLink,
-    /// The link before the moves that the contact has made while it was blocked.
-    pub last_reported_link: Option<ContactLink>,
-    /// The contact's earlier mailboxes, oldest first.
-    pub former_mailboxes: Vec<MailboxId>,
-    /// Never empty.
-    pub endpoints: Vec<Endpoint>,
+    pub sender: SenderKey,
+    /// The generation 0 that has endorsed `sender`.
+    pub predecessor: Option<Certificate>,
+    /// Whether `sender` is from a link that the user added, so that no other successor of `predecessor` contests it.
+    pub is_added_by_link: bool,
+    pub former_mailboxes: Vec<FormerMailbox>,
+    pub claims: Vec<Claim>,
+    /// The route of new messages, as the user last saw it.
+    pub reported_route: Option<SignedRoute>,
+    /// Whether the user was told of the conflict that a conversation's state has.
+    pub is_conflict_reported: bool,
+    /// The fields of the added link.
+    pub voucher: Option<Voucher>,
+    pub is_published: bool,
+    /// One per local identity. Never empty.
+    pub conversations: Vec<Conversation>,
 }
 
-pub(crate) fn deserialize_stored_link(reader: &mut impl std::io::Read) -> std::io::Result<ContactLink> {
-    Ok(ContactLink { keys: MailboxKeys::deserialize_trusted(reader)?, voucher: Option::deserialize_reader(reader)? })
+/// A mailbox that a contact has left by a move of an earlier release, which changed its identity too.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FormerMailbox {
+    pub id: MailboxId,
+    /// The epoch of the move, and the sequence number of the last message before it. Later ones are a stranger's.
+    pub last_epoch: Epoch,
+    pub last_sequence: u32,
+}
+
+/// Another identity that a holder of the contact's generation 0 has named as its successor.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    pub route: SignedRoute,
+    pub status: ClaimStatus,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ClaimStatus {
+    Unreported,
+    Reported,
+    /// The user has since added a link of the contact.
+    Resolved,
+}
+
+/// Whether the peer has a conversation's local route.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RouteStatus {
+    /// The peer has not written to it, but may know it from a link.
+    Unacknowledged,
+    /// It has replaced another route at this time, and is announced until the peer writes to it.
+    Moved(Timestamp),
+    Acknowledged,
+}
+
+/// The two ends of the exchange of one local identity with a contact. Conversations share nothing but the peer's
+/// certificate, so the peer cannot tell that two local identities have one owner.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Conversation {
+    pub id: ConversationId,
+    pub identity_id: LocalIdentityId,
+    /// The mailbox and revision of the local route.
+    pub mailbox_id: MailboxId,
+    pub revision: u32,
+    pub route_status: RouteStatus,
+    /// The mailboxes of the earlier local routes.
+    pub former_mailbox_ids: Vec<MailboxId>,
+    /// The ids of generation 0 by which the peer knew this end before the moves of an earlier release.
+    pub former_identity_ids: Vec<IdentityId>,
+    pub peer: PeerState,
+    /// The short-lived key of the peer's mailbox, with that mailbox.
+    pub advertised_key: Option<(MailboxId, AdvertisedKey)>,
+    /// Whether the user has named, moved or written to the contact here. An automatic message from another
+    /// conversation would reveal that its identity knows the contact.
+    pub is_accepted: bool,
+    /// Whether either end has written a message here.
+    pub is_used: bool,
+    /// Whether only a block has kept the contact from being moved to the successor of `mailbox_id`.
+    pub awaits_successor: bool,
+    /// When the peer wrote its latest message here. The user's choice of this conversation also advances it.
+    pub last_written_at: Timestamp,
+}
+
+impl Conversation {
+    pub(crate) fn new(
+        id: ConversationId,
+        identity_id: LocalIdentityId,
+        mailbox_id: MailboxId,
+        revision: u32,
+        peer: PeerState,
+    ) -> Self {
+        Self {
+            id,
+            identity_id,
+            mailbox_id,
+            revision,
+            route_status: RouteStatus::Unacknowledged,
+            former_mailbox_ids: Vec::new(),
+            former_identity_ids: Vec::new(),
+            peer,
+            advertised_key: None,
+            is_accepted: false,
+            is_used: false,
+            awaits_successor: false,
+            last_written_at: Timestamp(0),
+        }
+    }
+
+    /// Returns whether the local route names `mailbox_id`, or has named it.
+    pub(crate) fn has_used_mailbox(&self, mailbox_id: MailboxId) -> bool {
+        self.mailbox_id == mailbox_id || self.former_mailbox_ids.contains(&mailbox_id)
+    }
+
+    pub(crate) fn is_moved(&self) -> bool {
+        matches!(self.route_status, RouteStatus::Moved(_))
+    }
 }
 
 impl ContactRecord {
-    /// Returns a stranger's record, with an unused id and no name yet.
-    pub(super) fn create(
-        transaction: &mut dyn Transaction,
-        link: ContactLink,
-        local_mailbox: MailboxId,
-    ) -> Result<Self, StoreError> {
-        let mut id = ContactId(compute_hash("gullwing/v1/contact-id", &link.keys));
-        while CONTACTS.contains(transaction, &id)? {
-            id = ContactId(compute_hash("gullwing/v1/next-contact-id", &id));
-        }
-        Ok(Self::new(id, link, local_mailbox))
-    }
-
-    pub(crate) fn new(id: ContactId, link: ContactLink, local_mailbox: MailboxId) -> Self {
+    /// Returns the record of a stranger.
+    pub(crate) fn new(id: ContactId, name: String, sender: SenderKey, conversation: Conversation) -> Self {
         Self {
             id,
-            name: String::new(),
+            name,
             is_stranger: true,
             is_blocked: false,
-            claimant_ids: Vec::new(),
-            link,
-            last_reported_link: None,
+            sender,
+            predecessor: None,
+            is_added_by_link: false,
             former_mailboxes: Vec::new(),
-            endpoints: vec![Endpoint::new(id, local_mailbox)],
+            claims: Vec::new(),
+            reported_route: conversation.peer.last_route().copied(),
+            is_conflict_reported: false,
+            voucher: None,
+            is_published: false,
+            conversations: vec![conversation],
         }
     }
 
-    pub(crate) fn get_mailbox_id(&self) -> MailboxId {
-        (&self.link.keys).into()
+    /// Returns the keys of the envelopes that are delivered under this contact's name.
+    pub(crate) fn list_senders(&self) -> impl Iterator<Item = SenderKey> + use<> {
+        let predecessor = self.predecessor.filter(|_| matches!(self.sender, SenderKey::Identity(_)));
+        std::iter::once(self.sender).chain(predecessor.map(|certificate| SenderKey::Identity(certificate.identity_id())))
     }
 
-    pub(crate) fn has_had_mailbox(&self, mailbox_id: MailboxId) -> bool {
-        self.former_mailboxes.contains(&mailbox_id) || self.get_mailbox_id() == mailbox_id
+    /// Returns the entries of the revocation log that concern this contact.
+    pub(super) fn list_revocation_ids(&self) -> Vec<RevocationId> {
+        let certificates = self.predecessor.iter().chain([self.conversations[0].peer.certificate()]);
+        certificates.map(Certificate::revocation_id).collect()
     }
 
-    /// Stores the record, and indexes its mailbox.
-    pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let mailbox_id = self.get_mailbox_id();
-        let mut ids = CONTACTS_BY_MAILBOX.get(transaction, &mailbox_id)?.unwrap_or_default();
-        if !ids.contains(&self.id) {
-            ids.push(self.id);
-            CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &ids)?;
+    pub(super) fn has_same_index_keys(&self, other: &Self) -> bool {
+        let get_id = |conversation: &Conversation| conversation.id;
+        self.name == other.name
+            && self.list_senders().eq(other.list_senders())
+            && self.list_revocation_ids() == other.list_revocation_ids()
+            && self.former_mailboxes == other.former_mailboxes
+            && self.conversations.iter().map(get_id).eq(other.conversations.iter().map(get_id))
+    }
+
+    /// Returns the index of the conversation of new messages. It is the one last written to, so that a reply reveals no
+    /// other identity.
+    pub(crate) fn get_reply_index(&self) -> usize {
+        let get_rank = |index: &usize| (self.conversations[*index].last_written_at, self.conversations[*index].identity_id);
+        (0..self.conversations.len()).max_by_key(get_rank).expect("a contact has a conversation")
+    }
+
+    pub(crate) fn get_reply_conversation(&self) -> &Conversation {
+        &self.conversations[self.get_reply_index()]
+    }
+
+    /// Makes the conversation with `index` that of new messages, until the contact writes in another.
+    pub(crate) fn select_reply_conversation(&mut self, index: usize) {
+        self.conversations[index].last_written_at = Timestamp(self.get_reply_conversation().last_written_at.0 + 1);
+    }
+
+    pub(crate) fn find_conversation_index(&self, id: ConversationId) -> Option<usize> {
+        self.conversations.iter().position(|conversation| conversation.id == id)
+    }
+
+    pub(crate) fn find_identity_index(&self, identity_id: LocalIdentityId) -> Option<usize> {
+        self.conversations.iter().position(|conversation| conversation.identity_id == identity_id)
+    }
+
+    /// Returns the state that all conversations share.
+    pub(crate) fn get_shared_state(&self) -> PeerState {
+        self.conversations[0].peer.without_route()
+    }
+
+    /// Merges `state` into the conversation with `index`. The others get only its certificate, so that no earlier
+    /// generation writes under this name anywhere, and a route redirects no identity but the one that it was sent to.
+    pub(crate) fn merge_peer_state(&mut self, index: usize, state: PeerState) {
+        self.conversations[index].peer = self.conversations[index].peer.merge(state);
+        let shared_state = self.conversations[index].peer.without_route();
+        self.conversations.iter_mut().for_each(|conversation| conversation.peer = conversation.peer.merge(shared_state));
+    }
+
+    /// Merges the `route` of a link that the user has added into the conversation with `index`. It decides any conflict
+    /// of its generation.
+    pub(crate) fn merge_added_route(&mut self, index: usize, route: SignedRoute) {
+        for conversation in &mut self.conversations {
+            conversation.peer = conversation.peer.resolve_conflict(route.certificate());
         }
-        CONTACTS.put(transaction, &self.id, self)
+        self.merge_peer_state(index, route.into());
     }
 
-    pub(super) fn unindex_mailbox(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let mailbox_id = self.get_mailbox_id();
-        let mut ids = CONTACTS_BY_MAILBOX.get(transaction, &mailbox_id)?.unwrap_or_default();
-        ids.retain(|id| *id != self.id);
-        match ids.is_empty() {
-            true => CONTACTS_BY_MAILBOX.delete(transaction, &mailbox_id).map(drop),
-            false => CONTACTS_BY_MAILBOX.put(transaction, &mailbox_id, &ids),
+    /// Makes the contact stand for the identity of `route`, in all its conversations.
+    pub(crate) fn replace_identity(&mut self, route: SignedRoute) {
+        self.sender = SenderKey::Identity(route.certificate().identity_id());
+        self.predecessor = route.endorsement().map(Endorsement::predecessor);
+        for conversation in &mut self.conversations {
+            (conversation.peer, conversation.advertised_key) = (route.into(), None);
         }
     }
 
-    /// If the user has named this contact, detaches its mailbox from the contact for which the user replaced that link.
-    pub(crate) fn release_replaced_link(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let mailbox_id = self.get_mailbox_id();
-        if !self.is_stranger
-            && FORMER_MAILBOXES.get(transaction, &mailbox_id)?.is_some_and(|former| former.departures.is_empty())
-        {
-            FORMER_MAILBOXES.delete(transaction, &mailbox_id)?;
+    /// Records that the identity of `route` claims to succeed this contact, unless that is known.
+    pub(crate) fn insert_claim(&mut self, route: SignedRoute) {
+        let id = route.certificate().identity_id();
+        if self.claims.iter().all(|claim| claim.route.certificate().identity_id() != id) {
+            self.claims.truncate(MAX_CLAIM_COUNT - 1);
+            self.claims.push(Claim { route, status: ClaimStatus::Unreported });
         }
-        Ok(())
     }
 
-    /// Stores the record under a `name` that the user chose.
-    pub(super) fn save_with_name(&mut self, transaction: &mut dyn Transaction, name: &str) -> Result<(), ClientError> {
-        CONTACTS_BY_NAME.delete(transaction, &self.name)?;
-        self.name = parse_name(name)?;
-        self.is_stranger = false;
-        self.get_reply_endpoint_mut().is_accepted = true;
-        self.release_replaced_link(transaction)?;
-        if CONTACTS_BY_NAME.contains(transaction, &self.name)? {
-            return Err(ClientError::DuplicateContact(self.name.clone()));
-        }
-        if LISTS.contains(transaction, &self.name)? {
-            return Err(ClientError::DuplicateList(self.name.clone()));
-        }
-        CONTACTS_BY_NAME.put(transaction, &self.name, &self.id)?;
-        Ok(self.save(transaction)?)
+    pub(crate) fn has_open_claim(&self) -> bool {
+        self.claims.iter().any(|claim| claim.status != ClaimStatus::Resolved)
     }
 
-    pub(crate) fn insert_stranger(
-        transaction: &mut dyn Transaction,
-        keys: MailboxKeys,
-        local_mailbox: MailboxId,
-    ) -> Result<Self, StoreError> {
-        let mut stranger = Self::create(transaction, ContactLink { keys, voucher: None }, local_mailbox)?;
-        for prefix_length in 4..stranger.id.0.len() {
-            stranger.name = format!("stranger-{}", hex::encode(&stranger.id.0[..prefix_length]));
-            if !CONTACTS_BY_NAME.contains(transaction, &stranger.name)? {
-                break;
-            }
-        }
-        CONTACTS_BY_NAME.put(transaction, &stranger.name, &stranger.id)?;
-        stranger.save(transaction).map(|()| stranger)
+    pub(crate) fn has_state_conflict(&self) -> bool {
+        self.conversations.iter().any(|conversation| conversation.peer.has_conflict())
     }
-}
 
-pub(crate) fn find_contact(transaction: &mut dyn Transaction, name: &str) -> Result<ContactRecord, ClientError> {
-    let name = normalize_name(name);
-    CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?.ok_or(ClientError::UnknownContact(name))
-}
+    pub(crate) fn build_link(&self, route: SignedRoute) -> ContactLink {
+        ContactLink { route, voucher: self.voucher, is_published: self.is_published }
+    }
 
-/// Returns the contacts whose current mailbox is `mailbox_id`.
-pub(super) fn list_contacts_at(
-    transaction: &mut dyn Transaction,
-    mailbox_id: MailboxId,
-) -> Result<Vec<ContactRecord>, StoreError> {
-    let ids = CONTACTS_BY_MAILBOX.get(transaction, &mailbox_id)?.unwrap_or_default();
-    ids.iter().filter_map(|id| CONTACTS.get(transaction, id).transpose()).collect()
-}
-
-/// Returns a contact at `mailbox_id`, preferably a named and unblocked one, or else the contact that has left it.
-pub(crate) fn find_owner(
-    transaction: &mut dyn Transaction,
-    mailbox_id: MailboxId,
-) -> Result<Option<ContactRecord>, StoreError> {
-    match list_contacts_at(transaction, mailbox_id)?
-        .into_iter()
-        .min_by_key(|contact| (contact.is_stranger, contact.is_blocked))
-    {
-        Some(contact) => Ok(Some(contact)),
-        None => Ok(find_former_owner(transaction, mailbox_id)?.map(|(contact, _)| contact)),
+    /// Returns the latest link of the conversation of new messages.
+    pub(crate) fn get_link(&self) -> Option<ContactLink> {
+        self.get_reply_conversation().peer.last_route().map(|route| self.build_link(*route))
     }
 }

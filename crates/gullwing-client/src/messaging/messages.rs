@@ -4,7 +4,7 @@ use gullwing_protocol::message::MessageId;
 
 use crate::contacts;
 use crate::history::{self, HistoryKey, HistoryRecord, Origin};
-use crate::model::attribution::{Attribution, ReceivedEnvelope};
+use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
 use crate::model::ids::{ContactId, ConversationId};
 use crate::model::message::{Message, MessageDirection};
@@ -56,7 +56,7 @@ pub(crate) struct CompletedMessage<'a> {
     pub conversation_id: ConversationId,
     /// The name of the local mailbox.
     pub mailbox: String,
-    pub received: ReceivedEnvelope<'a>,
+    pub received: AttributedEnvelope<'a>,
     /// The result of applying its header.
     pub is_forked: bool,
     pub body: Vec<u8>,

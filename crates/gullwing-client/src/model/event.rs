@@ -8,8 +8,9 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
 use serde::Serialize;
 
-use crate::history::{Message, SenderOrder};
-use crate::outbox::SendReport;
+use super::message::Message;
+use super::order::Position;
+use crate::SendReport;
 
 /// The argument of the handler of [`crate::Client::set_event_handler`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,10 +43,10 @@ pub struct Delivery {
     pub message: Message,
     /// The envelopes that carried it.
     pub envelope_ids: Vec<EnvelopeId>,
-    pub(crate) order: SenderOrder,
+    pub(crate) order: Position,
 }
 
-/// A change of the mailbox that a contact's name stands for. Its safety number changes too.
+/// A change of the link that a contact's name stands for. Its safety number changes too.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContactChange {
     /// The contact's name.
@@ -54,21 +55,23 @@ pub struct ContactChange {
     pub reason: ContactChangeReason,
     /// The link to which messages go now.
     pub link: ContactLink,
-    /// The link to which they went before, or in a conflict that of the claimant.
+    /// The link to which they went before, or in a conflict that of the claimant, if there is one.
     pub other_link: ContactLink,
-    /// In a conflict, the name under which the second party's messages are delivered.
+    /// In a conflict with another identity, the name under which the second party's messages are delivered.
     pub claimant: Option<String>,
+    /// Whether the move is to a new device, which the contact's recovery code has certified.
+    pub is_recovery: bool,
 }
 
 /// The cause of a [`ContactChange`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ContactChangeReason {
-    /// A holder of the contact's mailbox secret announced a new mailbox.
+    /// The contact's device announced a new mailbox or a recovery code, or the contact has recovered.
     Moved,
-    /// A holder of a former mailbox's secret announced another one, which was not adopted. Either party may be a thief.
+    /// Two devices write as the contact, or another identity claims to succeed it. Either party may be a thief.
     Conflict,
-    /// The user gave the contact another link.
+    /// The user gave the contact the link of another identity.
     Replaced,
 }
 

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use gullwing_protocol::time::Timestamp;
 
+use crate::messaging::{revocations, routes};
 use crate::store::{StoreError, Table};
 use crate::tokens::VoucherStatus;
-use crate::{Client, ClientError, Event};
+use crate::{Client, ClientError, Event, identities};
 
-pub(crate) const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::new("last_complete_poll");
+pub(crate) const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::local("last_complete_poll");
 
 /// With fewer tokens than this, held or still to be redeemed, the user should get a voucher: about a day of typical
 /// use.
@@ -26,6 +27,12 @@ pub struct Status {
     pub vouchers: Vec<VoucherStatus>,
     /// When every mailbox was last known to have no waiting message. Routine polls update it at most every 30 s.
     pub last_complete_poll: Option<Timestamp>,
+    /// Whether [`Client::create_recovery_code`] has been called. Without a code, a thief can be first to replace the keys.
+    pub has_recovery_code: bool,
+    /// Whether a recovery has revoked this device, so that contacts no longer write to it. [`Client::recover`] ends that.
+    pub is_revoked: bool,
+    /// Whether the revocations of [`Client::recover`] are not certified yet.
+    pub has_pending_revocations: bool,
 }
 
 impl Status {
@@ -47,10 +54,20 @@ impl Status {
 impl Client {
     /// Returns the state of the identity without using the network.
     pub fn get_status(&self) -> Result<Status, ClientError> {
-        Ok(Status {
-            token_count: self.count_tokens()?,
-            vouchers: self.wallet().list_vouchers()?,
-            last_complete_poll: self.store().read(|transaction| LAST_COMPLETE_POLL.get(transaction, &()))?,
+        let (token_count, vouchers) = (self.count_tokens()?, self.wallet().list_vouchers()?);
+        self.store().read(|transaction| {
+            let mut is_revoked = false;
+            for identity in identities::list_identities(transaction)? {
+                is_revoked |= routes::is_revoked(transaction, identity.credentials.certificate())?;
+            }
+            Ok(Status {
+                token_count,
+                vouchers,
+                last_complete_poll: LAST_COMPLETE_POLL.get(transaction, &())?,
+                has_recovery_code: identities::get_seed(transaction)?.is_some(),
+                is_revoked,
+                has_pending_revocations: revocations::has_pending_revocations(transaction)?,
+            })
         })
     }
 

@@ -1,0 +1,180 @@
+//! Adding, changing and listing contacts.
+
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::hash::compute_truncated_hash;
+use itertools::Itertools as _;
+
+use crate::contacts::{self, ContactRecord, RouteStatus, find_contact};
+use crate::event_log::delete_contact_events;
+use crate::messaging::{announcements, contact_changes, lifecycle, links, moves, reassembly, routes};
+use crate::names::{self, Namespace};
+use crate::store::{StoreError, Transaction};
+use crate::{Client, ClientError, identities, lists};
+
+/// A safety number has this many groups of five digits, or 199 bits.
+const SAFETY_NUMBER_GROUP_COUNT: u8 = 12;
+
+/// A contact, as the application sees it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Contact {
+    /// The local name. A sender that was not added is named `stranger-` and some hexadecimal digits.
+    pub name: String,
+    /// The contact's latest link. Absent if it has only written messages that had no room for it.
+    pub link: Option<ContactLink>,
+    /// The local mailbox that messages to the contact come from. Empty once that mailbox has been erased.
+    pub mailbox: String,
+    /// Whether its messages are discarded.
+    pub is_blocked: bool,
+    /// Whether a second party has claimed to be this contact. Messages wait until [`Client::add_contact`] resolves that.
+    pub has_conflict: bool,
+    /// Whether it may still have an old link: it has not written to the mailbox to which it was moved, or `mailbox` is retired.
+    pub has_unacknowledged_move: bool,
+    /// Whether the device of `link` is revoked. Messages wait for the link of a later one.
+    pub is_revoked: bool,
+    /// If this stands for a revoked device, the name of the contact whose device it was.
+    pub revoked_contact: Option<String>,
+}
+
+pub(crate) fn build_contacts(
+    transaction: &mut dyn Transaction,
+    records: Vec<ContactRecord>,
+) -> Result<Vec<Contact>, StoreError> {
+    let build_contact = |record: ContactRecord| {
+        let reply_conversation = record.get_reply_conversation();
+        let is_link_known = reply_conversation.route_status == RouteStatus::Acknowledged;
+        let mut has_unacknowledged_move = false;
+        for conversation in &record.conversations {
+            let may_be_in_use = conversation.id == reply_conversation.id || (conversation.is_used && !is_link_known);
+            let mailbox = identities::get_mailbox(transaction, conversation.mailbox_id)?;
+            has_unacknowledged_move |=
+                conversation.is_moved() || (may_be_in_use && mailbox.is_none_or(|mailbox| mailbox.last_epoch.is_some()));
+        }
+        let mailbox = identities::get_mailbox(transaction, reply_conversation.mailbox_id)?;
+        Ok(Contact {
+            link: record.get_link(),
+            mailbox: mailbox.map(|mailbox| mailbox.name).unwrap_or_default(),
+            is_blocked: record.is_blocked,
+            has_conflict: record.has_open_claim() || record.has_state_conflict(),
+            has_unacknowledged_move,
+            is_revoked: routes::is_contact_revoked(transaction, &record)?,
+            revoked_contact: contacts::find_device_owner(transaction, &record)?,
+            name: record.name,
+        })
+    };
+    records.into_iter().map(build_contact).collect()
+}
+
+impl Client {
+    /// Gives `name` to the owner of `link`, also if it has already written as a stranger. Repeating the call has
+    /// no effect. Messages to the contact come from the default mailbox until the contact writes to another. To a
+    /// published link they come from a new mailbox, so that two recipients cannot recognize one sender.
+    ///
+    /// If `name` has a link of the same identity, the later of the two counts. If it has another identity's, `link`
+    /// replaces that, and the history stays. Either change emits [`crate::Event::ContactChanged`].
+    pub fn add_contact(&self, name: &str, link: &ContactLink) -> Result<(), ClientError> {
+        self.add_contact_to_mailbox(name, link, None)
+    }
+
+    /// Like [`Client::add_contact`], but if `mailbox` is given, messages to the contact come from it until the
+    /// contact writes to another.
+    pub fn add_contact_to_mailbox(
+        &self,
+        name: &str,
+        link: &ContactLink,
+        mailbox: Option<&str>,
+    ) -> Result<(), ClientError> {
+        self.write_with_events(|transaction| links::add_contact(self.router(), transaction, name, link, mailbox))
+    }
+
+    /// Changes the name of a contact, in the history too.
+    pub fn rename_contact(&self, name: &str, new_name: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let mut contact = find_contact(transaction, name)?;
+            links::set_name(transaction, &mut contact, new_name)?;
+            Ok(contacts::save_contact(transaction, &contact)?)
+        })
+    }
+
+    /// Erases a contact with its history and its pending messages. A blocked contact stays blocked until its link is
+    /// added again.
+    pub fn remove_contact(&self, name: &str) -> Result<(), ClientError> {
+        self.store().erase(|transaction| {
+            let contact = find_contact(transaction, name)?;
+            super::history::delete_contact_history(self.router(), transaction, contact.id)?;
+            for conversation in &contact.conversations {
+                lifecycle::delete_conversation(transaction, conversation.id)?;
+            }
+            reassembly::delete_contact_parts(transaction, contact.id)?;
+            delete_contact_events(transaction, contact.id)?;
+            lists::replace_list_member(transaction, contact.id, None)?;
+            names::release_name(transaction, Namespace::Recipient, &contact.name)?;
+            contacts::delete_contact(transaction, contact.id)?;
+            for sender in contact.list_senders().filter(|_| contact.is_blocked) {
+                contacts::set_sender_blocked(transaction, sender, true)?;
+            }
+            Ok(crate::tokens::delete_unused_link_tokens(transaction)?)
+        })
+    }
+
+    /// Discards the later messages of a contact, and withdraws the pending ones to it. The contact is not told.
+    pub fn block_contact(&self, name: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let contact = ContactRecord { is_blocked: true, ..find_contact(transaction, name)? };
+            for conversation in &contact.conversations {
+                lifecycle::withdraw_conversation_messages(transaction, conversation.id)?;
+            }
+            Ok(contacts::save_contact(transaction, &contact)?)
+        })
+    }
+
+    /// Receives the later messages of a blocked contact again. Emits [`crate::Event::ContactChanged`] if its keys changed during
+    /// the block. A named contact is told the successor of a mailbox that was retired meanwhile.
+    pub fn unblock_contact(&self, name: &str) -> Result<(), ClientError> {
+        let (router, mut events) = (self.router(), Vec::new());
+        self.write_with_events(|transaction| {
+            let mut contact = find_contact(transaction, name)?;
+            if std::mem::take(&mut contact.is_blocked) {
+                contact_changes::save_changes(transaction, &mut contact, &mut events)?;
+                moves::move_to_successors(router, transaction, &mut contact)?;
+                for conversation in &contact.conversations {
+                    if conversation.is_moved() {
+                        announcements::queue_announcement(router, transaction, conversation.id, false)?;
+                    }
+                }
+            }
+            Ok(events)
+        })
+    }
+
+    /// Returns 60 digits that are equal at both ends if each has the other's identity and mailbox, and not an
+    /// intermediary's or a thief's.
+    pub fn get_safety_number(&self, name: &str) -> Result<String, ClientError> {
+        let mut ends = self.store().read(|transaction| {
+            let contact = find_contact(transaction, name)?;
+            let conversation = contact.get_reply_conversation();
+            let Some(secrets) = identities::get_secrets(transaction, conversation.mailbox_id)? else {
+                return Err(ClientError::ContactWithoutMailbox(contact.name));
+            };
+            let link = contact.get_link().ok_or_else(|| ClientError::ContactWithoutLink(contact.name.clone()))?;
+            let identity = identities::get_identity(transaction, conversation.identity_id)?;
+            Ok([
+                (identity.credentials.certificate().identity_id(), *secrets.secret.keys()),
+                (link.certificate().identity_id(), *link.mailbox()),
+            ])
+        })?;
+        ends.sort();
+        let format_group = |index: u8| {
+            let number = u64::from_le_bytes(compute_truncated_hash("gullwing/v4/safety-number", &(ends, index)));
+            format!("{:05}", number % 100_000)
+        };
+        Ok((0..SAFETY_NUMBER_GROUP_COUNT).map(format_group).join(" "))
+    }
+
+    /// Returns the contacts in the order in which they were added.
+    pub fn list_contacts(&self) -> Result<Vec<Contact>, ClientError> {
+        Ok(self.store().read(|transaction| {
+            let records = contacts::list_contacts(transaction)?;
+            build_contacts(transaction, records)
+        })?)
+    }
+}

@@ -1,0 +1,112 @@
+//! Creating, publishing and retiring mailboxes, and moving contacts between them.
+
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::voucher::Voucher;
+
+use crate::identities::{self, MailboxRecord, Retirement};
+use crate::messaging::moves;
+use crate::{Client, ClientError, contacts};
+
+/// A mailbox, as the application sees it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Mailbox {
+    /// The local name.
+    pub name: String,
+    /// Whether it is used when no mailbox is named.
+    pub is_default: bool,
+    /// Whether its link is public.
+    pub is_published: bool,
+    /// If it is retired, the last epoch whose messages are received.
+    pub last_epoch: Option<Epoch>,
+    /// Whether it is retired and a notice to one of its contacts is not saved yet. Until then `last_epoch` advances.
+    pub has_pending_notices: bool,
+}
+
+impl Client {
+    /// Returns the link with which others write to `mailbox`, or to the default mailbox.
+    pub fn get_link(&self, mailbox: Option<&str>) -> Result<ContactLink, ClientError> {
+        self.store().read(|transaction| identities::build_link(transaction, mailbox))
+    }
+
+    /// Returns the mailboxes, oldest first. A retired one is listed until its keys are erased.
+    pub fn list_mailboxes(&self) -> Result<Vec<Mailbox>, ClientError> {
+        let (calendar, now) = (&self.parameters().calendar, self.router().now());
+        self.store().read(|transaction| {
+            let records = identities::list_mailboxes(transaction)?;
+            let default_id = identities::find_default_mailbox(transaction)?.map(|mailbox| mailbox.id);
+            let retirements = identities::list_pending_retirements(transaction)?;
+            let build_mailbox = |MailboxRecord { id, name, is_published, last_epoch, .. }| {
+                let pending = retirements.iter().find(|(other_id, _)| *other_id == id).map(|(_, pending)| pending);
+                let conversation_ids = pending.map_or(&[][..], |pending| &pending.conversation_ids);
+                Ok(Mailbox {
+                    name,
+                    is_default: Some(id) == default_id,
+                    is_published,
+                    last_epoch: pending.map(|pending| pending.retirement.get_last_epoch(calendar, now)).or(last_epoch),
+                    has_pending_notices: moves::has_pending_announcement(transaction, conversation_ids)?,
+                })
+            };
+            records.into_iter().map(build_mailbox).collect()
+        })
+    }
+
+    /// Creates a mailbox with an identity that shares no key with the others, and returns its link. Each mailbox is
+    /// polled separately.
+    pub fn create_mailbox(&self, name: &str) -> Result<ContactLink, ClientError> {
+        let secret = MailboxSecret::generate(&mut self.router().fork_rng());
+        self.store().write(|transaction| {
+            let mailbox = identities::create_mailbox(self.router(), transaction, name, secret)?;
+            identities::build_link(transaction, Some(&mailbox.name))
+        })
+    }
+
+    /// Marks a mailbox as public and returns its link. Any relay can then recognize its addresses, so it is only
+    /// polled: a push would let a relay time a message to find the recipient.
+    ///
+    /// `voucher` becomes part of the link, and pays for senders that have no tokens. Anyone can spend it.
+    pub fn publish_mailbox(&self, name: &str, voucher: Option<Voucher>) -> Result<ContactLink, ClientError> {
+        self.store().write(|transaction| {
+            let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
+            let voucher = voucher.or(mailbox.voucher);
+            identities::save_mailbox(transaction, &MailboxRecord { is_published: true, voucher, ..mailbox })?;
+            identities::build_link(transaction, Some(name))
+        })
+    }
+
+    /// Makes `contact` write to `mailbox` from now on, without a new invitation. It keeps the identity that it knows.
+    /// The notice is queued in the outbox, and later messages repeat it.
+    pub fn move_contact(&self, contact: &str, mailbox: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let mailbox_id = identities::find_mailbox_in_use(transaction, Some(mailbox))?.id;
+            let mut contact = contacts::find_contact(transaction, contact)?;
+            if contact.is_blocked {
+                return Err(ClientError::BlockedContact(contact.name));
+            }
+            let index = contact.get_reply_index();
+            Ok(moves::move_conversation(self.router(), transaction, &mut contact, index, mailbox_id)?)
+        })
+    }
+
+    /// Retires a mailbox, and erases its keys once its last messages have expired. Its contacts are moved to
+    /// `successor` as by [`Client::move_contact`], except strangers, and blocked ones until their unblock. Without a
+    /// successor none is told. The successor of the default mailbox becomes the default.
+    ///
+    /// This locks out no other copy of the keys, so it fails if [`Client::requires_recovery`].
+    pub fn retire_mailbox(
+        &self,
+        name: &str,
+        successor: Option<&str>,
+        retirement: Retirement,
+    ) -> Result<(), ClientError> {
+        if self.requires_recovery(name, successor, retirement)? {
+            return Err(ClientError::RecoveryRequired(name.to_owned()));
+        }
+        self.store().write(|transaction| {
+            let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
+            let successor = successor.map(|name| identities::find_mailbox_in_use(transaction, Some(name))).transpose()?;
+            moves::retire_mailbox(self.router(), transaction, mailbox, successor, retirement)
+        })
+    }
+}

@@ -1,0 +1,211 @@
+//! The recovery code, and recovering from the loss of a device.
+
+use std::time::Duration;
+
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::identity::RecoveryCode;
+use tokio::time::timeout_at;
+
+use crate::messaging::recovery::{self, Renewal, Scope};
+use crate::messaging::revocations;
+use crate::store::Transaction;
+use crate::{Client, ClientError, ErrorKind, Retirement, contacts, identities};
+
+/// What [`Client::recover`] replaces. The default is everything that the store has.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct RecoveryOptions {
+    /// Only this mailbox, and those that share an identity with it.
+    pub mailbox: Option<String>,
+    /// The existing mailbox to which the contacts of `mailbox` move, in place of a new one with the same name.
+    pub successor: Option<String>,
+    /// The links of further mailboxes of the lost device, which the store lacks.
+    pub links: Vec<ContactLink>,
+}
+
+impl RecoveryOptions {
+    fn compute_hash(&self) -> [u8; 32] {
+        compute_hash("gullwing/v4/recovery-options", &(&self.mailbox, &self.successor, &self.links))
+    }
+}
+
+/// The result of [`Client::plan_recovery`].
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct RecoveryPlan {
+    /// The mailboxes in use that get new keys.
+    pub mailboxes: Vec<String>,
+    /// The contacts that get a new link.
+    pub recipients: Vec<String>,
+    /// Whether an interrupted recovery has replaced the keys already, so that only its revocations are left.
+    pub is_resumed: bool,
+}
+
+/// The result of [`Client::recover`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RecoveryReport {
+    /// Whether the revocations are certified. Otherwise the call must be repeated.
+    pub is_certified: bool,
+    /// The new link of the recovered mailbox, or of the default one. Absent if no key has been replaced yet.
+    pub link: Option<ContactLink>,
+    /// Why the revocations are not certified.
+    pub pending_reason: Option<String>,
+}
+
+fn compute_scope(transaction: &mut dyn Transaction, options: &RecoveryOptions) -> Result<Scope, ClientError> {
+    let mut scope = recovery::compute_scope(transaction, options.mailbox.as_deref(), options.successor.as_deref())?;
+    // The mailbox of a new store is not the lost device's.
+    if recovery::is_store_unused(transaction)? {
+        scope = Scope::default();
+        scope.identity_ids.insert(identities::find_identity_id(transaction, None)?);
+    }
+    Ok(scope)
+}
+
+impl Client {
+    /// Creates the recovery code, which no device or backup stores: show it to the user once. The links change, and the
+    /// old ones stay valid. An announcement to each named contact is queued.
+    pub fn create_recovery_code(&self) -> Result<RecoveryCode, ClientError> {
+        let code = RecoveryCode::generate(&mut self.router().fork_rng());
+        self.store().write(|transaction| {
+            recovery::install_code(transaction, &code, false)?;
+            recovery::announce_certificates(self.router(), transaction, |_| true, true).map_err(ClientError::from)
+        })?;
+        Ok(code)
+    }
+
+    /// Like [`Client::create_recovery_code`], directly after [`Client::create`]. An earlier link of the default mailbox
+    /// does not stay valid, so the new one is shorter, and the code alone revokes all that a thief can get.
+    pub fn create_first_recovery_code(&self) -> Result<RecoveryCode, ClientError> {
+        if !self.store().read(recovery::is_store_unused)? {
+            return self.create_recovery_code();
+        }
+        let code = RecoveryCode::generate(&mut self.router().fork_rng());
+        self.store().write(|transaction| recovery::install_code(transaction, &code, true))?;
+        Ok(code)
+    }
+
+    /// Returns whether this call of [`Client::retire_mailbox`] is the procedure for a lost device, which needs
+    /// [`Client::recover`] with `name` and `successor`: it is immediate, and the mailbox is from a backup.
+    pub fn requires_recovery(
+        &self,
+        name: &str,
+        successor: Option<&str>,
+        retirement: Retirement,
+    ) -> Result<bool, ClientError> {
+        let (mailbox, successor) = (Some(name.to_owned()), successor.map(str::to_owned));
+        let options = RecoveryOptions { mailbox, successor, links: Vec::new() };
+        if options.successor.is_none() || retirement != Retirement::Immediate {
+            return Ok(false);
+        }
+        self.store().read(|transaction| {
+            if revocations::is_recovery_interrupted(transaction, options.compute_hash())? {
+                return Ok(true);
+            }
+            let id = identities::find_mailbox_in_use(transaction, Some(name))?.id;
+            Ok(identities::get_binding(transaction, id)?.is_restored)
+        })
+    }
+
+    /// Returns what [`Client::recover`] would do. A backup lacks the later blocks, so show the recipients first.
+    pub fn plan_recovery(&self, options: &RecoveryOptions) -> Result<RecoveryPlan, ClientError> {
+        self.store().read(|transaction| {
+            if revocations::is_recovery_interrupted(transaction, options.compute_hash())? {
+                return Ok(RecoveryPlan { is_resumed: true, ..RecoveryPlan::default() });
+            }
+            let (scope, mut plan) = (compute_scope(transaction, options)?, RecoveryPlan::default());
+            for mailbox in identities::list_mailboxes(transaction)? {
+                let is_replaced = mailbox.last_epoch.is_none() && scope.mailbox_ids.contains(&mailbox.id);
+                plan.mailboxes.extend(is_replaced.then_some(mailbox.name));
+            }
+            for contact in contacts::list_contacts(transaction)? {
+                plan.recipients.extend(recovery::is_recipient(transaction, &scope, &contact)?.then_some(contact.name));
+            }
+            Ok(plan)
+        })
+    }
+
+    /// Revokes the keys of a lost device, replaces them, and queues the announcements for [`Client::retry_outbox`]. The
+    /// store is a restored backup of any age, or a new one, which gets the default identity without its contacts.
+    ///
+    /// It can be interrupted at any point. Until the report says that it is certified, a repeated call continues it.
+    pub async fn recover(
+        &self,
+        code: &RecoveryCode,
+        options: &RecoveryOptions,
+        timeout: Duration,
+    ) -> Result<RecoveryReport, ClientError> {
+        let (deadline, mut link) = (gullwing_delivery::compute_deadline(timeout), None);
+        let run_recovery = async {
+            self.replace_lost_keys(code, options).await?;
+            link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
+            revocations::submit_revocations(self.router(), self.store(), self.wallet()).await
+        };
+        let pending_reason = match timeout_at(deadline, Box::pin(run_recovery)).await {
+            Ok(Ok(())) => None,
+            Ok(Err(error)) if matches!(error.kind(), ErrorKind::Network | ErrorKind::VoucherRequired) => Some(error.to_string()),
+            Ok(Err(error)) => return Err(error),
+            Err(_) => Some(format!("the revocation was not certified within timeout={timeout:?}")),
+        };
+        Ok(RecoveryReport { is_certified: pending_reason.is_none(), link, pending_reason })
+    }
+
+    async fn replace_lost_keys(&self, code: &RecoveryCode, options: &RecoveryOptions) -> Result<(), ClientError> {
+        let (router, options_hash) = (self.router(), options.compute_hash());
+        let find_key = |certificate| code.find_recovery_key(certificate);
+        let mut linked_keys = Vec::new();
+        for link in &options.links {
+            linked_keys.push((find_key(link.certificate()).ok_or(ClientError::UnrecoverableLink)?, *link));
+        }
+        let Some((scope, stored_identities)) = self.store().write(|transaction| {
+            let seed = identities::get_seed(transaction)?;
+            if seed.as_ref().is_some_and(|seed| !seed.is_derived_from(code)) {
+                return Err(ClientError::IncorrectRecoveryCode);
+            }
+            if revocations::is_recovery_interrupted(transaction, options_hash)? {
+                return Ok(None);
+            }
+            let scope = compute_scope(transaction, options)?;
+            if seed.is_none() {
+                // The store is new, or its backup precedes the code.
+                recovery::install_code(transaction, code, scope.mailbox_ids.is_empty())?;
+            }
+            Ok(Some((scope, identities::list_identities(transaction)?)))
+        })?
+        else {
+            return Ok(());
+        };
+        let mut renewals = Vec::new();
+        for identity in stored_identities.iter().filter(|identity| scope.identity_ids.contains(&identity.id)) {
+            let certificate = identity.credentials.certificate();
+            let key = code.find_recovery_key(certificate).ok_or(ClientError::IncorrectRecoveryCode)?;
+            let (mut credentials, mut revocations) =
+                revocations::issue_next_generation(router, &key, certificate.generation()).await?;
+            if let Some(predecessor) = &identity.predecessor {
+                credentials = credentials.with_predecessor(predecessor);
+                revocations.extend(predecessor.sign_revocation(&router.network_id()));
+            }
+            renewals.push(Renewal { credentials, revocations, link: None });
+        }
+        for (key, link) in linked_keys {
+            let id = key.identity_id();
+            if !stored_identities.iter().any(|identity| identity.has_public_id(id))
+                && renewals.iter().all(|renewal| renewal.credentials.certificate().identity_id() != id)
+            {
+                let (credentials, revocations) =
+                    revocations::issue_next_generation(router, &key, link.certificate().generation()).await?;
+                renewals.push(Renewal { credentials, revocations, link: Some(link) });
+            }
+        }
+        self.store().erase(|transaction| {
+            // Another process may have run the same recovery meanwhile, and one generation must have only one key.
+            let list_certificates = |identities: &[identities::IdentityRecord]| {
+                Vec::from_iter(identities.iter().take(stored_identities.len()).map(|other| *other.credentials.certificate()))
+            };
+            if list_certificates(&identities::list_identities(transaction)?) != list_certificates(&stored_identities) {
+                return Err(ClientError::ConcurrentRecovery);
+            }
+            recovery::replace_keys(router, transaction, code, &scope, renewals)?;
+            Ok(revocations::begin_recovery(transaction, options_hash)?)
+        })
+    }
+}

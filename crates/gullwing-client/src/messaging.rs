@@ -1,0 +1,13 @@
+//! The transactions of sending and receiving. Each loads records, applies [`crate::model`], and stores the results.
+
+pub(crate) mod accept;
+mod attribution;
+pub(crate) mod contact_changes;
+pub(crate) mod events;
+pub(crate) mod links;
+pub(crate) mod messages;
+pub(crate) mod moves;
+pub(crate) mod reassembly;
+pub(crate) mod recovery;
+pub(crate) mod revocations;
+pub(crate) mod routes;

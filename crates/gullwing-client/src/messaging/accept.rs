@@ -1,0 +1,198 @@
+//! The transaction that turns a decrypted envelope into a contact's state, a history entry and events.
+
+use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
+use gullwing_protocol::time::Timestamp;
+
+use super::attribution::{Relation, Sender, identify_sender};
+use super::messages::{CompletedMessage, insert_received_message};
+use super::reassembly::PartialMessage;
+use super::{announcements, contact_changes, headers, reassembly, routes};
+use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
+use crate::model::attribution::{AttributedEnvelope, Attribution};
+use crate::model::event::{Delivery, Event};
+use crate::model::ids::MailboxId;
+use crate::model::peer_state::PeerState;
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::{identities, received_ids};
+
+/// Applies `received`, which arrived in the mailbox `mailbox_id`, and adds the events to emit after the commit.
+pub(crate) fn accept_envelope(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    received: &ReceivedEnvelope<'_>,
+    events: &mut Vec<Event>,
+) -> Result<Acceptance, StoreError> {
+    // A concurrent poll may have erased the mailbox with its last epoch.
+    let Some(mailbox) = identities::get_mailbox(transaction, mailbox_id)? else {
+        return Ok(Acceptance { has_delivered: false, is_complete: false, related_mailbox_ids: Vec::new() });
+    };
+    let (envelope, epoch, part) = (received.content, received.epoch, &received.content.part);
+    envelope.route.iter().try_for_each(|route| contacts::convert_mailbox_block(transaction, route))?;
+    let sender = identify_sender(transaction, mailbox_id, epoch, envelope)?;
+    let Sender { attribution, identity_id, owner_conversation_id, .. } = sender;
+
+    let (id, is_content) = (part.seed.derive_id(), part.kind.is_content());
+    let is_new_content = is_content && !received_ids::is_message_delivered(transaction, id)?;
+    let is_blocked = attribution == Attribution::Blocked;
+    if is_blocked && is_new_content {
+        received_ids::record_blocked_id(transaction, mailbox_id, id)?;
+    }
+    let partial = (is_content && !is_blocked).then(|| reassembly::collect_parts(transaction, mailbox_id, received));
+    let partial = partial.transpose()?;
+    let message = partial.as_ref().and_then(|partial| partial.join_parts(part.part_count));
+    let delivered_id =
+        message.as_ref().map_or(Ok(None), |(_, body)| received_ids::record_delivery(transaction, part.seed, body))?;
+    let is_visible = delivered_id.is_some() || (is_new_content && !is_blocked);
+    let mut attributed = AttributedEnvelope {
+        envelope,
+        mailbox_id,
+        identity_id,
+        epoch,
+        attribution,
+        conversation_id: None,
+        is_complete: message.is_some(),
+        delivered_id,
+    };
+    let contact = update_contact(router, transaction, sender, &attributed, is_visible, events)?;
+    let conversation = contact.as_ref().map(|(contact, index)| &contact.conversations[*index]);
+    attributed.conversation_id = match attribution {
+        Attribution::RevokedDevice => owner_conversation_id,
+        _ => conversation.map(|conversation| conversation.id),
+    };
+    let is_forked = headers::apply_header(router, transaction, &attributed, events)?;
+
+    if let Some(partial) = partial {
+        let contact_id = contact.as_ref().map(|(contact, _)| contact.id);
+        reassembly::save_parts(transaction, mailbox_id, envelope, &PartialMessage { contact_id, ..partial })?;
+    }
+    if let (Some(id), Some((contact, index)), Some((envelope_ids, body))) = (delivered_id, &contact, message) {
+        let (contact_id, conversation_id, mailbox) = (contact.id, contact.conversations[*index].id, mailbox.name);
+        let message = CompletedMessage { id, contact_id, conversation_id, mailbox, received: attributed, is_forked, body };
+        events.push(Event::Delivered(Delivery { envelope_ids, ..insert_received_message(router, transaction, message)? }));
+    }
+    // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
+    let conversation = conversation.filter(|conversation| {
+        matches!(attribution, Attribution::Contact | Attribution::Stranger) && conversation.mailbox_id == mailbox_id
+    });
+    Ok(Acceptance {
+        has_delivered: delivered_id.is_some(),
+        is_complete: !is_content || received_ids::is_message_delivered(transaction, id)?,
+        related_mailbox_ids: conversation.map(|conversation| conversation.former_mailbox_ids.clone()).unwrap_or_default(),
+    })
+}
+
+/// Merges the envelope's certificate and route into the contact of `sender`. Creates a stranger if the user will see the
+/// envelope, as `is_visible` says, or a claim. Returns the saved contact and the index of the conversation.
+fn update_contact(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    Sender { key, contact, relation, .. }: Sender,
+    attributed: &AttributedEnvelope<'_>,
+    is_visible: bool,
+    events: &mut Vec<Event>,
+) -> Result<Option<(ContactRecord, usize)>, StoreError> {
+    let &AttributedEnvelope { envelope, mailbox_id, identity_id, epoch, attribution, .. } = attributed;
+    let predecessor = envelope.endorsement.map(|endorsement| endorsement.predecessor());
+    // The certificate and the route are signed, so they count even if the rest of the envelope may be forged.
+    let mut state = envelope.route.map_or(envelope.certificate.into(), PeerState::from);
+    if attribution != Attribution::Forgeable {
+        state = state.with_activity(envelope.route_revision, epoch);
+    }
+    let is_claim =
+        matches!(relation, Relation::Claimant(_)) && envelope.route.is_some() && attribution != Attribution::Blocked;
+    let mut contact = match contact {
+        Some(contact) => contact,
+        None if is_visible || is_claim => {
+            let conversation = routes::create_conversation(router, transaction, (key, state), (identity_id, mailbox_id))?;
+            let mut stranger = contacts::create_stranger(transaction, key, conversation)?;
+            // The link of a revoked generation 0 must not lead to a successor that its thief may have endorsed.
+            let is_pinned = matches!(relation, Relation::Same)
+                && !predecessor.map_or(Ok(false), |certificate| routes::is_revoked(transaction, &certificate))?;
+            stranger.predecessor = predecessor.filter(|_| is_pinned || matches!(key, SenderKey::RevokedDevice(_)));
+            stranger
+        }
+        None => {
+            if envelope.route.is_some() && attribution != Attribution::Blocked {
+                contacts::save_early_state(transaction, (key, identity_id), epoch, state)?;
+            }
+            return Ok(None);
+        }
+    };
+    match (&relation, envelope.route) {
+        (Relation::Successor, _) => (contact.sender, contact.predecessor, contact.is_added_by_link) = (key, predecessor, false),
+        (Relation::LegacyPredecessor, _) => state = contact.get_shared_state(),
+        (Relation::LegacySuccessor(former_mailboxes), Some(route)) => {
+            contact.former_mailboxes.retain(|former| former.id != (&route.route().mailbox).into());
+            contact.former_mailboxes.extend(former_mailboxes);
+            contact.replace_identity(route);
+            if let Some(stranger) = contacts::find_by_sender(transaction, key)? {
+                contact_changes::merge_stranger(router, transaction, &mut contact, stranger)?;
+            }
+        }
+        _ => {}
+    }
+    let index = match contact.find_identity_index(identity_id) {
+        Some(index) => index,
+        None => {
+            let peer = (key, contact.get_shared_state());
+            contact.conversations.push(routes::create_conversation(router, transaction, peer, (identity_id, mailbox_id))?);
+            contact.conversations.len() - 1
+        }
+    };
+    contact.merge_peer_state(index, state);
+    let needs_announcement = !matches!(attribution, Attribution::Forgeable | Attribution::Blocked)
+        && record_envelope(router, transaction, &mut contact, index, attributed)?;
+    contact_changes::save_changes(transaction, &mut contact, events)?;
+    if needs_announcement {
+        announcements::queue_announcement(router, transaction, contact.conversations[index].id, true)?;
+    }
+    if let (Relation::Claimant(mut claimed), Some(route), true) = (relation, envelope.route, is_claim) {
+        claimed.insert_claim(route);
+        contact_changes::save_changes(transaction, &mut claimed, events)?;
+    }
+    Ok(Some((contact, index)))
+}
+
+/// Records what an authentic envelope shows about the conversation with `index`. Returns whether the peer has lost the
+/// local route, as after a restore, and needs it again.
+fn record_envelope(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    index: usize,
+    &AttributedEnvelope { envelope, mailbox_id, epoch, delivered_id, .. }: &AttributedEnvelope<'_>,
+) -> Result<bool, StoreError> {
+    let conversation = &mut contact.conversations[index];
+    // A key chain belongs to one mailbox, so the key counts only if the envelope is from the current route's.
+    if let Some(route) = conversation.peer.get_current_route().map(|route| *route.route())
+        && envelope.route.map_or(envelope.route_revision == route.revision, |other| other.route().mailbox == route.mailbox)
+        && let Some(key) = envelope.advertised_key.filter(|key| key.is_valid_in(epoch))
+    {
+        let peer_mailbox_id = MailboxId::from(&route.mailbox);
+        let previous_key = conversation.advertised_key.filter(|(id, _)| *id == peer_mailbox_id);
+        conversation.advertised_key =
+            previous_key.into_iter().chain([(peer_mailbox_id, key)]).max_by_key(|(_, key)| key.last_epoch);
+    }
+    let written_at = envelope.part.sent_at.min(router.now()).max(Timestamp(1));
+    let is_latest_message = delivered_id.is_some() && written_at >= conversation.last_written_at;
+    if is_latest_message {
+        conversation.last_written_at = written_at;
+    }
+    conversation.is_used |= delivered_id.is_some();
+    let identity = identities::get_identity(transaction, conversation.identity_id)?;
+    let is_current = mailbox_id == conversation.mailbox_id
+        && envelope.recipient_id == identity.credentials.certificate().identity_id();
+    match conversation.route_status {
+        // After a return to an earlier mailbox, an envelope from before the return acknowledges nothing.
+        RouteStatus::Moved(time) if written_at < time && conversation.former_mailbox_ids.contains(&mailbox_id) => {}
+        _ if is_current => conversation.route_status = RouteStatus::Acknowledged,
+        RouteStatus::Acknowledged if is_latest_message && conversation.is_accepted => {
+            conversation.route_status = RouteStatus::Moved(router.now());
+            return Ok(true);
+        }
+        _ => {}
+    }
+    Ok(false)
+}

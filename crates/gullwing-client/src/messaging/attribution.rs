@@ -1,0 +1,200 @@
+//! Who sent an envelope. It depends on the envelope, the contacts and the revocation log, and is never revised.
+
+use gullwing_protocol::envelope::OpenedEnvelope;
+use gullwing_protocol::identity::{Certificate, IdentityId};
+use gullwing_protocol::message::PartFormat;
+use gullwing_protocol::time::Epoch;
+use gullwing_routing::revocations::get_upgrade_epoch;
+
+use super::routes::is_revoked;
+use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
+use crate::identities::{self, Binding};
+use crate::model::attribution::Attribution;
+use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
+use crate::store::{StoreError, Transaction};
+
+/// The result of [`identify_sender`].
+pub(super) struct Sender {
+    pub attribution: Attribution,
+    pub key: SenderKey,
+    /// The contact under whose name the envelope is delivered, if it exists.
+    pub contact: Option<ContactRecord>,
+    pub relation: Relation,
+    /// The local identity that receives the envelope.
+    pub identity_id: LocalIdentityId,
+    /// That identity's conversation with the contact whose device has sent the envelope, even if the device is revoked.
+    pub owner_conversation_id: Option<ConversationId>,
+}
+
+/// How the identity of an envelope relates to the contacts.
+pub(super) enum Relation {
+    /// It is that of [`Sender::contact`], or of a new stranger.
+    Same,
+    /// It becomes that of [`Sender::contact`], whose generation 0 has endorsed it.
+    Successor,
+    /// It claims to succeed this contact, and only the user can decide that.
+    Claimant(Box<ContactRecord>),
+    /// [`Sender::contact`] had it before a move of an earlier release.
+    LegacyPredecessor,
+    /// It becomes that of [`Sender::contact`], which has left these mailboxes under an earlier release.
+    LegacySuccessor(Vec<FormerMailbox>),
+}
+
+/// Returns the mailbox that has sent `envelope`, if an earlier release sealed it.
+pub(super) fn get_legacy_mailbox(envelope: &OpenedEnvelope) -> Option<MailboxId> {
+    envelope.route.filter(|_| envelope.part.format == PartFormat::Legacy).map(|route| (&route.route().mailbox).into())
+}
+
+fn find_owner(transaction: &mut dyn Transaction, certificate: &Certificate) -> Result<Option<ContactRecord>, StoreError> {
+    contacts::find_by_sender(transaction, SenderKey::Identity(certificate.identity_id()))
+}
+
+/// Decides who sent `envelope`, which arrived in the mailbox `mailbox_id` for `epoch`. Changes nothing.
+pub(super) fn identify_sender(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    epoch: Epoch,
+    envelope: &OpenedEnvelope,
+) -> Result<Sender, StoreError> {
+    let (certificate, binding) = (&envelope.certificate, identities::get_binding(transaction, mailbox_id)?);
+    let owner = find_owner(transaction, certificate)?;
+    let is_device_revoked = is_device_revoked(transaction, certificate, owner.as_ref())?;
+    let (owner, relation) = match get_legacy_mailbox(envelope) {
+        _ if is_device_revoked || owner.as_ref().is_some_and(|owner| !owner.is_stranger) => (owner, Relation::Same),
+        Some(sender_id) => relate_legacy_mailbox(transaction, (mailbox_id, &binding), epoch, envelope, sender_id, owner)?,
+        None => relate_endorsement(transaction, envelope, owner)?,
+    };
+    let recipient_id = find_recipient(transaction, (mailbox_id, &binding), envelope.recipient_id, owner.as_ref())?;
+    let identity_key = SenderKey::Identity(certificate.identity_id());
+    let key = match recipient_id {
+        _ if is_device_revoked => SenderKey::RevokedDevice(*certificate),
+        None => SenderKey::Misaddressed(certificate.identity_id()),
+        Some(_) => identity_key,
+    };
+    let mut is_blocked = match (&owner, &relation) {
+        (_, Relation::Claimant(contact)) if contact.is_blocked => true,
+        (Some(owner), _) => owner.is_blocked,
+        (None, _) => {
+            let predecessor = envelope.endorsement.map(|endorsement| endorsement.predecessor().identity_id());
+            contacts::is_sender_blocked(transaction, identity_key)?
+                || predecessor.map_or(Ok(false), |id| contacts::is_sender_blocked(transaction, SenderKey::Identity(id)))?
+        }
+    };
+    let identity_id = recipient_id.unwrap_or(binding.get_identity_id());
+    let owner_conversation_id =
+        owner.as_ref().and_then(|owner| Some(owner.conversations[owner.find_identity_index(recipient_id?)?].id));
+    let (contact, relation) = if key == identity_key {
+        (owner, relation)
+    } else {
+        is_blocked |= contacts::is_sender_blocked(transaction, key)?;
+        (contacts::find_by_sender(transaction, key)?, Relation::Same)
+    };
+    let attribution = match &contact {
+        _ if is_blocked => Attribution::Blocked,
+        _ if binding.is_revoked => Attribution::Forgeable,
+        _ if is_device_revoked => Attribution::RevokedDevice,
+        Some(contact) if !contact.is_stranger => Attribution::Contact,
+        _ => Attribution::Stranger,
+    };
+    Ok(Sender { attribution, key, contact, relation, identity_id, owner_conversation_id })
+}
+
+/// Returns whether the log or the state of its `owner` rules out the device of `certificate`.
+fn is_device_revoked(
+    transaction: &mut dyn Transaction,
+    certificate: &Certificate,
+    owner: Option<&ContactRecord>,
+) -> Result<bool, StoreError> {
+    let Some(state) = owner.map(ContactRecord::get_shared_state) else { return is_revoked(transaction, certificate) };
+    // A recovery without a backup cannot revoke generation 0, which the device of generation 1 also has.
+    let precedes_state = certificate.generation() < state.certificate().generation();
+    Ok(state.supersedes(certificate)
+        || is_revoked(transaction, certificate)?
+        || (precedes_state && is_revoked(transaction, state.certificate())?))
+}
+
+/// Returns the local identity that `recipient_id` names, if the sender can know that it receives in the mailbox. Any
+/// other is treated like a foreign one, so that nobody can test whether two identities have one owner.
+fn find_recipient(
+    transaction: &mut dyn Transaction,
+    (mailbox_id, binding): (MailboxId, &Binding),
+    recipient_id: IdentityId,
+    sender: Option<&ContactRecord>,
+) -> Result<Option<LocalIdentityId>, StoreError> {
+    let conversations = sender.iter().flat_map(|contact| &contact.conversations);
+    let conversations = Vec::from_iter(conversations.filter(|conversation| conversation.has_used_mailbox(mailbox_id)));
+    if let Some(conversation) = conversations.iter().find(|other| other.former_identity_ids.contains(&recipient_id)) {
+        return Ok(Some(conversation.identity_id));
+    }
+    for id in conversations.iter().map(|conversation| &conversation.identity_id).chain(&binding.identity_ids) {
+        if identities::get_identity(transaction, *id)?.has_public_id(recipient_id) {
+            return Ok(Some(*id));
+        }
+    }
+    Ok(None)
+}
+
+/// Applies the endorsement of an identity that has no contact, or only the `stranger`. The first successor of a
+/// generation 0 is pinned, unless that is revoked: its thief can endorse as well as its owner.
+fn relate_endorsement(
+    transaction: &mut dyn Transaction,
+    envelope: &OpenedEnvelope,
+    stranger: Option<ContactRecord>,
+) -> Result<(Option<ContactRecord>, Relation), StoreError> {
+    let Some(predecessor) = envelope.endorsement.map(|endorsement| endorsement.predecessor()) else {
+        return Ok((stranger, Relation::Same));
+    };
+    let stranger_id = stranger.as_ref().map(|stranger| stranger.id);
+    let Some(contact) = find_owner(transaction, &predecessor)?.filter(|contact| Some(contact.id) != stranger_id) else {
+        return Ok((stranger, Relation::Same));
+    };
+    Ok(match contact.predecessor {
+        None if stranger.is_none() && !is_revoked(transaction, &predecessor)? => (Some(contact), Relation::Successor),
+        Some(_) if contact.is_added_by_link => (stranger, Relation::Same),
+        _ => (stranger, Relation::Claimant(contact.into())),
+    })
+}
+
+/// Applies the moves in an envelope of an earlier release, whose mailbox `sender_id` has no contact, or only the
+/// `stranger`. They count up to the network's upgrade, and are followed only from a contact's current mailbox.
+fn relate_legacy_mailbox(
+    transaction: &mut dyn Transaction,
+    (mailbox_id, binding): (MailboxId, &Binding),
+    epoch: Epoch,
+    envelope: &OpenedEnvelope,
+    sender_id: MailboxId,
+    stranger: Option<ContactRecord>,
+) -> Result<(Option<ContactRecord>, Relation), StoreError> {
+    if get_upgrade_epoch(transaction)?.is_none_or(|upgrade_epoch| epoch > upgrade_epoch) {
+        return Ok((stranger, Relation::Same));
+    }
+    let header = &envelope.part.header;
+    let last_sequence = header.previous.map_or(0, |previous| previous.sequence);
+    let former_owner = contacts::find_by_former_mailbox(transaction, sender_id)?;
+    let precedes_move = |former: &FormerMailbox| {
+        former.id == sender_id && epoch <= former.last_epoch && header.sequence.max(last_sequence) <= former.last_sequence
+    };
+    if let Some(contact) = former_owner.filter(|owner| owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move)) {
+        return Ok((Some(contact), Relation::LegacyPredecessor));
+    }
+    let mut former_mailboxes = Vec::new();
+    for keys in envelope.former_senders.iter().filter(|keys| MailboxId::from(*keys) != sender_id) {
+        former_mailboxes.push(FormerMailbox { id: keys.into(), last_epoch: epoch, last_sequence });
+        let certificate = Certificate::from_mailbox(keys);
+        if let Some(contact) = contacts::find_by_former_mailbox(transaction, keys.into())? {
+            return Ok((stranger, Relation::Claimant(contact.into())));
+        }
+        if let Some(contact) = find_owner(transaction, &certificate)? {
+            // Following a notice in another mailbox would show that both have one owner.
+            let is_followed = contact.predecessor.is_none()
+                && contact.get_reply_conversation().has_used_mailbox(mailbox_id)
+                && !binding.is_revoked
+                && !is_revoked(transaction, &certificate)?;
+            return Ok(match is_followed {
+                true => (Some(contact), Relation::LegacySuccessor(former_mailboxes)),
+                false => (stranger, Relation::Claimant(contact.into())),
+            });
+        }
+    }
+    Ok((stranger, Relation::Same))
+}

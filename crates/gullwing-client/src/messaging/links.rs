@@ -1,0 +1,173 @@
+//! The binding of a name to the link that the user adds.
+
+use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::mailbox::MailboxSecret;
+
+use super::contact_changes::{describe_change, merge_stranger, save_changes};
+use super::{lifecycle, moves, outbox, routes};
+use crate::contacts::{self, ClaimStatus, ContactRecord, RouteStatus, SenderKey};
+use crate::model::event::{ContactChangeReason, Event};
+use crate::model::ids::{LocalIdentityId, MailboxId};
+use crate::names::{self, Namespace};
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::{ClientError, identities, lists};
+
+/// The prefix of the names of the mailboxes that are created for writing to published links.
+const PSEUDONYM_PREFIX: &str = "pseudonym";
+
+/// Gives `name` to the identity of `link`. Messages to it come from `mailbox`, if that is given.
+pub(crate) fn add_contact(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    name: &str,
+    link: &ContactLink,
+    mailbox: Option<&str>,
+) -> Result<Vec<Event>, ClientError> {
+    let (route, mut events) = (link.route, Vec::new());
+    let sender = SenderKey::Identity(route.certificate().identity_id());
+    let named_contact = contacts::find_by_name(transaction, name)?;
+    let owner = find_owner(transaction, link)?;
+    let mut mailbox_id = mailbox.map(|name| identities::find_mailbox_in_use(transaction, Some(name))).transpose()?.map(|mailbox| mailbox.id);
+    if mailbox_id.is_none() && owner.is_none() && link.is_published {
+        mailbox_id = Some(create_pseudonym(router, transaction)?);
+    }
+    let mut contact = match (named_contact, owner) {
+        (Some(contact), Some(owner)) if contact.id == owner.id => contact,
+        (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
+        (Some(mut contact), stranger) => {
+            replace_link(router, transaction, &mut contact, link, mailbox_id.is_some(), &mut events)?;
+            if let Some(stranger) = stranger {
+                let identity_id = stranger.get_reply_conversation().identity_id;
+                merge_stranger(router, transaction, &mut contact, stranger)?;
+                contact.select_reply_conversation(contact.find_identity_index(identity_id).expect("it was merged"));
+            }
+            contact
+        }
+        (None, Some(stranger)) => ContactRecord { reported_route: Some(route), ..stranger },
+        (None, None) => {
+            let mailbox_id = mailbox_id.map_or_else(|| identities::find_mailbox_in_use(transaction, None).map(|mailbox| mailbox.id), Ok)?;
+            let local_end = (identities::get_binding(transaction, mailbox_id)?.get_identity_id(), mailbox_id);
+            let conversation = routes::create_conversation(router, transaction, (sender, route.into()), local_end)?;
+            ContactRecord { reported_route: Some(route), ..contacts::create_stranger(transaction, sender, conversation)? }
+        }
+    };
+    // The link of a generation 0 does not vouch for the successor that the contact already has.
+    if route.certificate().generation() > 0 || contact.predecessor.is_none() {
+        (contact.sender, contact.is_added_by_link) = (sender, true);
+        contact.predecessor = contact.predecessor.or(route.endorsement().map(|endorsement| endorsement.predecessor()));
+    }
+    contact.voucher = link.voucher.or(contact.voucher);
+    contact.is_published = link.is_published;
+    contact.claims.iter_mut().for_each(|claim| claim.status = ClaimStatus::Resolved);
+    let index = match mailbox_id {
+        Some(mailbox_id) => select_mailbox(router, transaction, &mut contact, mailbox_id)?,
+        None => contact.get_reply_index(),
+    };
+    contact.select_reply_conversation(index);
+    contact.merge_added_route(index, route);
+    for (other_index, conversation) in contact.conversations.iter_mut().enumerate() {
+        // After an exchange of links, the other conversations' moves no longer matter.
+        if other_index != index && conversation.is_moved() {
+            conversation.route_status = RouteStatus::Unacknowledged;
+        }
+    }
+    contacts::convert_mailbox_block(transaction, &route)?;
+    contact.list_senders().try_for_each(|sender| contacts::set_sender_blocked(transaction, sender, false))?;
+    set_name(transaction, &mut contact, name)?;
+    moves::await_successors(transaction, &mut contact)?;
+    save_changes(transaction, &mut contact, &mut events)?;
+    moves::move_to_successors(router, transaction, &mut contact)?;
+    Ok(events)
+}
+
+/// Returns the contact that has the identity of `link`, or has only the generation 0 that it succeeds.
+fn find_owner(transaction: &mut dyn Transaction, link: &ContactLink) -> Result<Option<ContactRecord>, StoreError> {
+    let owner = contacts::find_by_sender(transaction, SenderKey::Identity(link.certificate().identity_id()))?;
+    let Some(endorsement) = link.route.endorsement().filter(|_| owner.is_none()) else { return Ok(owner) };
+    let owner = contacts::find_by_sender(transaction, SenderKey::Identity(endorsement.predecessor().identity_id()))?;
+    Ok(owner.filter(|owner| owner.predecessor.is_none()))
+}
+
+/// Makes `contact` stand for the identity of `link`, which is not its own.
+fn replace_link(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    link: &ContactLink,
+    selects_mailbox: bool,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let previous_link = contact.get_link().unwrap_or(*link);
+    contact.replace_identity(link.route);
+    (contact.reported_route, contact.voucher, contact.is_published) = (Some(link.route), link.voucher, link.is_published);
+    contact.former_mailboxes.clear();
+    let change = describe_change(contact, ContactChangeReason::Replaced, link.route, previous_link.route);
+    events.push(Event::ContactChanged(crate::ContactChange { other_link: previous_link, ..change }.into()));
+    for conversation in &mut contact.conversations {
+        // The link's owner may not know these identities, unless a pending message will show them.
+        if selects_mailbox && !outbox::has_pending_messages(transaction, conversation.id)? {
+            (conversation.is_accepted, conversation.is_used) = (false, false);
+        }
+        if conversation.route_status == RouteStatus::Acknowledged {
+            conversation.route_status = RouteStatus::Unacknowledged;
+        }
+        lifecycle::restart_conversation(router, transaction, conversation.id)?;
+    }
+    Ok(())
+}
+
+/// Creates a mailbox whose identity no other contact knows, so that two recipients cannot recognize one sender.
+fn create_pseudonym(router: &Router, transaction: &mut dyn Transaction) -> Result<MailboxId, ClientError> {
+    let (name, secret) =
+        (identities::find_unused_name(transaction, PSEUDONYM_PREFIX)?, MailboxSecret::generate(&mut router.fork_rng()));
+    let id = identities::create_mailbox(router, transaction, &name, secret)?.id;
+    let binding = identities::Binding { is_pseudonym: true, ..identities::get_binding(transaction, id)? };
+    identities::save_binding(transaction, id, &binding)?;
+    Ok(id)
+}
+
+/// Returns the index of the conversation of `contact` that receives in `mailbox_id`, and creates it if necessary.
+fn select_mailbox(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    mailbox_id: MailboxId,
+) -> Result<usize, StoreError> {
+    // The successor of the contact's retired mailbox is announced, and needs no conversation of its own.
+    if identities::get_successor(transaction, contact.get_reply_conversation().mailbox_id)? == Some(mailbox_id) {
+        return Ok(contact.get_reply_index());
+    }
+    // An identity that the contact got only by default must not write to it by itself.
+    contact.conversations.iter_mut().for_each(|conversation| conversation.is_accepted &= conversation.is_used);
+    let identity_id: LocalIdentityId = identities::get_binding(transaction, mailbox_id)?.get_identity_id();
+    let Some(index) = contact.find_identity_index(identity_id) else {
+        let peer = (contact.sender, contact.get_shared_state());
+        contact.conversations.push(routes::create_conversation(router, transaction, peer, (identity_id, mailbox_id))?);
+        return Ok(contact.conversations.len() - 1);
+    };
+    if moves::change_route(router, transaction, &mut contact.conversations[index], mailbox_id)? {
+        contact.conversations[index].route_status = RouteStatus::Unacknowledged;
+    }
+    Ok(index)
+}
+
+/// Gives `contact` a `name` that the user chose. The caller saves it.
+pub(crate) fn set_name(
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    name: &str,
+) -> Result<(), ClientError> {
+    let named_contact = contacts::find_by_name(transaction, name)?;
+    if let Some(other) = named_contact.as_ref().filter(|other| other.id != contact.id) {
+        return Err(ClientError::DuplicateContact(other.name.clone()));
+    }
+    if named_contact.is_none() || contact.is_stranger {
+        lists::check_unused_name(transaction, name)?;
+        names::release_name(transaction, Namespace::Recipient, &contact.name)?;
+        contact.name = names::reserve_name(transaction, Namespace::Recipient, name)?;
+    }
+    let index = contact.get_reply_index();
+    (contact.is_stranger, contact.conversations[index].is_accepted) = (false, true);
+    Ok(())
+}

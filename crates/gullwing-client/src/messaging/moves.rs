@@ -1,0 +1,193 @@
+//! The changes of local routes: moving a contact to another mailbox, and retiring a mailbox.
+
+use std::collections::BTreeSet;
+
+use gullwing_protocol::time::Epoch;
+
+use super::{announcements, routes};
+use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
+use crate::identities::{self, MailboxRecord, PendingRetirement, Retirement};
+use crate::model::ids::{ConversationId, MailboxId};
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::ClientError;
+
+/// Gives `conversation` a route to `mailbox_id` that replaces its last one. Returns false if it already has one.
+pub(super) fn change_route(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    conversation: &mut Conversation,
+    mailbox_id: MailboxId,
+) -> Result<bool, StoreError> {
+    if conversation.mailbox_id == mailbox_id {
+        return Ok(false);
+    }
+    conversation.revision = identities::update_identity(transaction, conversation.identity_id, |identity| {
+        identity.advance_revision(router.now())
+    })?;
+    let former_id = std::mem::replace(&mut conversation.mailbox_id, mailbox_id);
+    if !conversation.former_mailbox_ids.contains(&former_id) {
+        conversation.former_mailbox_ids.push(former_id);
+    }
+    (conversation.route_status, conversation.awaits_successor) = (RouteStatus::Moved(router.now()), false);
+    Ok(true)
+}
+
+/// Moves the conversation of `contact` with `index` to `mailbox_id`, saves the contact, and queues the announcement.
+pub(crate) fn move_conversation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    index: usize,
+    mailbox_id: MailboxId,
+) -> Result<(), StoreError> {
+    if change_route(router, transaction, &mut contact.conversations[index], mailbox_id)? {
+        let conversation = &mut contact.conversations[index];
+        (conversation.is_accepted, conversation.is_used) = (true, true);
+        contacts::save_contact(transaction, contact)?;
+        announcements::queue_announcement(router, transaction, contact.conversations[index].id, false)?;
+    }
+    Ok(())
+}
+
+/// Returns whether `contact` is told of the changes of its conversation with `index`, now or after its block. From a
+/// published mailbox that never answered, an announcement would show that its owner knows the contact.
+pub(super) fn gets_announcements(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+    index: usize,
+) -> Result<bool, StoreError> {
+    let conversation = &contact.conversations[index];
+    let is_private = identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some_and(|mailbox| !mailbox.is_published);
+    Ok(!contact.is_stranger
+        && (conversation.is_accepted || index == contact.get_reply_index() || (conversation.is_used && is_private)))
+}
+
+/// Selects the conversations of `contact` that [`move_to_successors`] moves. The caller saves the contact.
+pub(super) fn await_successors(transaction: &mut dyn Transaction, contact: &mut ContactRecord) -> Result<(), StoreError> {
+    for index in 0..contact.conversations.len() {
+        contact.conversations[index].awaits_successor =
+            identities::get_successor(transaction, contact.conversations[index].mailbox_id)?.is_some()
+                && gets_announcements(transaction, contact, index)?;
+    }
+    Ok(())
+}
+
+/// Moves the conversations of `contact` that await the successor of a retired mailbox, unless it is blocked.
+pub(crate) fn move_to_successors(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+) -> Result<(), StoreError> {
+    for index in 0..contact.conversations.len() {
+        let conversation = &contact.conversations[index];
+        if conversation.awaits_successor
+            && !contact.is_blocked
+            && let Some(id) = identities::get_successor(transaction, conversation.mailbox_id)?
+            && identities::get_mailbox(transaction, id)?.is_some_and(|successor| successor.last_epoch.is_none())
+        {
+            move_conversation(router, transaction, contact, index, id)?;
+        }
+    }
+    Ok(())
+}
+
+/// Retires `mailbox`, and moves its named contacts to `successor`.
+pub(crate) fn retire_mailbox(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    mailbox: MailboxRecord,
+    successor: Option<MailboxRecord>,
+    retirement: Retirement,
+) -> Result<(), ClientError> {
+    let is_other_in_use = |other: &MailboxRecord| other.id != mailbox.id && other.last_epoch.is_none();
+    if !identities::list_mailboxes(transaction)?.iter().any(is_other_in_use) {
+        return Err(ClientError::LastMailbox(mailbox.name));
+    }
+    let mut conversation_ids = Vec::new();
+    if let Some(successor) = successor {
+        if successor.id == mailbox.id {
+            return Err(ClientError::RetiredMailbox(mailbox.name));
+        }
+        if identities::find_default_mailbox(transaction)?.is_some_and(|default| default.id == mailbox.id) {
+            transfer_default_identity(router, transaction, &mailbox, &successor)?;
+        }
+        identities::set_successor(transaction, mailbox.id, successor.id)?;
+        for mut contact in contacts::list_contacts(transaction)? {
+            for index in 0..contact.conversations.len() {
+                if contact.conversations[index].mailbox_id != mailbox.id || !gets_announcements(transaction, &contact, index)? {
+                    continue;
+                }
+                if contact.is_blocked {
+                    contact.conversations[index].awaits_successor = true;
+                    contacts::save_contact(transaction, &contact)?;
+                } else {
+                    move_conversation(router, transaction, &mut contact, index, successor.id)?;
+                    conversation_ids.push(contact.conversations[index].id);
+                }
+            }
+        }
+    }
+    Ok(identities::begin_retirement(transaction, mailbox, &PendingRetirement { retirement, conversation_ids })?)
+}
+
+/// Makes `successor` the default mailbox. Its link then names the default identity, which the recovery code alone
+/// recovers, unless that would relate a private link to a published one.
+fn transfer_default_identity(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    mailbox: &MailboxRecord,
+    successor: &MailboxRecord,
+) -> Result<(), StoreError> {
+    identities::set_default_mailbox(transaction, successor.id)?;
+    let mut binding = identities::get_binding(transaction, successor.id)?;
+    if !mailbox.is_published && !successor.is_published {
+        let identity_id = identities::get_binding(transaction, mailbox.id)?.get_identity_id();
+        binding.identity_ids.retain(|id| *id != identity_id);
+        binding.identity_ids.push(identity_id);
+        binding.revision =
+            identities::update_identity(transaction, identity_id, |identity| identity.advance_revision(router.now()))?;
+    }
+    binding.is_pseudonym = false;
+    identities::save_binding(transaction, successor.id, &binding)
+}
+
+/// Returns whether one of `conversation_ids` has an announcement that can be saved.
+pub(crate) fn has_pending_announcement(
+    transaction: &mut dyn Transaction,
+    conversation_ids: &[ConversationId],
+) -> Result<bool, StoreError> {
+    for id in conversation_ids {
+        if announcements::has_pending_announcement(transaction, *id)?
+            && matches!(routes::resolve_destination(transaction, *id)?, Ok(_) | Err(routes::Hold::UnknownRevocation(_)))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+pub(crate) fn has_pending_retirements(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(!identities::list_pending_retirements(transaction)?.is_empty())
+}
+
+/// Sets the last epoch of each retired mailbox whose announcements are saved. A guard must have corrected the clock.
+pub(crate) fn complete_retirements(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for (id, PendingRetirement { retirement, conversation_ids }) in identities::list_pending_retirements(transaction)? {
+        if !has_pending_announcement(transaction, &conversation_ids)? {
+            let last_epoch = retirement.get_last_epoch(&router.genesis().parameters.calendar, router.now());
+            identities::complete_retirement(transaction, id, last_epoch)?;
+        }
+    }
+    Ok(())
+}
+
+/// Erases the keys, mailboxes and routes that only the epochs before `oldest_epoch` need.
+pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
+    if identities::erase_expired_keys(transaction, oldest_epoch)? {
+        let conversations = contacts::list_contacts(transaction)?.into_iter().flat_map(|contact| contact.conversations);
+        let identity_ids = BTreeSet::from_iter(conversations.map(|conversation| conversation.identity_id));
+        identities::delete_unused_identities(transaction, |id| identity_ids.contains(&id))?;
+    }
+    contacts::delete_expired_states(transaction, oldest_epoch)
+}

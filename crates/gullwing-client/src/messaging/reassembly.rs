@@ -1,0 +1,192 @@
+//! The parts of long messages.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_delivery::inbox::{PendingMessage, ReceivedEnvelope};
+use gullwing_delivery::receive::forget_parts;
+use gullwing_protocol::envelope::OpenedEnvelope;
+use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_protocol::identity::Certificate;
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Epoch;
+use itertools::Itertools as _;
+
+use super::attribution::get_legacy_mailbox;
+use crate::contacts;
+use crate::model::event::MissingMessage;
+use crate::model::ids::{ContactId, MailboxId};
+use crate::received_ids::{is_message_blocked, is_message_delivered, record_missing_id};
+use crate::store::{Index, PartitionedTable, StoreError, Transaction};
+
+const PARTIAL_MESSAGES: PartitionedTable<MessageId, PartialKey, PartialMessage> =
+    PartitionedTable::backed_up("partial_messages_v4");
+const PARTIAL_IDS: Index<ContactId, MessageId> = Index::backed_up("partial_ids_by_contact");
+
+/// Only the parts with one key and one message id are joined.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PartialKey {
+    /// Another recipient of a message knows its id, and could otherwise add parts.
+    pub sender: PartSender,
+    /// Combining the parts of two local mailboxes would show their sender that both have one owner.
+    pub mailbox_id: MailboxId,
+    pub part_count: u16,
+}
+
+/// The sender of a part, and its format. Earlier releases split a message at other offsets.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum PartSender {
+    Legacy(MailboxId),
+    Device(Certificate),
+}
+
+/// The parts received so far.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PartialMessage {
+    pub contact_id: Option<ContactId>,
+    pub newest_epoch: Epoch,
+    pub parts: BTreeMap<u16, (EnvelopeId, Vec<u8>)>,
+}
+
+impl PartialMessage {
+    /// Returns the envelopes and the body, if all `part_count` parts are present.
+    pub(super) fn join_parts(&self, part_count: u16) -> Option<(Vec<EnvelopeId>, Vec<u8>)> {
+        (self.parts.len() == part_count.into()).then(|| {
+            let (envelope_ids, bodies): (Vec<_>, Vec<_>) = self.parts.values().cloned().unzip();
+            (envelope_ids, bodies.concat())
+        })
+    }
+}
+
+pub(crate) fn save_partial_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    key: PartialKey,
+    partial: &PartialMessage,
+) -> Result<(), StoreError> {
+    if let Some(contact_id) = &partial.contact_id {
+        PARTIAL_IDS.insert(transaction, contact_id, &id)?;
+    }
+    PARTIAL_MESSAGES.put(transaction, &id, &key, partial)
+}
+
+/// Deletes the partial messages with `id` that satisfy `predicate`, and returns them.
+fn take_parts(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    predicate: impl Fn(&PartialKey, &PartialMessage) -> bool,
+) -> Result<Vec<PartialMessage>, StoreError> {
+    let (taken, remaining): (Vec<_>, Vec<_>) =
+        PARTIAL_MESSAGES.list(transaction, &id)?.into_iter().partition(|(key, partial)| predicate(key, partial));
+    for (key, partial) in &taken {
+        PARTIAL_MESSAGES.delete(transaction, &id, key)?;
+        if let Some(contact_id) = &partial.contact_id
+            && remaining.iter().all(|(_, other)| other.contact_id != partial.contact_id)
+        {
+            PARTIAL_IDS.remove(transaction, contact_id, &id)?;
+        }
+    }
+    Ok(taken.into_iter().map(|(_, partial)| partial).collect())
+}
+
+fn build_key(mailbox_id: MailboxId, envelope: &OpenedEnvelope) -> PartialKey {
+    let sender = get_legacy_mailbox(envelope).map_or(PartSender::Device(envelope.certificate), PartSender::Legacy);
+    PartialKey { sender, mailbox_id, part_count: envelope.part.part_count }
+}
+
+/// Returns the parts of the message of `received` so far, with its own. [`save_parts`] stores the result.
+pub(super) fn collect_parts(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    received: &ReceivedEnvelope<'_>,
+) -> Result<PartialMessage, StoreError> {
+    let (part, key) = (&received.content.part, build_key(mailbox_id, received.content));
+    let mut partial = take_parts(transaction, part.seed.derive_id(), |other, _| *other == key)?.pop().unwrap_or_default();
+    partial.newest_epoch = partial.newest_epoch.max(received.epoch);
+    partial.parts.insert(part.part_index, (received.id, part.body.clone()));
+    Ok(partial)
+}
+
+/// Stores `partial` if it is incomplete. Otherwise deletes its sender's other parts of the message, which it has sealed
+/// again after a move or an upgrade.
+pub(super) fn save_parts(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    envelope: &OpenedEnvelope,
+    partial: &PartialMessage,
+) -> Result<(), StoreError> {
+    let (id, key) = (envelope.part.seed.derive_id(), build_key(mailbox_id, envelope));
+    if partial.parts.len() < key.part_count.into() {
+        return save_partial_message(transaction, id, key, partial);
+    }
+    let has_same_sender = |other_key: &PartialKey, other: &PartialMessage| {
+        other_key.sender == key.sender || (partial.contact_id.is_some() && other.contact_id == partial.contact_id)
+    };
+    take_parts(transaction, id, has_same_sender).map(drop)
+}
+
+/// Erases the remaining parts of the delivered message `id`.
+pub(crate) fn delete_message_parts(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    take_parts(transaction, id, |_, _| true).map(drop)
+}
+
+/// Erases the parts from `contact_id`. A message that is saved later still arrives.
+pub(crate) fn delete_contact_parts(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
+    for id in PARTIAL_IDS.list(transaction, &contact_id)? {
+        let partials = take_parts(transaction, id, |_, partial| partial.contact_id == Some(contact_id))?;
+        if !is_message_delivered(transaction, id)? {
+            let parts = partials.iter().flat_map(|partial| partial.parts.values());
+            forget_parts(transaction, &parts.map(|(id, _)| *id).collect())?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn reassign_contact_parts(
+    transaction: &mut dyn Transaction,
+    source_id: ContactId,
+    target_id: ContactId,
+) -> Result<(), StoreError> {
+    for id in PARTIAL_IDS.delete_partition(transaction, &source_id)? {
+        for (key, partial) in PARTIAL_MESSAGES.list(transaction, &id)? {
+            if partial.contact_id == Some(source_id) {
+                save_partial_message(transaction, id, key, &PartialMessage { contact_id: Some(target_id), ..partial })?;
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn list_pending_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
+    let (records, mut messages) = (PARTIAL_MESSAGES.list_all(transaction)?, Vec::new());
+    for ((id, key), partial) in records.into_iter().unique_by(|((id, key), _)| (*id, key.mailbox_id)) {
+        if !is_message_delivered(transaction, id)? && !is_message_blocked(transaction, key.mailbox_id, id)? {
+            messages.push(PendingMessage {
+                id: Some(id),
+                epoch: partial.newest_epoch,
+                available_count: partial.parts.len(),
+                required_count: key.part_count.into(),
+            });
+        }
+    }
+    Ok(messages)
+}
+
+/// Deletes the partial messages of the epochs before `oldest_epoch`, and returns those that were not reported before.
+pub(crate) fn take_expired_messages(
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<Vec<MissingMessage>, StoreError> {
+    let mut messages = Vec::new();
+    for ((id, key), partial) in PARTIAL_MESSAGES.list_all(transaction)? {
+        if partial.newest_epoch < oldest_epoch {
+            take_parts(transaction, id, |other_key, _| *other_key == key)?;
+            if record_missing_id(transaction, id)? {
+                let contact = partial.contact_id.map_or(Ok(None), |id| contacts::get_contact(transaction, id))?;
+                let contact = contact.map(|contact| contact.name);
+                messages.push(MissingMessage { id: Some(id), contact, epoch: Some(partial.newest_epoch) });
+            }
+        }
+    }
+    Ok(messages)
+}

@@ -1,0 +1,100 @@
+//! The client's use of the revocation log: it learns of its contacts' revocations, and submits its own.
+
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::identity::{Credentials, RecoveryKey, Revocation, RevocationId};
+use gullwing_routing::revocations::{list_unknown_revocations, take_new_revocations};
+
+use super::lifecycle;
+use crate::routing::Router;
+use crate::store::{Store, StoreError, Table, Transaction};
+use crate::tokens::TokenWallet;
+use crate::{ClientError, contacts};
+
+/// The revocations of this user's lost devices that are not certified yet.
+const PENDING_REVOCATIONS: Table<RevocationId, Revocation> = Table::backed_up("pending_revocations");
+/// The hash of the options of the recovery that queued them. A restored copy starts a new recovery instead.
+const INTERRUPTED_RECOVERY: Table<(), [u8; 32]> = Table::local("interrupted_recovery");
+
+/// Brings the log up to date for the named contacts, before their envelopes are opened. A lookup for a stranger would
+/// show the guard that an envelope was real. Without an answer, messaging continues with the stored log.
+pub(crate) async fn prepare_poll(router: &Router, store: &dyn Store) -> Result<(), StoreError> {
+    let unknown_ids = store.read(|transaction| {
+        let mut ids = Vec::new();
+        for id in list_unknown_revocations(transaction)? {
+            ids.extend(contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id));
+        }
+        Ok::<_, StoreError>(ids)
+    })?;
+    for id in unknown_ids {
+        if let Err(error) = router.look_up_revocation(id, Direction::Receive).await {
+            tracing::debug!(%error, "a contact's revocation was not looked up");
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Reports the messages that were saved for the devices which the log has revoked since the last call.
+pub(crate) fn apply_new_revocations(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for id in take_new_revocations(transaction)? {
+        for conversation in contacts::find_by_revocation(transaction, id)?.iter().flat_map(|contact| &contact.conversations) {
+            lifecycle::record_peer_change(transaction, conversation.id)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the next generation of the identity of `key`, and the revocations of those from `first_generation` on that
+/// the log lacks. The log shows the recoveries that the store does not know of, so an old backup works twice.
+pub(crate) async fn issue_next_generation(
+    router: &Router,
+    key: &RecoveryKey,
+    first_generation: u16,
+) -> Result<(Credentials, Vec<Revocation>), ClientError> {
+    let mut revocations = Vec::new();
+    let mut follows_unrevoked_generation = false;
+    for generation in first_generation..=u16::MAX {
+        let is_revoked = router.look_up_revocation(key.compute_revocation_id(generation), Direction::Send).await?;
+        if !is_revoked && follows_unrevoked_generation {
+            let credentials = key.issue_successor(generation - 1, &mut router.fork_rng());
+            return Ok((credentials.expect("`generation` is at least 2"), revocations));
+        }
+        follows_unrevoked_generation = !is_revoked;
+        revocations.extend((!is_revoked).then(|| key.sign_revocation(&router.network_id(), generation)));
+    }
+    Err(ClientError::NoGenerationLeft)
+}
+
+pub(crate) fn queue_revocation(transaction: &mut dyn Transaction, revocation: &Revocation) -> Result<(), StoreError> {
+    PENDING_REVOCATIONS.put(transaction, &revocation.compute_id(), revocation)
+}
+
+pub(crate) fn has_pending_revocations(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(!PENDING_REVOCATIONS.list_first(transaction, 1)?.is_empty())
+}
+
+/// Records that the recovery with `options_hash` lasts until its revocations are certified.
+pub(crate) fn begin_recovery(transaction: &mut dyn Transaction, options_hash: [u8; 32]) -> Result<(), StoreError> {
+    INTERRUPTED_RECOVERY.put(transaction, &(), &options_hash)
+}
+
+pub(crate) fn is_recovery_interrupted(
+    transaction: &mut dyn Transaction,
+    options_hash: [u8; 32],
+) -> Result<bool, StoreError> {
+    Ok(has_pending_revocations(transaction)? && INTERRUPTED_RECOVERY.get(transaction, &())? == Some(options_hash))
+}
+
+/// Submits the pending revocations, and returns once all are certified.
+pub(crate) async fn submit_revocations(
+    router: &Router,
+    store: &dyn Store,
+    wallet: &TokenWallet,
+) -> Result<(), ClientError> {
+    let submit_revocation = async |(id, revocation)| {
+        router.submit_revocation(&revocation, async |token_count| Ok::<_, ClientError>(wallet.take_tokens(token_count).await?)).await?;
+        Ok::<_, ClientError>(store.write(|transaction| PENDING_REVOCATIONS.delete(transaction, &id))?)
+    };
+    let revocations = store.read(|transaction| PENDING_REVOCATIONS.list(transaction))?;
+    futures::future::join_all(revocations.into_iter().map(submit_revocation)).await.into_iter().try_for_each(|result| result.map(drop))
+}

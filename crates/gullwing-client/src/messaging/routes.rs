@@ -1,0 +1,216 @@
+//! The two ends of an envelope. [`resolve_destination`] is the only function that decides whether one may be sealed.
+
+use gullwing_protocol::directory::GuardHalf;
+use gullwing_protocol::identity::{Certificate, Credentials, IdentityId, RevocationId, Route, SignedRoute};
+use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
+use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::voucher::Voucher;
+use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
+use rand::RngExt as _;
+
+use crate::contacts::{self, ContactRecord, Conversation, RouteStatus, SenderKey};
+use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
+use crate::model::peer_state::{PeerState, PeerVersion, RouteError};
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::{ClientError, identities};
+
+/// All that sealing needs.
+pub(crate) struct Destination {
+    pub credentials: Credentials,
+    pub sender_route: SignedRoute,
+    /// Whether the peer has written to `sender_route`.
+    pub is_route_acknowledged: bool,
+    /// Whether `sender_route` replaces one that the peer may still use.
+    pub is_moved: bool,
+    pub key_chain: KeyChain,
+    pub recipient_id: IdentityId,
+    pub recipient: MailboxKeys,
+    pub recipient_key: Option<AdvertisedKey>,
+    pub voucher: Option<Voucher>,
+    pub guard_half: GuardHalf,
+    pub version: PeerVersion,
+}
+
+/// Why nothing may be sealed in a conversation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Hold {
+    #[error("the contact is removed")]
+    Removed,
+    #[error("the contact is blocked")]
+    Blocked,
+    #[error("the contact's device is revoked: wait for the announcement of its new one, or add its new link")]
+    Revoked,
+    #[error("the contact's current mailbox is not known: wait for its next message, or add its link")]
+    NoRoute,
+    #[error("two parties claim to be the contact: verify the contact, and add its link again")]
+    Conflict,
+    #[error("the contact's local mailbox is erased or revoked: move the contact to another mailbox")]
+    NoLocalMailbox,
+    /// [`Router::look_up_revocation`] ends it.
+    #[error("no relay has confirmed yet that the contact's device is not revoked")]
+    UnknownRevocation(RevocationId),
+}
+
+/// Returns whether the log is known to revoke `certificate`.
+pub(crate) fn is_revoked(transaction: &mut dyn Transaction, certificate: &Certificate) -> Result<bool, StoreError> {
+    Ok(get_revocation_status(transaction, &certificate.revocation_id())? == RevocationStatus::Revoked)
+}
+
+/// Returns whether the device that `contact` stands for is revoked, and no later one is known.
+pub(crate) fn is_contact_revoked(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<bool, StoreError> {
+    Ok(matches!(contact.sender, SenderKey::RevokedDevice(_))
+        || contact.get_reply_conversation().peer.select_route(|certificate| is_revoked(transaction, certificate))?
+            == Err(RouteError::Revoked))
+}
+
+fn find_conversation(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Option<(ContactRecord, Conversation)>, StoreError> {
+    let Some(contact) = contacts::find_by_conversation(transaction, id)? else { return Ok(None) };
+    let conversation = contact.find_conversation_index(id).map(|index| contact.conversations[index].clone());
+    Ok(conversation.map(|conversation| (contact, conversation)))
+}
+
+/// Returns how to seal an envelope in the conversation `id` now, or why none may be sealed or put.
+pub(crate) fn resolve_destination(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Result<Destination, Hold>, StoreError> {
+    let Some((contact, conversation)) = find_conversation(transaction, id)? else { return Ok(Err(Hold::Removed)) };
+    let mut unknown_id = None;
+    let route = conversation.peer.select_route(|certificate| {
+        let status = get_revocation_status(transaction, &certificate.revocation_id())?;
+        unknown_id = unknown_id.or((status == RevocationStatus::Unknown).then(|| certificate.revocation_id()));
+        Ok::<_, StoreError>(status == RevocationStatus::Revoked)
+    })?;
+    let route = match route {
+        _ if contact.is_blocked => return Ok(Err(Hold::Blocked)),
+        _ if contact.has_open_claim() || contact.has_state_conflict() => return Ok(Err(Hold::Conflict)),
+        _ if matches!(contact.sender, SenderKey::RevokedDevice(_)) => return Ok(Err(Hold::Revoked)),
+        Err(RouteError::Revoked) => return Ok(Err(Hold::Revoked)),
+        Err(RouteError::Conflict) => return Ok(Err(Hold::Conflict)),
+        Err(RouteError::NoRoute) => return Ok(Err(Hold::NoRoute)),
+        Ok(route) => route,
+    };
+    let secrets = match identities::get_secrets(transaction, conversation.mailbox_id)? {
+        // A new generation must not name a mailbox that its thief reads.
+        Some(secrets) if !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked => secrets,
+        _ => return Ok(Err(Hold::NoLocalMailbox)),
+    };
+    if let Some(id) = unknown_id {
+        return Ok(Err(Hold::UnknownRevocation(id)));
+    }
+    let credentials = identities::get_identity(transaction, conversation.identity_id)?.credentials;
+    let (recipient, version) = (route.route().mailbox, PeerVersion::from(route));
+    Ok(Ok(Destination {
+        sender_route: credentials.sign_route(Route { revision: conversation.revision, mailbox: *secrets.secret.keys() }),
+        credentials,
+        is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,
+        is_moved: conversation.is_moved(),
+        recipient_id: conversation.peer.certificate().identity_id(),
+        recipient,
+        recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),
+        voucher: contact.voucher,
+        guard_half: secrets.secret.derive_guard_half(&recipient),
+        key_chain: secrets.key_chain,
+        version,
+    }))
+}
+
+/// Returns the device and mailbox at which the peer of the conversation `id` receives, unless that device is revoked.
+pub(crate) fn get_peer_version(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Option<PeerVersion>, StoreError> {
+    let Some((_, Conversation { peer, .. })) = find_conversation(transaction, id)? else { return Ok(None) };
+    let Some(route) = peer.get_current_route() else { return Ok(None) };
+    Ok((!is_revoked(transaction, peer.certificate())?).then(|| route.into()))
+}
+
+/// Returns whether the conversation `id` gets automatic messages: its contact is named, unblocked and accepted in it.
+pub(crate) fn is_accepted(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+    let conversation = find_conversation(transaction, id)?;
+    Ok(conversation.is_some_and(|(contact, conversation)| {
+        conversation.is_accepted && !contact.is_stranger && !contact.is_blocked
+    }))
+}
+
+pub(crate) fn get_local_identity(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Option<LocalIdentityId>, StoreError> {
+    Ok(find_conversation(transaction, id)?.map(|(_, conversation)| conversation.identity_id))
+}
+
+/// Returns the local mailboxes at which the envelopes of the conversation `id` may arrive.
+pub(crate) fn list_mailbox_ids(transaction: &mut dyn Transaction, id: ConversationId) -> Result<Vec<MailboxId>, StoreError> {
+    let Some((_, conversation)) = find_conversation(transaction, id)? else { return Ok(Vec::new()) };
+    Ok([conversation.former_mailbox_ids, vec![conversation.mailbox_id]].concat())
+}
+
+/// Returns whether the conversation `id` is of the identity of the default mailbox.
+pub(crate) fn is_default_identity(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+    let Some(mailbox) = identities::find_default_mailbox(transaction)? else { return Ok(false) };
+    let identity_ids = identities::get_binding(transaction, mailbox.id)?.identity_ids;
+    Ok(get_local_identity(transaction, id)?.is_some_and(|id| identity_ids.contains(&id)))
+}
+
+/// Returns the name of the local mailbox of the conversation `id`, which is empty once that is erased.
+pub(crate) fn get_mailbox_name(transaction: &mut dyn Transaction, id: ConversationId) -> Result<String, StoreError> {
+    let Some((_, conversation)) = find_conversation(transaction, id)? else { return Ok(String::new()) };
+    Ok(identities::get_mailbox(transaction, conversation.mailbox_id)?.map(|mailbox| mailbox.name).unwrap_or_default())
+}
+
+/// Records that the user writes in the conversation `id`. Fails if only the user can make that possible.
+pub(crate) fn check_conversation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), ClientError> {
+    let contact = contacts::find_by_conversation(transaction, id)?;
+    let mut contact = contact.ok_or_else(|| ClientError::UnknownContact(String::new()))?;
+    if contact.is_blocked {
+        return Err(ClientError::BlockedContact(contact.name));
+    }
+    let index = contact.find_conversation_index(id).expect("the index names the conversation's contact");
+    let conversation = &mut contact.conversations[index];
+    let mailbox = identities::get_mailbox(transaction, conversation.mailbox_id)?;
+    if mailbox.is_none_or(|mailbox| mailbox.last_epoch.is_some_and(|epoch| epoch < router.get_current_epoch()))
+        || identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked
+    {
+        return Err(ClientError::ContactWithoutMailbox(contact.name));
+    }
+    if !(conversation.is_accepted && conversation.is_used) {
+        (conversation.is_accepted, conversation.is_used) = (true, true);
+        contacts::save_contact(transaction, &contact)?;
+    }
+    Ok(())
+}
+
+/// Returns the conversation of the user's next message to `contact`, after [`check_conversation`].
+pub(crate) fn select_conversation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<ConversationId, ClientError> {
+    let id = contact.get_reply_conversation().id;
+    check_conversation(router, transaction, id).map(|()| id)
+}
+
+/// Returns a new conversation with `sender`, in which `identity_id` receives at `mailbox_id`.
+pub(crate) fn create_conversation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (sender, peer): (SenderKey, PeerState),
+    (identity_id, mailbox_id): (LocalIdentityId, MailboxId),
+) -> Result<Conversation, StoreError> {
+    let revision =
+        identities::update_identity(transaction, identity_id, |identity| identity.get_initial_revision(router.now()))?;
+    let id = ConversationId(router.fork_rng().random());
+    let mut conversation = Conversation::new(id, identity_id, mailbox_id, revision, peer);
+    let early_state = contacts::take_early_state(transaction, (sender, identity_id))?;
+    conversation.peer = early_state.map_or(peer, |state| peer.merge(state));
+    Ok(conversation)
+}

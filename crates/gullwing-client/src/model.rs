@@ -1,0 +1,8 @@
+//! The client's rules and value types, which use no store, clock or network.
+
+pub(crate) mod attribution;
+pub(crate) mod event;
+pub(crate) mod ids;
+pub(crate) mod message;
+pub(crate) mod order;
+pub(crate) mod peer_state;
