@@ -1,14 +1,17 @@
 //! The order of polls, retries and reports.
 
-mod delivery_queue;
+mod attempt;
 mod follow;
+mod future_epochs;
 mod inbox;
 mod poll;
 mod poll_report;
 mod reports;
+mod retry;
 
-pub(crate) use self::delivery_queue::DeliveryQueue;
+pub(crate) use self::attempt::read_clocks;
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;
-pub(crate) use self::poll::{receive_messages, run_poll};
+pub(crate) use self::poll::run_poll;
 pub use self::poll_report::PollReport;
+pub(crate) use self::retry::{RetryPolicy, attempt_messages, build_pending_report, run_attempts};

@@ -9,9 +9,8 @@ use crate::scheduler::{ClientInbox, run_follower, run_poll};
 use crate::{Client, ClientError, PollMode, PollReport};
 
 impl Client {
-    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. A message stays
-    /// pending if a notice of its recipient's move may be unfetched. The event handler gets each message as soon as it is
-    /// committed.
+    /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event
+    /// handler gets each message as soon as it is committed.
     ///
     /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
     /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except

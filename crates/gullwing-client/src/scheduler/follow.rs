@@ -5,18 +5,26 @@ use std::time::Duration;
 
 use gullwing_delivery::receive::Follower;
 use gullwing_runtime::backoff::Backoff;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::ClientInbox;
-use crate::contacts::UNREVIEWED_MAILBOXES;
+use super::poll::{receive_messages, retry_revocations};
+use super::retry::run_outbox_task;
+use crate::messaging::reports::count_due_conclusions;
+use crate::messaging::revocations::{apply_new_revocations, prepare_poll};
 use crate::store::StoreError;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, PollMode};
 
 /// How often the store is checked for the deliveries of another process, and the first pause after its failure.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How often a follower checks whether it has opened every waiting envelope.
-const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a follower looks up the contacts whose revocation status is unknown.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+
+/// How often a follower looks for gaps. Pushes that overtook each other fill a gap much sooner.
+const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_GAP_POLL_INTERVAL: Duration = Duration::from_secs(3600);
+const GAP_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The longest pause after a failure of the store, such as a full disk.
 const MAX_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -41,7 +49,7 @@ pub(crate) async fn run_follower(client: &Client) -> Result<(), ClientError> {
 }
 
 /// Logs the deliveries that another process committed just before it was killed, or whose entries failed.
-async fn follow_unlogged_deliveries(client: &Client) -> Result<Infallible, StoreError> {
+async fn run_event_log_task(client: &Client) -> Result<Infallible, StoreError> {
     loop {
         sleep(CHECK_INTERVAL).await;
         client.log_released_deliveries()?;
@@ -54,29 +62,39 @@ async fn follow_until_error(client: &Client) -> Result<Infallible, StoreError> {
     let follower = Follower::open(&receiver)?;
     tokio::select! {
         biased;
+        result = run_revocation_task(client) => result,
         result = follower.run() => result,
-        result = follow_backlogs(client, &follower) => result,
-        result = client.follow_outbox() => result,
-        result = follow_unlogged_deliveries(client) => result,
-        result = client.follow_delivery_reports() => result,
+        result = run_outbox_task(client) => result,
+        result = run_event_log_task(client) => result,
+        result = run_search_task(client) => result,
     }
 }
 
-/// Ends each backlog as a complete poll would. After a suspension no period is current, so every mailbox is listed first.
-async fn follow_backlogs(client: &Client, follower: &Follower<'_>) -> Result<Infallible, StoreError> {
-    let mut unreviewed_since = None;
+/// Notices the revocations of contacts, including those that another process has just added, and submits
+/// this identity's own.
+async fn run_revocation_task(client: &Client) -> Result<Infallible, StoreError> {
     loop {
-        sleep(BACKLOG_CHECK_INTERVAL).await;
-        let now = client.router().now();
-        // An unfollowed move is a conflict only if no other mailbox has a notice of it.
-        let unreviewed_count = client.store().read(|transaction| UNREVIEWED_MAILBOXES.count(transaction))?;
-        unreviewed_since = unreviewed_since.or(Some(now)).filter(|_| unreviewed_count > 0);
-        if let Some(period) = follower.find_complete_period()?
-            && period.contains(&now)
-            && unreviewed_since.is_none_or(|time| time <= period.start)
-        {
-            client.conclude_backlog(period.start, &follower.list_round_starts())?;
-            unreviewed_since = None;
+        prepare_poll(client.router(), client.store()).await?;
+        Box::pin(retry_revocations(client)).await;
+        if timeout(LOOKUP_INTERVAL, client.router().wait_for_new_revocations()).await.is_ok() {
+            client.store().write(apply_new_revocations)?;
+        }
+    }
+}
+
+/// Polls while a conclusion is due, because only a complete poll shows that a message is not on its way.
+async fn run_search_task(client: &Client) -> Result<Infallible, StoreError> {
+    let mut backoff = Backoff::new(GAP_CHECK_INTERVAL, MAX_GAP_POLL_INTERVAL);
+    let (mut previous_due_count, mut poll_time) = (0, Instant::now());
+    loop {
+        sleep(GAP_CHECK_INTERVAL).await;
+        let due_count = client.store().read(|transaction| count_due_conclusions(client.router(), transaction))?;
+        if std::mem::replace(&mut previous_due_count, due_count) != due_count {
+            backoff.reset();
+            poll_time = Instant::now();
+        } else if due_count > 0 && poll_time <= Instant::now() {
+            Box::pin(receive_messages(client, PollMode::Routine, GAP_POLL_TIMEOUT)).await?;
+            poll_time = Instant::now() + backoff.next_delay(&mut client.router().fork_rng());
         }
     }
 }

@@ -1,20 +1,30 @@
 //! The client's side of the [`Inbox`] interface.
 
 use std::mem;
+use std::time::Duration;
 
-use gullwing_delivery::inbox::{Acceptance, EnvelopeSink, Inbox, Mailbox, ReceiveEvent, ReceivedEnvelope};
+use gullwing_delivery::inbox::{
+    Acceptance, EnvelopeSink, Inbox, Mailbox, MailboxId, MailboxSecrets, ReceiveEvent, ReceivedEnvelope,
+};
 use gullwing_delivery::receive::Receiver;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use parking_lot::Mutex;
 
+use super::future_epochs::repeat_future_saves;
 use super::poll_report::PollReport;
-use super::reports::report_lost_envelopes;
-use crate::contacts::CONTACTS;
-use crate::conversation::GAP_DEADLINES;
-use crate::event::{Delivery, Event};
-use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, MailboxRecord, MailboxSecrets, erase_expired_keys};
+use super::reports::{log_events, record_answered_poll, report_lost_envelopes};
+use crate::conversations::{erase_expired_seeds, list_due_searches};
+use crate::identities::{self, MailboxRecord};
+use crate::messaging::accept::accept_envelope;
+use crate::messaging::messages::refresh_deliveries;
+use crate::messaging::moves;
+use crate::messaging::routes::list_mailbox_ids;
+use crate::messaging::submission::delete_expired_submissions;
 use crate::store::{StoreError, Transaction};
-use crate::{Client, incoming};
+use crate::{Client, Delivery, Event};
+
+/// A follower's last round of each mailbox has started within this time, if none is overdue.
+const MAX_ROUND_AGE: Duration = Duration::from_secs(120);
 
 /// The inbox of one poll or follower.
 pub(crate) struct ClientInbox<'a> {
@@ -61,7 +71,7 @@ impl Inbox for ClientInbox<'_> {
             last_epoch,
             is_published,
         };
-        Ok(MAILBOXES.list_values(transaction)?.into_iter().map(build_mailbox).collect())
+        Ok(identities::list_mailboxes(transaction)?.into_iter().map(build_mailbox).collect())
     }
 
     fn get_secrets(
@@ -69,7 +79,7 @@ impl Inbox for ClientInbox<'_> {
         transaction: &mut dyn Transaction,
         id: MailboxId,
     ) -> Result<Option<MailboxSecrets>, StoreError> {
-        MAILBOX_SECRETS.get(transaction, &id)
+        identities::get_secrets(transaction, id)
     }
 
     /// Returns the passed deadlines of gaps in sequence numbers, with each mailbox of their conversations.
@@ -79,10 +89,8 @@ impl Inbox for ClientInbox<'_> {
         now: Timestamp,
     ) -> Result<Vec<(MailboxId, Timestamp)>, StoreError> {
         let mut gaps = Vec::new();
-        for (id, deadline) in GAP_DEADLINES.list(transaction)?.into_iter().filter(|(_, deadline)| *deadline <= now) {
-            if let Some(contact) = CONTACTS.get(transaction, &id.contact_id)? {
-                gaps.extend(contact.get_conversation_endpoint(id).mailboxes.iter().map(|&mailbox| (mailbox, deadline)));
-            }
+        for (id, deadline) in list_due_searches(transaction, now)? {
+            gaps.extend(list_mailbox_ids(transaction, id)?.into_iter().map(|mailbox_id| (mailbox_id, deadline)));
         }
         Ok(gaps)
     }
@@ -92,8 +100,9 @@ impl Inbox for ClientInbox<'_> {
     }
 
     fn delete_expired_records(&self, transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
-        erase_expired_keys(transaction, oldest_epoch)?;
-        incoming::delete_expired_records(self.client, transaction, oldest_epoch)
+        moves::delete_expired_records(transaction, oldest_epoch)?;
+        delete_expired_submissions(transaction, oldest_epoch)?;
+        erase_expired_seeds(transaction, oldest_epoch)
     }
 
     fn handle_event(&self, event: ReceiveEvent) -> Result<(), StoreError> {
@@ -101,14 +110,15 @@ impl Inbox for ClientInbox<'_> {
         match event {
             ReceiveEvent::Pending(message) => client.emit_events([Event::Pending(message)]),
             ReceiveEvent::Waiting(wait) => client.emit_events([Event::Waiting(wait)]),
-            ReceiveEvent::ClockCorrected => client.repeat_future_saves()?,
+            ReceiveEvent::ClockCorrected => repeat_future_saves(client)?,
             ReceiveEvent::ConnectionTested { is_connected } => client.record_connection_state(is_connected),
-            ReceiveEvent::RoundAnswered => client.complete_pending_retirements()?,
+            ReceiveEvent::RoundAnswered => record_answered_poll(client, None)?,
             ReceiveEvent::MailboxesListed { is_directory_overdue, is_current } => {
                 if !is_directory_overdue {
                     client.record_complete_visit()?;
                 }
                 if is_current {
+                    record_answered_poll(client, Some(client.router().now() - MAX_ROUND_AGE))?;
                     report_lost_envelopes(client)?;
                 }
             }
@@ -130,7 +140,7 @@ impl MailboxSink<'_> {
     fn emit_deliveries(&self, deliveries: Vec<Delivery>, ends_listing: bool) {
         let client = self.inbox.client;
         let mut deliveries = client.delivery_queue().add_deliveries(self.mailbox_id, deliveries, ends_listing);
-        client.refresh_deliveries(&mut deliveries);
+        refresh_deliveries(client.store(), &mut deliveries);
         client.emit_events(deliveries.into_iter().map(Event::Delivered));
     }
 }
@@ -141,7 +151,10 @@ impl EnvelopeSink for MailboxSink<'_> {
         transaction: &mut dyn Transaction,
         envelope: &ReceivedEnvelope<'_>,
     ) -> Result<Acceptance, StoreError> {
-        incoming::accept_received_envelope(self.inbox.client, transaction, self.mailbox_id, envelope, &mut self.events)
+        let (client, mut events) = (self.inbox.client, Vec::new());
+        let acceptance = accept_envelope(client.router(), transaction, self.mailbox_id, envelope, &mut events)?;
+        self.events.extend(log_events(client, transaction, events)?);
+        Ok(acceptance)
     }
 
     fn has_unreported_delivery(&self) -> bool {

@@ -1,93 +1,121 @@
 //! The order of one poll's fetches, sends and reports.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::try_join;
 use gullwing_delivery::compute_deadline;
 use gullwing_delivery::receive::{PollMode, PollOutcome};
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
-use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::attempt::connect_outbox_guards;
 use super::inbox::ClientInbox;
 use super::poll_report::PollReport;
-use super::reports::report_lost_envelopes;
-use crate::event::Event;
+use super::reports::{record_answered_poll, record_complete_poll, report_lost_envelopes};
+use super::retry::{attempt_messages, list_released_records};
+use crate::messaging::compose;
+use crate::messaging::messages::refresh_deliveries;
+use crate::messaging::outbox::{get_oldest_retained_epoch, sample_reaction_delay};
+use crate::messaging::reassembly::list_pending_messages;
+use crate::messaging::revocations::{prepare_poll, submit_revocations};
 use crate::store::StoreError;
-use crate::{Client, ClientError, incoming};
+use crate::{Client, ClientError, Event};
 
 /// The most that slow connections add to the timeout of an explicit poll, as a multiple of that timeout.
 const MAX_CONNECTION_ALLOWANCE_FACTOR: u32 = 3;
 
 /// Runs [`Client::poll`].
 pub(crate) async fn run_poll(client: &Client, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-    let (start_time, deadline) = (Instant::now(), compute_deadline(timeout));
-    let (reception_end, outbox_decision) = (CancellationToken::new(), SetOnce::new());
+    let (deadline, reception_end) = (compute_deadline(timeout), CancellationToken::new());
     let reception = async {
         let _end_guard = reception_end.drop_guard_ref();
-        let mut report = receive_and_measure_connections(client, mode, timeout).await?;
-        let mut has_send_guard = false;
-        if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
-            // If a send guard connects, an outage may have ended, and a notice may be waiting.
-            let connection = timeout_at(
-                compute_deadline(extend_timeout(client, mode, timeout)),
-                Box::pin(client.connect_outbox_guards()),
-            );
-            has_send_guard = connection.await.unwrap_or(Ok(false))?;
-            if has_send_guard {
-                let PollReport { delivered, missing, .. } = report;
-                report = Box::pin(receive_and_search_gaps(client, mode, extend_timeout(client, mode, timeout))).await?;
-                report.delivered.splice(..0, delivered);
-                report.missing.splice(..0, missing);
-            } else {
-                outbox_decision.set(false).ok();
-            }
-        } else if report.retry_deadline.is_none() {
-            outbox_decision.set(true).ok();
-        }
-        Ok::<_, StoreError>((report, has_send_guard))
+        timeout_at(compute_deadline(timeout / 2), Box::pin(prepare_poll(client.router(), client.store())))
+            .await
+            .unwrap_or(Ok(()))?;
+        let timeout =
+            if mode == PollMode::Routine { deadline.saturating_duration_since(Instant::now()) } else { timeout };
+        receive_and_measure_connections(client, mode, timeout).await
     };
     // Each send needs a connection of its own, which can take as long as that of the fetch.
     let get_send_deadline =
         || if mode == PollMode::Routine { deadline } else { compute_deadline(extend_timeout(client, mode, timeout)) };
     let sends = async {
-        let should_send = tokio::select! {
-            biased;
-            &should_send = outbox_decision.wait() => should_send,
-            () = sleep_until(deadline), if mode == PollMode::Routine => false,
-            () = wait_for_notices(client, &reception_end, mode, timeout) => true,
-        };
-        if !should_send {
-            return Ok(Default::default());
-        }
-        let held_ids = client.list_held_ids(mode, start_time)?;
-        // A hold must also time out if only the send guards work.
-        let connect_guards = async {
-            let connection = async { timeout_at(deadline, Box::pin(client.connect_outbox_guards())).await };
-            Ok(mode == PollMode::Routine && !held_ids.is_empty() && connection.await.unwrap_or(Ok(false))?)
-        };
-        let ((), has_send_guard) =
-            try_join(client.send_released_messages(&held_ids, get_send_deadline()), connect_guards).await?;
-        Ok((held_ids, has_send_guard))
+        timeout_at(
+            compute_deadline(if mode == PollMode::Routine { timeout } else { Duration::MAX }),
+            wait_for_fetch(client, &reception_end, mode, timeout),
+        )
+        .await
+        .ok();
+        send_due_messages(client, get_send_deadline()).await
     };
     let (reception_result, send_result) = tokio::join!(reception, sends);
-    let (mut report, had_send_guard) = reception_result?;
     let log_error = |error: &StoreError| tracing::warn!(%error, "the outbox was not retried");
-    let (held_ids, has_send_guard) = send_result.inspect_err(log_error).unwrap_or_default();
+    let (mut report, attempted_ids) = (reception_result?, send_result.inspect_err(log_error).unwrap_or_default());
     if report.is_complete && report.is_directory_overdue {
         report.is_complete = false;
         report.retry_deadline = (mode != PollMode::Routine).then(|| compute_retry_deadline(client)).transpose()?;
     }
-    if report.answer_count > 0 || had_send_guard || has_send_guard || (report.is_complete && !held_ids.is_empty()) {
-        client.send_delayed_messages(start_time, &held_ids, get_send_deadline()).await.inspect_err(log_error).ok();
+    if report.answer_count > 0 {
+        let deadline = get_send_deadline();
+        let revocations = timeout_at(deadline, Box::pin(retry_revocations(client)));
+        tokio::join!(send_delayed_messages(client, &attempted_ids, deadline), revocations)
+            .0
+            .inspect_err(log_error)
+            .ok();
     }
     if let Err(error) = client.log_released_deliveries() {
         tracing::warn!(%error, "a delivery was not added to the event log yet");
     }
-    client.refresh_deliveries(&mut report.delivered);
+    refresh_deliveries(client.store(), &mut report.delivered);
     Ok(report)
+}
+
+/// Continues the submissions of an interrupted recovery.
+pub(super) async fn retry_revocations(client: &Client) {
+    if let Err(error) = submit_revocations(client.router(), client.store(), client.wallet()).await {
+        tracing::warn!(%error, "the revocation of the lost device is not certified yet");
+    }
+}
+
+fn is_held(client: &Client, id: MessageId) -> Result<bool, StoreError> {
+    client.store().read(|transaction| compose::is_held(transaction, id))
+}
+
+/// Attempts the messages that have no delay. Returns those for which the rest of the poll can change nothing.
+async fn send_due_messages(client: &Client, deadline: Instant) -> Result<BTreeSet<MessageId>, StoreError> {
+    let (mut records, mut attempted_ids) = (list_released_records(client)?, BTreeSet::new());
+    records.retain(|(_, record)| record.due_at.is_none());
+    for (id, _) in &records {
+        if !is_held(client, *id)? {
+            attempted_ids.insert(*id);
+        }
+    }
+    let messages = Vec::from_iter(records.into_iter().map(|(id, _)| (id, Duration::ZERO)));
+    attempt_messages(client, messages, deadline).await.map(|_| attempted_ids)
+}
+
+/// Ends a poll. Sends the messages other than `attempted_ids` that are due in the first half of the time until
+/// `deadline`, such as those whose recipient's new route it has fetched. Each that is due already gets a new random
+/// delay, because its put would otherwise coincide with the poll.
+async fn send_delayed_messages(
+    client: &Client,
+    attempted_ids: &BTreeSet<MessageId>,
+    deadline: Instant,
+) -> Result<(), StoreError> {
+    let (max_delay, mut messages) = (deadline.saturating_duration_since(Instant::now()) / 2, Vec::new());
+    for (id, record) in list_released_records(client)?.into_iter().filter(|(id, _)| !attempted_ids.contains(id)) {
+        let delay = match record.get_delay(client.router()) {
+            Duration::ZERO => sample_reaction_delay(client.router(), max_delay),
+            delay => delay,
+        };
+        if delay < max_delay && !is_held(client, id)? {
+            messages.push((id, delay));
+        }
+    }
+    attempt_messages(client, messages, deadline).await.map(drop)
 }
 
 /// Adds the allowance for slow connections to the `timeout` of an explicit poll.
@@ -119,18 +147,18 @@ async fn receive_and_measure_connections(
     Ok(report)
 }
 
-/// Waits for `reception_end`, because a waiting notice of a move must redirect the pending messages before they go to
-/// the former mailbox. The fetch gets at least half of `timeout` beyond the duration of a connection.
-async fn wait_for_notices(client: &Client, reception_end: &CancellationToken, mode: PollMode, timeout: Duration) {
+/// Waits for `reception_end`, so that a waiting announcement redirects the pending messages even while the validators
+/// are down. The fetch gets at least half of `timeout` beyond the duration of a connection.
+async fn wait_for_fetch(client: &Client, reception_end: &CancellationToken, mode: PollMode, timeout: Duration) {
     if mode != PollMode::Routine {
-        let wait_for_fetch = async {
+        let fetch = async {
             client.router().wait_for_open_link(&[Direction::Receive]).await;
             sleep_until(compute_deadline(extend_timeout(client, mode, timeout) / 2)).await;
         };
-        reception_end.run_until_cancelled(wait_for_fetch).await;
+        reception_end.run_until_cancelled(fetch).await;
         return;
     }
-    let wait_for_fetch = async {
+    let fetch = async {
         timeout_at(compute_deadline(timeout / 2), reception_end.cancelled()).await.ok();
         Instant::now()
     };
@@ -141,12 +169,12 @@ async fn wait_for_notices(client: &Client, reception_end: &CancellationToken, mo
             return Duration::ZERO;
         }
         let started_at = Instant::now();
-        if let Err(error) = Box::pin(client.connect_outbox_guards()).await {
+        if let Err(error) = Box::pin(connect_outbox_guards(client)).await {
             tracing::debug!(%error, "no send guard was dialed in advance");
         }
         started_at.elapsed()
     };
-    let (send_time, connection_duration) = tokio::join!(wait_for_fetch, connect_guards);
+    let (send_time, connection_duration) = tokio::join!(fetch, connect_guards);
     // Only a successful fetch lets a put leave earlier than it would without those connections.
     if !connection_duration.is_zero() {
         sleep_until(send_time + connection_duration).await;
@@ -154,7 +182,7 @@ async fn wait_for_notices(client: &Client, reception_end: &CancellationToken, mo
 }
 
 /// Polls without sending the outbox.
-pub(crate) async fn receive_messages(
+pub(super) async fn receive_messages(
     client: &Client,
     mode: PollMode,
     timeout: Duration,
@@ -187,10 +215,10 @@ fn build_report(
     outcome: &PollOutcome,
 ) -> Result<PollReport, StoreError> {
     let &PollOutcome { start_time, is_complete, is_narrow, is_directory_overdue, answer_count } = outcome;
-    let (receiver, oldest_epoch) = (inbox.create_receiver(), client.get_oldest_retained_epoch());
+    let (receiver, oldest_epoch) = (inbox.create_receiver(), get_oldest_retained_epoch(client.router()));
     let pending = client.store().read(|transaction| {
         let mut pending = receiver.list_pending_envelopes(transaction)?;
-        pending.extend(incoming::list_pending_messages(transaction)?);
+        pending.extend(list_pending_messages(transaction)?);
         pending.retain(|message| message.epoch >= oldest_epoch);
         Ok::<_, StoreError>(pending)
     })?;
@@ -198,13 +226,13 @@ fn build_report(
     if is_complete {
         // No backlog is left, even if a follower's visit still waits for a relay.
         let mut deliveries = client.delivery_queue().take_deliveries();
-        client.refresh_deliveries(&mut deliveries);
+        refresh_deliveries(client.store(), &mut deliveries);
         client.emit_events(deliveries.into_iter().map(Event::Delivered));
-        client.record_complete_poll(mode, start_time, &mut report)?;
+        record_complete_poll(client, mode, start_time, &mut report)?;
     } else {
         report.retry_deadline = Some(receiver.compute_retry_deadline()?);
         if answer_count > 0 {
-            client.complete_pending_retirements()?;
+            record_answered_poll(client, None)?;
         }
     }
     receiver.erase_expired_state()?;

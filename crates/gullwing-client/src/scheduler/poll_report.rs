@@ -2,7 +2,7 @@
 
 use gullwing_protocol::time::Timestamp;
 
-use crate::event::{Delivery, MissingMessage, PendingMessage};
+use crate::model::event::{Delivery, MissingMessage, PendingMessage};
 
 /// The result of [`crate::Client::poll`].
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

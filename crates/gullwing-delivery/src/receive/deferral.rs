@@ -10,6 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_routing::Router;
 use gullwing_runtime::store::{StoreError, Table, Transaction};
 use rand::RngExt as _;
 
@@ -51,7 +52,7 @@ impl Deferral {
     /// Returns the time left until `due_time`. It is zero if the clock has been set back.
     pub(super) fn get_remaining_delay(&self, receiver: &Receiver<'_>) -> Duration {
         let delay = self.due_time.saturating_duration_since(receiver.router().now());
-        if delay > get_max_delay(receiver) { Duration::ZERO } else { delay }
+        if delay > get_max_delay(receiver.router()) { Duration::ZERO } else { delay }
     }
 
     /// Stores `self`, and keeps what a concurrent visit has left undone.
@@ -92,12 +93,11 @@ pub(super) fn redraw_due_times(receiver: &Receiver<'_>) -> Result<(), StoreError
 }
 
 /// Returns the longest time for which a relay is deferred.
-pub fn get_max_delay(receiver: &ReceiveState) -> Duration {
-    let epoch_ratio = receiver.parameters().calendar.epoch_duration().div_duration_f64(FULL_DELAY_EPOCH_DURATION);
-    let delay = receiver.router().options().max_deferral_delay.mul_f64(epoch_ratio.min(1.0).powi(2));
+pub fn get_max_delay(router: &Router) -> Duration {
+    let epoch_ratio = router.genesis().parameters.calendar.epoch_duration().div_duration_f64(FULL_DELAY_EPOCH_DURATION);
+    let delay = router.options().max_deferral_delay.mul_f64(epoch_ratio.min(1.0).powi(2));
     let is_loopback = |address: &str| address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
-    let is_local =
-        receiver.router().get_directory().directory().relays.iter().all(|relay| is_loopback(&relay.node.address));
+    let is_local = router.get_directory().directory().relays.iter().all(|relay| is_loopback(&relay.node.address));
     if is_local { delay.min(MAX_LOOPBACK_DELAY) } else { delay }
 }
 
@@ -105,5 +105,5 @@ pub fn get_max_delay(receiver: &ReceiveState) -> Duration {
 /// identify a pair of requests too.
 pub(super) fn draw_delay(receiver: &Receiver<'_>, epoch: Epoch) -> Duration {
     let lifetime = receiver.parameters().calendar.get_expiry(epoch).saturating_duration_since(receiver.router().now());
-    get_max_delay(receiver).min(lifetime / 2).mul_f64(receiver.router().fork_rng().random())
+    get_max_delay(receiver.router()).min(lifetime / 2).mul_f64(receiver.router().fork_rng().random())
 }

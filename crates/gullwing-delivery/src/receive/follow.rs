@@ -58,14 +58,14 @@ impl<'a> Follower<'a> {
     /// Records the start of a follower. Sends nothing yet.
     pub fn open(receiver: &'a Receiver<'a>) -> Result<Self, StoreError> {
         let was_brief = replace_brief_follow_flag(receiver, true)?;
-        let urgency_end = Instant::now() + if was_brief { get_max_delay(receiver) } else { Duration::ZERO };
+        let urgency_end = Instant::now() + if was_brief { get_max_delay(receiver.router()) } else { Duration::ZERO };
         Ok(Self { receiver, urgency_end, round_periods: Mutex::default() })
     }
 
     /// Receives envelopes until the store fails. The caller holds a [`super::ReceiveState::register_follower`].
     pub async fn run(&self) -> Result<Infallible, StoreError> {
         let clear_brief_flag = async {
-            sleep(get_max_delay(self.receiver)).await;
+            sleep(get_max_delay(self.receiver.router())).await;
             replace_brief_follow_flag(self.receiver, false)?;
             std::future::pending().await
         };

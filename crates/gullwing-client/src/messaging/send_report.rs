@@ -51,7 +51,7 @@ impl SendReport {
         Self { relays, ..Self::new(id, SendStatus::Saved, None) }
     }
 
-    pub(super) fn new(id: MessageId, status: SendStatus, progress: Option<Saved>) -> Self {
+    pub(crate) fn new(id: MessageId, status: SendStatus, progress: Option<Saved>) -> Self {
         let mut report = Self { id, status, relays: Vec::new(), envelopes: Vec::new(), pending_reason: None };
         if let Some(Saved { epoch, relays, envelopes }) = progress {
             report.relays = relays;
@@ -75,4 +75,17 @@ pub struct RecipientReport {
     pub id: MessageId,
     /// After an error the history lists the message as failed, and [`crate::Client::resend_message`] sends it.
     pub result: Result<SendReport, ClientError>,
+}
+
+/// A pending message, or a confirmation, report or announcement.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OutboxEntry {
+    /// The message's id.
+    pub id: MessageId,
+    /// The recipient's name.
+    pub contact: String,
+    /// The relays that have acknowledged a fragment so far.
+    pub relays: Vec<NodeId>,
+    /// Why it cannot be saved until the user or the recipient acts, as with an exhausted voucher or a revoked device.
+    pub pending_reason: Option<String>,
 }

@@ -10,8 +10,8 @@ use gullwing_protocol::message::MessageId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::event::Delivery;
-use crate::mailboxes::MailboxId;
+use crate::model::event::Delivery;
+use crate::model::ids::MailboxId;
 
 /// Past either limit a backlog is released in several sorted batches, so that a flood cannot withhold a message for
 /// long.
@@ -32,7 +32,7 @@ pub(crate) struct DeliveryQueue {
 
 impl DeliveryQueue {
     /// Withholds the deliveries of `mailbox_id` until the listing is ended.
-    pub(super) fn start_listing(&self, mailbox_id: MailboxId) {
+    pub(crate) fn start_listing(&self, mailbox_id: MailboxId) {
         let backlog = Backlog { listing_count: 0, started_at: Instant::now(), deliveries: Vec::new() };
         self.backlogs.lock().entry(mailbox_id).or_insert(backlog).listing_count += 1;
     }
@@ -47,12 +47,12 @@ impl DeliveryQueue {
     }
 
     /// Removes and returns the withheld deliveries of all mailboxes.
-    pub(super) fn take_deliveries(&self) -> Vec<Delivery> {
+    pub(crate) fn take_deliveries(&self) -> Vec<Delivery> {
         self.backlogs.lock().values_mut().flat_map(|backlog| backlog.deliveries.drain(..)).collect()
     }
 
     /// Adds `deliveries`, and returns those to emit now.
-    pub(super) fn add_deliveries(
+    pub(crate) fn add_deliveries(
         &self,
         mailbox_id: MailboxId,
         deliveries: Vec<Delivery>,

@@ -1,0 +1,79 @@
+//! The outbox, and the messages that a client sends by itself.
+
+use std::time::Duration;
+
+use gullwing_delivery::compute_deadline;
+
+use crate::messaging::lifecycle::{UNCHECKED_REASON, confirm_contact_list, has_unchecked_contacts, is_unchecked};
+use crate::messaging::outbox::OutboxRecord;
+use crate::messaging::reports::set_automatic_reports;
+use crate::messaging::routes::{Hold, resolve_destination};
+use crate::scheduler::attempt_messages;
+use crate::send::read_progress;
+use crate::{Client, ClientError, OutboxEntry, SendReport, contacts, identities};
+
+impl Client {
+    /// Returns the pending messages, oldest first.
+    pub fn list_outbox(&self) -> Result<Vec<OutboxEntry>, ClientError> {
+        self.store().read(|transaction| {
+            let records = OutboxRecord::list(transaction)?;
+            let build_entry = |(id, OutboxRecord { conversation_id, pending_reason, .. })| {
+                let contact = contacts::find_by_conversation(transaction, conversation_id)?.map(|contact| contact.name);
+                let relays = read_progress(transaction, id)?.map(|progress| progress.relays).unwrap_or_default();
+                let pending_reason = match resolve_destination(transaction, conversation_id)? {
+                    Err(hold) if !matches!(hold, Hold::UnknownRevocation(_)) => Some(hold.to_string()),
+                    _ if is_unchecked(transaction, conversation_id)? => Some(UNCHECKED_REASON.to_owned()),
+                    _ => pending_reason,
+                };
+                Ok(OutboxEntry { id, contact: contact.unwrap_or_default(), relays, pending_reason })
+            };
+            records.into_iter().map(build_entry).collect()
+        })
+    }
+
+    /// Makes one attempt, within `timeout`, for each pending message that no other call is sending, and returns the
+    /// state of every one. Confirmations, reports and automatic repeats are left to polls.
+    pub async fn retry_outbox(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
+        self.attempt_due_messages(|_| true, timeout).await
+    }
+
+    /// Like [`Client::retry_outbox`], for the announcements of moves and recoveries only.
+    pub async fn send_move_notices(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
+        self.attempt_due_messages(OutboxRecord::is_announcement, timeout).await
+    }
+
+    async fn attempt_due_messages(
+        &self,
+        is_selected: fn(&OutboxRecord) -> bool,
+        timeout: Duration,
+    ) -> Result<Vec<SendReport>, ClientError> {
+        let mut records = self.store().read(OutboxRecord::list)?;
+        records.retain(|(_, record)| record.due_at.is_none() && is_selected(record));
+        let messages = Vec::from_iter(records.into_iter().map(|(id, _)| (id, Duration::ZERO)));
+        Ok(attempt_messages(self, messages, compute_deadline(timeout)).await?)
+    }
+
+    /// Returns whether the identity was restored, and polls send nothing until [`Client::confirm_contact_list`].
+    pub fn has_unchecked_contacts(&self) -> Result<bool, ClientError> {
+        Ok(self.store().read(has_unchecked_contacts)?)
+    }
+
+    /// Records that the user has seen the contacts of a restored identity, whose backup may predate a block or a removal.
+    /// Until then, polls and [`Client::follow`] send only to the contacts to which the user has written since.
+    pub fn confirm_contact_list(&self) -> Result<(), ClientError> {
+        if self.has_unchecked_contacts()? {
+            self.store().write(|transaction| confirm_contact_list(self.router(), transaction))?;
+        }
+        Ok(())
+    }
+
+    /// Sets whether the identity of `mailbox` tells its named contacts what it has after an absence or a restore, so that
+    /// they repeat the rest. Only the default identity does unless this is called: the reports of two identities
+    /// coincide, which can show a contact of both that they have one owner.
+    pub fn set_automatic_reports(&self, mailbox: &str, is_enabled: bool) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let identity_id = identities::find_identity_id(transaction, Some(mailbox))?;
+            Ok(set_automatic_reports(transaction, identity_id, is_enabled)?)
+        })
+    }
+}

@@ -1,0 +1,140 @@
+//! Sending the user's messages.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use gullwing_delivery::compute_deadline;
+use gullwing_protocol::message::MessageId;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::contacts::find_contact;
+use crate::messaging::outbox::{OutboxRecord, withdraw_message};
+use crate::messaging::sent_messages::read_saved_report;
+use crate::messaging::submission::{QueuedMessage, insert_message, queue_message, submit_message};
+use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts};
+use crate::store::StoreError;
+use crate::{Client, ClientError, ErrorKind, RecipientReport, SendOptions, SendReport, SendStatus};
+
+impl Client {
+    /// Sends `body`, of at most 64 KiB, to `contact`. After `timeout` without a newly saved envelope, the message stays
+    /// in the outbox and is reported as pending. So it is at once, with a reason, if the contact's device is revoked.
+    ///
+    /// After an error, such as an exhausted voucher, the message is in neither the outbox nor the history.
+    /// [`Client::send_message`] keeps it. A message whose store fails after its submission is pending.
+    pub async fn send(&self, contact: &str, body: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
+        let id = self.enqueue_message(contact, body)?;
+        let result = self.transmit_message(id, timeout).await;
+        let Err(error) = result else { return result };
+        if error.kind() != ErrorKind::Storage
+            && let Err(error) = self.delete_message(id)
+        {
+            tracing::warn!(%error, "the message that failed was not removed from the outbox");
+        }
+        self.read_send_result(id, error)
+    }
+
+    /// Commits a message to the outbox and the history without using the network. [`Client::transmit_message`] or
+    /// the next poll sends it.
+    pub fn enqueue_message(&self, contact: &str, body: &[u8]) -> Result<MessageId, ClientError> {
+        self.store().write(|transaction| {
+            let contact = find_contact(transaction, contact)?;
+            let (id, message) = insert_message(self.router(), transaction, &contact, body)?;
+            message.save(transaction, id)?;
+            queue_message(self.router(), transaction, id, read_clocks(self)).map(|()| id)
+        })
+    }
+
+    /// Sends the enqueued message `id`, with retries, until it is saved or `timeout` has passed without a newly saved
+    /// envelope. After an error the message stays in the outbox.
+    pub async fn transmit_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
+        run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, compute_deadline(timeout), &Notify::new()).await
+    }
+
+    /// Sends `body` to the contact `name`, or to each member of the broadcast list `name` that is not blocked, with one
+    /// `timeout` as in [`Client::send`].
+    pub async fn send_message(
+        &self,
+        name: &str,
+        body: &[u8],
+        options: &SendOptions,
+        timeout: Duration,
+    ) -> Result<Vec<RecipientReport>, ClientError> {
+        let (deadline, mut is_interrupted) = (compute_deadline(timeout), false);
+        let (list, messages) = self.store().write(|transaction| {
+            submit_message(self.router(), transaction, (name, body), options, read_clocks(self))
+        })?;
+        if messages.len() > 1 {
+            // One redemption replaces one per member. Each attempt reports its own lack of tokens.
+            let envelope_count = body.len().div_ceil(self.parameters().coding.body_capacity()).max(1);
+            let redemption = self.wallet().prefetch(messages.len() * envelope_count);
+            tokio::select! {
+                biased;
+                () = self.active_sends().interruption.notified() => is_interrupted = true,
+                _ = timeout_at(compute_deadline(timeout / 2), redemption) => {}
+            }
+        }
+        let progress = Notify::new();
+        let transmit_message = async |(contact, id, result): QueuedMessage| {
+            let result = match result {
+                Ok(()) if is_interrupted => build_pending_report(self, id, None).map_err(Into::into),
+                Ok(()) => self.transmit_or_withdraw(id, deadline, &progress).await,
+                Err(error) => Err(error),
+            };
+            RecipientReport { contact, list: list.clone(), id, result }
+        };
+        let mut reports = join_all(messages.into_iter().map(transmit_message)).await;
+        let is_blocked = |report: &RecipientReport| matches!(report.result, Err(ClientError::BlockedContact(_)));
+        if !reports.iter().all(is_blocked) {
+            reports.retain(|report| !is_blocked(report));
+        }
+        Ok(reports)
+    }
+
+    /// Sends the message `id` of the history again, whether it is failed, pending, saved or expired. It keeps its
+    /// id, so a recipient that already has it does not get it twice.
+    pub async fn resend_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
+        let deadline = compute_deadline(timeout);
+        self.store().write(|transaction| queue_message(self.router(), transaction, id, read_clocks(self)))?;
+        self.transmit_or_withdraw(id, deadline, &Notify::new()).await
+    }
+
+    /// Makes the running sends return as if their timeouts had passed.
+    pub fn interrupt_sends(&self) {
+        self.active_sends().interruption.notify_waiters();
+    }
+
+    async fn transmit_or_withdraw(
+        &self,
+        id: MessageId,
+        deadline: Instant,
+        group_progress: &Notify,
+    ) -> Result<SendReport, ClientError> {
+        let result = run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, group_progress).await;
+        let Err(error) = result else { return result };
+        // After a failure of the store, the relays may have the message.
+        if error.kind() != ErrorKind::Storage
+            && let Ok(saved_report) = self.store().write(|transaction| match read_saved_report(transaction, id)? {
+                None => withdraw_message(transaction, id).map(|_| None),
+                report => Ok(report),
+            })
+        {
+            return saved_report.filter(|_| !matches!(error, ClientError::BlockedContact(_))).ok_or(error);
+        }
+        self.read_send_result(id, error)
+    }
+
+    /// Returns `error`, unless the message `id` is saved or may still be in the outbox.
+    fn read_send_result(&self, id: MessageId, error: ClientError) -> Result<SendReport, ClientError> {
+        let is_withdrawn = self.store().read(|transaction| {
+            let is_queued = OutboxRecord::load(transaction, id)?.is_some();
+            Ok::<_, StoreError>(!is_queued && read_saved_report(transaction, id)?.is_none())
+        });
+        if is_withdrawn.unwrap_or(false) || matches!(error, ClientError::BlockedContact(_)) {
+            return Err(error);
+        }
+        let pending_reason = Some(error.to_string());
+        let report = build_pending_report(self, id, pending_reason.clone());
+        Ok(report.unwrap_or(SendReport { pending_reason, ..SendReport::new(id, SendStatus::Pending, None) }))
+    }
+}

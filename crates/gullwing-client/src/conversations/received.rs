@@ -1,0 +1,337 @@
+//! The stored streams of incoming messages.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::message::{MessageId, MessageReference, StreamAcknowledgement, StreamEnd, StreamId};
+use gullwing_protocol::time::Timestamp;
+
+use super::{ConversationLog, MAX_STREAM_COUNT, StreamKey};
+use crate::model::ids::{ConversationId, LocalIdentityId};
+use crate::model::stream::{Absence, GapReport, ReceivedStream, Search, StreamUpdate};
+use crate::store::{Index, Order, PartitionedTable, StoreError, Table, Transaction};
+
+/// Separate from the conversation, because a backlog of N messages in random order temporarily has N/4 ranges.
+const RECEIVED_STREAMS: Table<StreamKey, ReceivedStream> = Table::backed_up("received_streams");
+/// The predecessor of each received message.
+const PREDECESSORS: PartitionedTable<StreamKey, MessageReference, Option<MessageReference>> =
+    PartitionedTable::backed_up("received_predecessors");
+/// The streams of deleted conversations, so that a sender that writes again has no false gap. The key is the hash of
+/// the local identity and the random stream id, and names no contact.
+const DETACHED_STREAMS: Table<[u8; 32], ReceivedStream> = Table::backed_up("detached_streams");
+/// The time from which a complete poll can report a missing message of a stream.
+const SEARCH_DEADLINES: Index<(), (Timestamp, ConversationId, StreamKey)> = Index::backed_up("search_deadlines");
+
+/// Up to this many ranges, a stream is rewritten for each envelope.
+const MAX_UNBATCHED_RANGE_COUNT: usize = 64;
+/// The lowest generation that only a recovery issues.
+const FIRST_RECOVERY_GENERATION: u16 = 2;
+
+/// The part of a received stream that is in its conversation's record.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReceivedLog {
+    id: StreamId,
+    key: StreamKey,
+    /// Orders the conversation's streams by their first arrival.
+    rank: u32,
+    /// The lowest generation that has written in it.
+    generation: Option<u16>,
+    /// Once its sender has recovered from a lost device, the last number that the recovered store knows.
+    vouched_sequence: Option<u32>,
+    /// Whether two copies of one store have used one of its numbers.
+    is_forked: bool,
+    /// The updates that [`RECEIVED_STREAMS`] lacks.
+    updates: Vec<StreamUpdate>,
+    stored_range_count: usize,
+    /// The key in [`SEARCH_DEADLINES`].
+    deadline: Option<Timestamp>,
+}
+
+impl ReceivedLog {
+    fn has_message(&self, transaction: &mut dyn Transaction, message: MessageReference) -> Result<bool, StoreError> {
+        PREDECESSORS.contains(transaction, &self.key, &message)
+    }
+
+    pub(crate) fn put_predecessor(
+        &self,
+        transaction: &mut dyn Transaction,
+        message: MessageReference,
+        previous: Option<MessageReference>,
+    ) -> Result<(), StoreError> {
+        PREDECESSORS.put(transaction, &self.key, &message, &previous)
+    }
+
+    /// Adds `message`, and returns whether the stream is known to be forked.
+    pub(crate) fn insert_message(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        message: MessageReference,
+        previous: Option<MessageReference>,
+    ) -> Result<bool, StoreError> {
+        if !self.has_message(transaction, message)? {
+            for reference in previous.into_iter().chain([message]) {
+                let [first, last] =
+                    [0, u8::MAX].map(|byte| MessageReference { id: MessageId([byte; 16]), ..reference });
+                let references = PREDECESSORS.list_keys(transaction, &self.key, first..=last, Order::Ascending, 2)?;
+                self.is_forked |= references.iter().any(|other| *other != reference);
+            }
+            self.put_predecessor(transaction, message, previous)?;
+            self.updates.push(StreamUpdate::Received { message, previous });
+        }
+        Ok(self.is_forked)
+    }
+
+    /// Records the statement that the messages of `ranges` are saved. It may name one of them.
+    pub(crate) fn record_saved_messages(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        ranges: &[RangeInclusive<u32>],
+        named_message: Option<MessageReference>,
+        absence: Absence,
+    ) -> Result<(), StoreError> {
+        let has_arrived = named_message.map_or(Ok(false), |message| self.has_message(transaction, message))?;
+        let named_message = named_message.filter(|_| !has_arrived);
+        self.updates.push(StreamUpdate::Saved { ranges: ranges.to_vec(), named_message, absence });
+        Ok(())
+    }
+
+    pub(crate) fn push_update(&mut self, update: StreamUpdate) {
+        self.updates.push(update);
+    }
+
+    fn load_stream(&self, transaction: &mut dyn Transaction) -> Result<ReceivedStream, StoreError> {
+        let mut stream = RECEIVED_STREAMS.get(transaction, &self.key)?.unwrap_or_default();
+        self.updates.iter().for_each(|update| stream.apply_update(update));
+        Ok(stream)
+    }
+
+    /// Applies `edit` to the stream, with all its updates, and stores it.
+    pub(crate) fn edit_stream<T>(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        conversation_id: ConversationId,
+        edit: impl FnOnce(&mut dyn Transaction, &mut ReceivedStream) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut stream = self.load_stream(transaction)?;
+        let output = edit(transaction, &mut stream)?;
+        (self.updates, self.stored_range_count) = (Vec::new(), stream.count_ranges());
+        self.set_deadline(transaction, conversation_id, stream.get_search_deadline())?;
+        RECEIVED_STREAMS.put(transaction, &self.key, &stream).map(|()| output)
+    }
+
+    /// Stores the updates. A stream with many ranges is rewritten only once per batch, or by the next complete poll.
+    pub(crate) fn flush_updates(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        conversation_id: ConversationId,
+    ) -> Result<(), StoreError> {
+        if self.stored_range_count > MAX_UNBATCHED_RANGE_COUNT && self.updates.len().pow(2) < self.stored_range_count {
+            return self.set_deadline(transaction, conversation_id, Some(Timestamp(0)));
+        }
+        self.edit_stream(transaction, conversation_id, |_, _| Ok(()))
+    }
+
+    /// Makes `message` the end of an acknowledged range if it has arrived, and stores the updates.
+    pub(crate) fn answer_query(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        conversation_id: ConversationId,
+        message: MessageReference,
+    ) -> Result<(), StoreError> {
+        if !self.has_message(transaction, message)? {
+            return self.flush_updates(transaction, conversation_id);
+        }
+        let key = self.key;
+        self.edit_stream(transaction, conversation_id, |transaction, stream| {
+            stream.split_range(message, |message| Ok(PREDECESSORS.get(transaction, &key, &message)?.flatten()))
+        })
+    }
+
+    fn set_deadline(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        conversation_id: ConversationId,
+        deadline: Option<Timestamp>,
+    ) -> Result<(), StoreError> {
+        let (old_deadline, build_key) = (self.deadline, |time| (time, conversation_id, self.key));
+        if old_deadline != deadline {
+            old_deadline.map(|time| SEARCH_DEADLINES.remove(transaction, &(), &build_key(time))).transpose()?;
+            deadline.map(|time| SEARCH_DEADLINES.insert(transaction, &(), &build_key(time))).transpose()?;
+        }
+        self.deadline = deadline;
+        Ok(())
+    }
+
+    /// Deletes the stream's records, and returns it.
+    fn take_stream(
+        mut self,
+        transaction: &mut dyn Transaction,
+        conversation_id: ConversationId,
+    ) -> Result<ReceivedStream, StoreError> {
+        let stream = self.load_stream(transaction)?;
+        self.set_deadline(transaction, conversation_id, None)?;
+        PREDECESSORS.delete_partition(transaction, &self.key)?;
+        RECEIVED_STREAMS.delete(transaction, &self.key).map(|_| stream)
+    }
+}
+
+/// Sharing a stream between two local identities would show its sender that both have one owner.
+fn compute_detached_key(identity_id: Option<LocalIdentityId>, stream_id: StreamId) -> Option<[u8; 32]> {
+    let identity_id = identity_id.filter(|_| stream_id != StreamId::LEGACY)?;
+    Some(compute_hash("gullwing/v4/detached-stream", &(identity_id, stream_id)))
+}
+
+/// Returns the conversations in which a complete poll that starts at `time` can report a missing message, each with
+/// the time since when that holds.
+pub(crate) fn list_due_searches(
+    transaction: &mut dyn Transaction,
+    time: Timestamp,
+) -> Result<Vec<(ConversationId, Timestamp)>, StoreError> {
+    let range = ..=(time, ConversationId([u8::MAX; 16]), StreamKey([u8::MAX; 16]));
+    let keys = SEARCH_DEADLINES.list_range(transaction, &(), range, Order::Ascending, usize::MAX)?;
+    Ok(keys.into_iter().map(|(deadline, id, _)| (id, deadline)).collect())
+}
+
+impl ConversationLog {
+    /// Returns the stream `stream_id` of a sender with `generation`, as the most recently used one. The conversation
+    /// belongs to the local identity `identity_id`. The caller flushes the stream's updates and saves the conversation.
+    pub(crate) fn open_received_log(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        identity_id: Option<LocalIdentityId>,
+        stream_id: StreamId,
+        generation: Option<u16>,
+    ) -> Result<&mut ReceivedLog, StoreError> {
+        let mut log = match self.received.iter().position(|log| log.id == stream_id) {
+            Some(index) => self.received.remove(index),
+            None => self.create_received_log(transaction, identity_id, stream_id)?,
+        };
+        log.generation = log.generation.into_iter().chain(generation).min();
+        for log in self.received.drain(..(self.received.len() + 1).saturating_sub(MAX_STREAM_COUNT)) {
+            log.take_stream(transaction, self.id)?;
+            self.has_forgotten_streams = true;
+        }
+        self.received.push(log);
+        Ok(self.received.last_mut().expect("a stream was just added"))
+    }
+
+    fn create_received_log(
+        &self,
+        transaction: &mut dyn Transaction,
+        identity_id: Option<LocalIdentityId>,
+        id: StreamId,
+    ) -> Result<ReceivedLog, StoreError> {
+        let key = StreamKey::new(self.id, id);
+        if let Some(detached_key) = compute_detached_key(identity_id, id)
+            && let Some(stream) = DETACHED_STREAMS.get(transaction, &detached_key)?
+        {
+            DETACHED_STREAMS.delete(transaction, &detached_key)?;
+            RECEIVED_STREAMS.put(transaction, &key, &stream)?;
+        }
+        let rank = self.received.iter().map(|log| log.rank + 1).max().unwrap_or(0);
+        let (generation, vouched_sequence, is_forked, updates, stored_range_count, deadline) = Default::default();
+        Ok(ReceivedLog {
+            id,
+            key,
+            rank,
+            generation,
+            vouched_sequence,
+            is_forked,
+            updates,
+            stored_range_count,
+            deadline,
+        })
+    }
+
+    /// Returns whether an unverified sender may add to the stream `stream_id` without displacing another.
+    pub(crate) fn has_room_for_stream(&self, stream_id: StreamId) -> bool {
+        self.received.len() < MAX_STREAM_COUNT / 2 || self.received.iter().any(|log| log.id == stream_id)
+    }
+
+    /// Records that the store of a sender with `generation` knows its earlier messages up to `end`. If a recovery has
+    /// issued that generation, the later ones of lower generations may be a thief's.
+    pub(crate) fn record_stream_end(&mut self, generation: u16, end: StreamEnd) {
+        let end_log = self.received.iter().find(|log| log.id == end.stream_id);
+        if generation < FIRST_RECOVERY_GENERATION
+            || end_log.map_or(end.sequence > 0, |log| log.generation >= Some(generation))
+        {
+            return;
+        }
+        let end_rank = end_log.map(|log| log.rank);
+        for log in
+            self.received.iter_mut().filter(|log| log.generation < Some(generation) && Some(log.rank) >= end_rank)
+        {
+            log.vouched_sequence.get_or_insert(if log.id == end.stream_id { end.sequence } else { 0 });
+        }
+    }
+
+    /// Returns whether the message `sequence` of `stream_id` follows the end that its sender named after a recovery.
+    pub(crate) fn is_after_stream_end(&self, stream_id: StreamId, sequence: u32) -> bool {
+        match self.received.iter().find(|log| log.id == stream_id) {
+            Some(log) => log.vouched_sequence.is_some_and(|end| sequence > end || end == 0),
+            // A thief can displace its own streams.
+            None => {
+                self.has_forgotten_streams
+                    && self.received.iter().any(|log| log.generation >= Some(FIRST_RECOVERY_GENERATION))
+            }
+        }
+    }
+
+    /// Returns the `acknowledgements` and `has_all_streams` of a header.
+    pub(crate) fn list_acknowledgements(
+        &self,
+        transaction: &mut dyn Transaction,
+    ) -> Result<(Vec<StreamAcknowledgement>, bool), StoreError> {
+        let logs =
+            self.received.iter().rev().map(|log| Ok(log.load_stream(transaction)?.build_acknowledgement(log.id)));
+        Ok((logs.collect::<Result<_, StoreError>>()?, !self.has_forgotten_streams))
+    }
+
+    /// Returns the newly missing messages of each gap, with the id of its stream.
+    pub(crate) fn record_search(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        search: Search,
+    ) -> Result<Vec<(StreamId, GapReport)>, StoreError> {
+        let mut reports = Vec::new();
+        for log in self.received.iter_mut().filter(|log| log.deadline.is_some_and(|time| time <= search.start_time)) {
+            let gaps = log.edit_stream(transaction, self.id, |_, stream| Ok(stream.record_search(search)))?;
+            reports.extend(gaps.into_iter().map(|gap| (log.id, gap)));
+        }
+        Ok(reports)
+    }
+
+    pub(super) fn delete_received_streams(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        identity_id: Option<LocalIdentityId>,
+    ) -> Result<(), StoreError> {
+        for log in std::mem::take(&mut self.received) {
+            let detached_key = compute_detached_key(identity_id, log.id);
+            let stream = log.take_stream(transaction, self.id)?;
+            detached_key.map(|key| DETACHED_STREAMS.put(transaction, &key, &stream)).transpose()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn merge_received_streams(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        source: &mut Self,
+    ) -> Result<(), StoreError> {
+        let id = self.id;
+        for source_log in std::mem::take(&mut source.received) {
+            let log = self.open_received_log(transaction, None, source_log.id, source_log.generation)?;
+            for (message, previous) in PREDECESSORS.list(transaction, &source_log.key)? {
+                log.put_predecessor(transaction, message, previous)?;
+            }
+            let source_stream = source_log.take_stream(transaction, source.id)?;
+            log.edit_stream(transaction, id, |_, stream| {
+                stream.merge_stream(&source_stream);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}

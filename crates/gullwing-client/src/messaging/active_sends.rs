@@ -1,0 +1,77 @@
+//! The coordination of one process's attempts, so that two of its calls do not send one message at once.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use gullwing_delivery::compute_deadline;
+use gullwing_protocol::message::MessageId;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::time::{Instant, timeout_at};
+
+use super::send_report::SendReport;
+
+/// The most attempts at once that no send is waiting for.
+const MAX_BACKGROUND_ATTEMPT_COUNT: usize = 16;
+
+/// The messages that the tasks of this client are sending.
+pub(crate) struct ActiveSends {
+    sends: Mutex<BTreeMap<MessageId, Weak<ActiveSend>>>,
+    pub background_permits: Semaphore,
+    pub interruption: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct ActiveSend {
+    pub attempt_lock: tokio::sync::Mutex<()>,
+    pub saved_report: SetOnce<SendReport>,
+    /// Signals that one of the message's envelopes is saved.
+    pub progress: Notify,
+}
+
+impl ActiveSend {
+    /// Returns at `deadline`, or `idle_timeout` after the last progress if that is later. The messages of one send
+    /// share `group_progress`.
+    pub(crate) async fn wait_for_timeout(
+        &self,
+        mut deadline: Instant,
+        idle_timeout: Duration,
+        group_progress: &Notify,
+    ) {
+        let wait_for_progress = || async {
+            tokio::select! {
+                biased;
+                () = self.progress.notified() => group_progress.notify_waiters(),
+                () = group_progress.notified() => {}
+            }
+        };
+        while timeout_at(deadline, wait_for_progress()).await.is_ok() {
+            deadline = deadline.max(compute_deadline(idle_timeout));
+        }
+    }
+}
+
+impl Default for ActiveSends {
+    fn default() -> Self {
+        Self {
+            sends: Mutex::default(),
+            interruption: Notify::new(),
+            background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
+        }
+    }
+}
+
+impl ActiveSends {
+    pub(crate) fn join_send(&self, id: MessageId) -> Arc<ActiveSend> {
+        let mut sends = self.sends.lock();
+        sends.retain(|_, send| send.strong_count() > 0);
+        let send = sends.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        sends.insert(id, Arc::downgrade(&send));
+        send
+    }
+
+    pub(crate) fn contains(&self, id: MessageId) -> bool {
+        self.sends.lock().get(&id).is_some_and(|send| send.strong_count() > 0)
+    }
+}

@@ -1,0 +1,115 @@
+//! The control messages that carry the local route, which are repeated until the contact writes to it.
+
+use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Epoch;
+
+use super::outbox::{ControlPurpose, find_control_record, get_oldest_retained_epoch, queue_control};
+use super::routes::{Destination, Hold, resolve_destination};
+use crate::conversations::{ConversationLog, RouteSave};
+use crate::model::ids::ConversationId;
+use crate::routing::Router;
+use crate::store::{Index, Order, StoreError, Transaction};
+
+/// The conversations whose announcement may need a repeat once the epoch has expired.
+const REPEAT_CHECKS: Index<(), (Epoch, ConversationId)> = Index::backed_up("announcement_checks");
+
+const ANNOUNCEMENT: ControlPurpose = ControlPurpose { is_report: false, is_announcement: true };
+
+/// Queues an announcement in the conversation `id`, after a random delay if `is_delayed`.
+pub(crate) fn queue_announcement(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+    is_delayed: bool,
+) -> Result<(), StoreError> {
+    let mut log = ConversationLog::load(transaction, id)?;
+    log.repeats_announcement = true;
+    queue_control(router, transaction, &mut log, ANNOUNCEMENT, is_delayed)?;
+    log.save(transaction)
+}
+
+pub(crate) fn has_pending_announcement(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<bool, StoreError> {
+    let log = ConversationLog::load(transaction, id)?;
+    Ok(find_control_record(transaction, &log)?.is_some_and(|record| record.is_announcement()))
+}
+
+pub(crate) fn compute_route_hash(destination: &Destination) -> [u8; 16] {
+    compute_truncated_hash("gullwing/v4/announced-route", &destination.sender_route)
+}
+
+/// Returns the epoch in which the current route was saved for the current peer, unless that has expired.
+fn find_route_epoch(router: &Router, log: &ConversationLog, destination: &Destination) -> Option<Epoch> {
+    let RouteSave { route_hash, peer_version, epoch } = log.route_save?;
+    let is_current = (route_hash, peer_version) == (compute_route_hash(destination), destination.version);
+    (is_current && epoch >= get_oldest_retained_epoch(router)).then_some(epoch)
+}
+
+/// Records a save for `destination` in `epoch`, with the route of `route_hash` if that fitted. Returns the id of the
+/// announcement that must follow if the peer still lacks the route. The caller saves `log`.
+pub(crate) fn record_route_save(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &mut ConversationLog,
+    (destination, route_hash): (&Destination, Option<[u8; 16]>),
+    epoch: Epoch,
+) -> Result<Option<MessageId>, StoreError> {
+    if destination.is_route_acknowledged {
+        return Ok(None);
+    }
+    if let Some(route_hash) = route_hash {
+        log.route_save = Some(RouteSave { route_hash, peer_version: destination.version, epoch });
+    }
+    if find_route_epoch(router, log, destination).is_none() {
+        return queue_control(router, transaction, log, ANNOUNCEMENT, false).map(|()| log.control_id);
+    }
+    schedule_repeat_check(transaction, log, epoch).map(|()| None)
+}
+
+/// Lets the first poll after the expiry of `epoch` decide whether to repeat the announcement of `log`.
+pub(crate) fn schedule_repeat_check(
+    transaction: &mut dyn Transaction,
+    log: &ConversationLog,
+    epoch: Epoch,
+) -> Result<(), StoreError> {
+    if log.repeats_announcement {
+        REPEAT_CHECKS.insert(transaction, &(), &(epoch, log.id))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn list_due_checks(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+) -> Result<Vec<(Epoch, ConversationId)>, StoreError> {
+    let range = ..(get_oldest_retained_epoch(router).max(Epoch(1)), ConversationId([0; 16]));
+    REPEAT_CHECKS.list_range(transaction, &(), range, Order::Ascending, usize::MAX)
+}
+
+/// Repeats each unacknowledged announcement that has expired, or whose recipient has changed its mailbox or device.
+pub(crate) fn repeat_announcements(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for key @ (_, id) in list_due_checks(router, transaction)? {
+        REPEAT_CHECKS.remove(transaction, &(), &key)?;
+        let mut log = ConversationLog::load(transaction, id)?;
+        if !log.repeats_announcement {
+            continue;
+        }
+        match resolve_destination(transaction, id)? {
+            Ok(destination) if destination.is_moved => match find_route_epoch(router, &log, &destination) {
+                Some(epoch) => schedule_repeat_check(transaction, &log, epoch.max(Epoch(1)))?,
+                None => queue_control(router, transaction, &mut log, ANNOUNCEMENT, true)?,
+            },
+            Ok(_) | Err(Hold::Removed | Hold::Blocked | Hold::NoLocalMailbox) => log.repeats_announcement = false,
+            Err(Hold::UnknownRevocation(_)) => queue_control(router, transaction, &mut log, ANNOUNCEMENT, true)?,
+            // The end of these holds is a change of the peer, or needs the user.
+            Err(Hold::Revoked | Hold::NoRoute | Hold::Conflict) => {
+                schedule_repeat_check(transaction, &log, get_oldest_retained_epoch(router).max(Epoch(1)))?;
+            }
+        }
+        log.save(transaction)?;
+    }
+    Ok(())
+}

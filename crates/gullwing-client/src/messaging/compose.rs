@@ -1,0 +1,211 @@
+//! The envelopes of a queued message, and the records of their seal and their save.
+
+use gullwing_protocol::envelope::{SealError, SealInput, has_room_for_route, seal_envelope};
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::token::SpendableToken;
+
+use super::announcements::{compute_route_hash, record_route_save};
+use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
+use super::routes::{Destination, Hold, resolve_destination};
+use crate::conversations::{ConversationLog, Position, Save, SentMessage};
+use crate::model::message::MessageDirection;
+use crate::routing::Router;
+use crate::send::Saved;
+use crate::store::{StoreError, Transaction};
+use crate::{ClientError, history};
+
+/// A queued message with the keys and acknowledgements that its conversation has now.
+pub(crate) struct PreparedMessage {
+    pub id: MessageId,
+    pub record: OutboxRecord,
+    pub destination: Destination,
+    pub parts: Vec<MessagePart>,
+    position: Option<Position>,
+}
+
+/// The result of [`prepare_message`].
+pub(crate) enum Preparation {
+    Ready(Box<PreparedMessage>),
+    Held(Hold),
+    /// It has left the outbox, or is a repeat for a peer that has changed.
+    Obsolete,
+}
+
+/// Returns the queued message `id` with its position, if it may be sealed now. Every seal, every put of a stored seal
+/// and every record of a save passes this check.
+fn resolve_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Result<(OutboxRecord, Option<SentMessage>, Destination), Preparation>, StoreError> {
+    let Some(record) = OutboxRecord::load(transaction, id)? else { return Ok(Err(Preparation::Obsolete)) };
+    let (message, is_repeat) = (SentMessage::load(transaction, id)?, matches!(record.payload, Payload::Repeat { .. }));
+    Ok(match resolve_destination(transaction, record.conversation_id)? {
+        Ok(destination)
+            if is_repeat && !message.iter().any(|message| message.is_repeatable(Some(destination.version))) =>
+        {
+            Err(Preparation::Obsolete)
+        }
+        Ok(destination) => Ok((record, message, destination)),
+        Err(Hold::Removed | Hold::Blocked) => Err(Preparation::Obsolete),
+        Err(Hold::Revoked) if is_repeat => Err(Preparation::Obsolete),
+        // Only the user's own messages wait for another mailbox.
+        Err(Hold::NoLocalMailbox) if !matches!(record.payload, Payload::Content { .. }) => Err(Preparation::Obsolete),
+        Err(hold) => Err(Preparation::Held(hold)),
+    })
+}
+
+/// Returns whether the queued message `id` waits for its recipient or the user.
+pub(crate) fn is_held(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    let result = resolve_message(transaction, id)?;
+    Ok(matches!(result, Err(Preparation::Held(hold)) if !matches!(hold, Hold::UnknownRevocation(_))))
+}
+
+/// Deletes the queued message `id` if it will never be sent.
+pub(crate) fn delete_obsolete_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    match resolve_message(transaction, id)? {
+        Err(Preparation::Obsolete) => withdraw_message(transaction, id).map(drop),
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn prepare_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Preparation, ClientError> {
+    let (record, message, destination) = match resolve_message(transaction, id)? {
+        Ok(resolved) => resolved,
+        Err(preparation) => return Ok(preparation),
+    };
+    let position = message.as_ref().and_then(|message| message.position);
+    let requests_confirmation = match record.payload {
+        Payload::Control { purpose, .. } => purpose.is_report,
+        Payload::Repeat { requests_confirmation: true } => true,
+        _ => message.is_some_and(|message| message.requests_confirmation),
+    };
+    let log = ConversationLog::load(transaction, record.conversation_id)?;
+    let header = ConversationHeader { requests_confirmation, ..build_header(transaction, &log, position)? };
+    let key = (MessageDirection::Outgoing, id);
+    let (kind, sent_at, body) = match history::get_record(transaction, key)?.zip(history::get_body(transaction, key)?) {
+        Some((entry, body)) => (entry.kind, entry.timestamp, body),
+        None => (MessageKind::CONTROL, router.now(), Vec::new()),
+    };
+    let mut parts = split_message(record.seed, kind, sent_at, &body, router.genesis().parameters.coding)?;
+    parts.iter_mut().for_each(|part| part.header = header.clone());
+    Ok(Preparation::Ready(Box::new(PreparedMessage { id, record, destination, parts, position })))
+}
+
+/// Returns the header of the message at `position`, or of a control message.
+fn build_header(
+    transaction: &mut dyn Transaction,
+    log: &ConversationLog,
+    position: Option<Position>,
+) -> Result<ConversationHeader, StoreError> {
+    let (acknowledgements, has_all_streams) = log.list_acknowledgements(transaction)?;
+    let queries = log.list_queries(transaction)?;
+    let mut header = ConversationHeader { queries, acknowledgements, has_all_streams, ..ConversationHeader::default() };
+    if let Some(sent) = log.sent.iter().rfind(|sent| position.is_none_or(|position| position.stream_key == sent.key)) {
+        (header.stream_id, header.saved_ranges) = (sent.stream.id, sent.stream.list_saved_ranges());
+        header.predecessor = sent.stream.predecessor.filter(|_| position.is_none() || !sent.stream.is_acknowledged());
+        if let Some(range) = header.saved_ranges.first().filter(|_| position.is_none()) {
+            header.previous = sent.find_message(transaction, *range.end())?;
+        }
+    }
+    if let Some(Position { stream_id, sequence, previous, .. }) = position {
+        (header.stream_id, header.sequence, header.previous) = (stream_id, sequence, previous);
+    }
+    Ok(header)
+}
+
+impl PreparedMessage {
+    /// Returns the record, if the message is still queued at the same position and may be sealed with the same keys.
+    pub(crate) fn find_record(&self, transaction: &mut dyn Transaction) -> Result<Option<OutboxRecord>, StoreError> {
+        let Ok((record, message, destination)) = resolve_message(transaction, self.id)? else { return Ok(None) };
+        let is_unchanged = message.and_then(|message| message.position) == self.position
+            && destination.version == self.destination.version
+            && destination.sender_route.certificate() == self.destination.sender_route.certificate();
+        Ok(is_unchanged.then_some(record))
+    }
+
+    fn has_room_for_route(&self, router: &Router, part: &MessagePart) -> bool {
+        has_room_for_route(&self.destination.sender_route, part, router.genesis().parameters.coding)
+    }
+
+    /// Returns the fragments of each envelope, with the timestamp `sent_at`.
+    pub(crate) fn seal_envelopes(
+        &self,
+        router: &Router,
+        epoch: Epoch,
+        tokens: &[SpendableToken],
+        sent_at: Timestamp,
+    ) -> Result<Vec<Vec<Fragment>>, SealError> {
+        let (network_id, parameters, mut rng) = (&router.network_id(), &router.genesis().parameters, router.fork_rng());
+        let destination @ Destination { recipient, .. } = &self.destination;
+        let group =
+            compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
+        let advertised_key = destination.key_chain.advertise_key(epoch);
+        let seal_part = |(part, token): (&MessagePart, _)| {
+            let input = SealInput {
+                network_id,
+                coding: parameters.coding,
+                epoch,
+                group,
+                sender: &destination.credentials,
+                sender_route: &destination.sender_route,
+                is_route_included: self.has_room_for_route(router, part),
+                advertised_key,
+                recipient_id: destination.recipient_id,
+                recipient,
+                recipient_key: destination.recipient_key,
+                part: &MessagePart { sent_at, ..part.clone() },
+            };
+            seal_envelope(&input, token, &mut rng)
+        };
+        self.parts.iter().zip(tokens).map(seal_part).collect()
+    }
+
+    /// Records what the result of [`Self::seal_envelopes`] contains, in the transaction that stores it.
+    pub(crate) fn record_seal(&self, router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let Some(record) = OutboxRecord::load(transaction, self.id)? else { return Ok(()) };
+        let has_route = self.parts.iter().any(|part| self.has_room_for_route(router, part));
+        let route_hash = has_route.then(|| compute_route_hash(&self.destination));
+        OutboxRecord { seal: Some(SealRecord { payload: self.record.payload, route_hash }), ..record }.save(transaction)
+    }
+
+    /// Removes the saved message, whose current record is `record`, from the outbox. Returns the id of an announcement
+    /// that must follow it.
+    pub(crate) fn record_save(
+        &self,
+        router: &Router,
+        transaction: &mut dyn Transaction,
+        record: &OutboxRecord,
+        &Saved { epoch, ref relays, .. }: &Saved,
+    ) -> Result<Option<MessageId>, StoreError> {
+        record.delete(transaction)?;
+        let mut log = ConversationLog::load(transaction, record.conversation_id)?;
+        if let Some(message) = SentMessage::load(transaction, self.id)? {
+            let last_save = Some(Save { epoch, relays: relays.clone(), peer_version: Some(self.destination.version) });
+            let awaits_confirmation = message.requests_confirmation && !message.is_confirmed();
+            SentMessage { last_save, awaits_confirmation, ..message }.save(transaction, self.id)?;
+        }
+        if let Some(position) = self.position
+            && let Some(sent) = log.find_sent_log(position.stream_key)
+        {
+            sent.stream.record_save(position.sequence, epoch, matches!(record.payload, Payload::Repeat { .. }));
+        }
+        let mut announcement_id = None;
+        // The header of a control message may have been composed before its last request.
+        if let Payload::Control { purpose, .. } = record.payload
+            && record.seal.is_none_or(|seal| seal.payload != record.payload)
+        {
+            queue_control(router, transaction, &mut log, purpose, record.due_at.is_some())?;
+            announcement_id = log.control_id.filter(|_| record.due_at.is_none());
+        }
+        let route = (&self.destination, record.seal.and_then(|seal| seal.route_hash));
+        let announcement_id = record_route_save(router, transaction, &mut log, route, epoch)?.or(announcement_id);
+        log.save(transaction).map(|()| announcement_id)
+    }
+}

@@ -1,0 +1,201 @@
+//! The effects of a received header on the streams of its conversation.
+
+use gullwing_protocol::message::{ConversationHeader, MessageReference, StreamAcknowledgement, StreamId};
+
+use super::outbox::{
+    ControlPurpose, OutboxRecord, Payload, get_oldest_retained_epoch, queue_control, queue_repeat, start_stream,
+};
+use super::reports::queue_report;
+use super::routes::{get_peer_version, is_accepted};
+use super::sent_messages::build_delivery_event;
+use crate::conversations::{Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage};
+use crate::model::attribution::{AttributedEnvelope, Attribution};
+use crate::model::event::Event;
+use crate::model::ids::ConversationId;
+use crate::model::stream::{Absence, Conclusions, RepeatWindow, StreamUpdate};
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+
+/// For how many epochs after its expiry a message is repeated for a recipient that was offline.
+const MAX_ABSENCE_EPOCH_COUNT: u32 = 30;
+
+/// Applies the header of `received`, and adds the events of sent messages to `events`. Returns whether two copies of
+/// one store have used the numbers of its stream, so that they do not order its messages.
+pub(crate) fn apply_header(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    received: &AttributedEnvelope<'_>,
+    events: &mut Vec<Event>,
+) -> Result<bool, StoreError> {
+    let Some(id) = received.conversation_id else { return Ok(false) };
+    let (mut log, header) = (ConversationLog::load(transaction, id)?, &received.envelope.part.header);
+    let is_verified = matches!(received.attribution, Attribution::Contact | Attribution::Stranger);
+    if !is_verified && !log.has_room_for_stream(header.stream_id) {
+        return Ok(false);
+    }
+    let is_forked = record_own_stream(router, transaction, &mut log, received, is_verified)?;
+    if is_verified {
+        let is_whole = received.is_complete || !received.envelope.part.kind.is_content();
+        if header.requests_confirmation && is_whole && is_accepted(transaction, id)? {
+            queue_control(router, transaction, &mut log, ControlPurpose::default(), true)?;
+        }
+        apply_acknowledgements(router, transaction, &mut log, received, events)?;
+    }
+    log.save(transaction).map(|()| is_forked)
+}
+
+/// Records what the header says about its sender's streams. If it is not `is_verified`, only its message counts.
+fn record_own_stream(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &mut ConversationLog,
+    received: &AttributedEnvelope<'_>,
+    is_verified: bool,
+) -> Result<bool, StoreError> {
+    let (id, part, calendar) = (log.id, &received.envelope.part, &router.genesis().parameters.calendar);
+    let &ConversationHeader { stream_id, sequence, previous, .. } = &part.header;
+    let (identity_id, generation) = (Some(received.identity_id), received.envelope.certificate.generation());
+    let absence =
+        Absence::new(router.now().min(calendar.get_put_cutoff(received.epoch)), calendar.get_expiry(received.epoch));
+    if is_verified {
+        part.header.predecessor.into_iter().for_each(|end| log.record_stream_end(generation, end));
+        for query in part.header.queries.iter().rev() {
+            let stream = log.open_received_log(transaction, identity_id, query.stream_id, None)?;
+            let ranges = [query.first_sequence..=query.last_message.sequence];
+            stream.record_saved_messages(transaction, &ranges, Some(query.last_message), absence)?;
+            stream.answer_query(transaction, id, query.last_message)?;
+        }
+    }
+    let generation = (received.attribution != Attribution::Forgeable).then_some(generation);
+    let stream = log.open_received_log(transaction, identity_id, stream_id, generation)?;
+    let (message, mut is_forked) = (MessageReference { sequence, id: part.seed.derive_id() }, false);
+    let previous = previous.filter(|previous| sequence == 0 || previous.sequence < sequence);
+    if received.attribution == Attribution::Blocked {
+        let saved_sequence = part.header.saved_ranges.iter().map(|range| *range.end()).max();
+        stream.push_update(StreamUpdate::Ignored(sequence.max(saved_sequence.unwrap_or(0))));
+    } else if sequence > 0 && received.is_complete && part.kind.is_content() {
+        is_forked = stream.insert_message(transaction, message, previous)?;
+    }
+    if is_verified {
+        record_legacy_withdrawals(stream, received, previous);
+        stream.record_saved_messages(transaction, &part.header.saved_ranges, previous, absence)?;
+    }
+    stream.flush_updates(transaction, id).map(|()| is_forked)
+}
+
+/// The formats 2 and 3 stated unused numbers as saved, and excluded them by a notice or by skipping them.
+fn record_legacy_withdrawals(
+    stream: &mut ReceivedLog,
+    received: &AttributedEnvelope<'_>,
+    previous: Option<MessageReference>,
+) {
+    let (header, is_content) = (&received.envelope.part.header, received.envelope.part.kind.is_content());
+    if header.stream_id == StreamId::LEGACY && header.sequence > 0 {
+        let sequences = previous.map_or(0, |previous| previous.sequence) + 1..=header.sequence - u32::from(is_content);
+        if !sequences.is_empty() {
+            stream.push_update(StreamUpdate::Withdrawn(sequences));
+        }
+    }
+}
+
+/// Confirms and repeats the sent messages that the header concerns.
+fn apply_acknowledgements(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &mut ConversationLog,
+    received: &AttributedEnvelope<'_>,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let (part, calendar) = (&received.envelope.part, &router.genesis().parameters.calendar);
+    let sealed_after = part.sent_at.min(router.now()).max(calendar.get_put_opening(received.epoch));
+    let (stream_count, mut is_copy) = (log.sent.len(), false);
+    for (index, sent) in log.sent.iter_mut().enumerate() {
+        let (stream_id, key, is_current) = (sent.stream.id, sent.key, index + 1 == stream_count);
+        let omitted_sequence = if part.header.has_all_streams { 0 } else { u32::MAX };
+        let default = StreamAcknowledgement { stream_id, omitted_sequence, ranges: vec![], missing_ranges: vec![] };
+        let acknowledgement =
+            part.header.acknowledgements.iter().find(|other| other.stream_id == stream_id).unwrap_or(&default);
+        let window = RepeatWindow {
+            current_epoch: router.get_current_epoch(),
+            retained_epoch: calendar.get_oldest_retained_epoch(sealed_after),
+            // The store that continued a closed stream may have had confirmations that this one lacks.
+            oldest_epoch: get_oldest_retained_epoch(router) - if is_current { MAX_ABSENCE_EPOCH_COUNT + 1 } else { 0 },
+        };
+        let get_entry = |sequence| SentLog::get_entry(key, transaction, sequence);
+        let conclusions = sent.stream.apply_acknowledgement(acknowledgement, window, get_entry)?;
+        is_copy |= is_current && conclusions.has_foreign_range;
+        record_confirmations(router, transaction, sent, &conclusions, events)?;
+        // The confirmation of a repeat lists the ranges that this header has omitted.
+        queue_repeats(router, transaction, (log.id, sent), &conclusions, acknowledgement.omitted_sequence > 0)?;
+    }
+    if is_copy {
+        start_stream(router, transaction, log)?;
+        if !log.list_queries(transaction)?.is_empty() {
+            queue_report(router, transaction, log)?;
+        }
+    }
+    Ok(())
+}
+
+fn record_confirmations(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    sent: &mut SentLog,
+    conclusions: &Conclusions,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let acknowledged_sequence = conclusions.highest_sequence;
+    for &sequence in &conclusions.confirmed_sequences {
+        let Some((id, message)) = sent.load_message(transaction, sequence)? else { continue };
+        match message.confirmation {
+            Confirmation::Confirmed { .. } => continue,
+            Confirmation::Lost { acknowledged_sequence: later } if acknowledged_sequence < later => {
+                sent.stream.revoke_confirmation(sequence);
+                continue;
+            }
+            _ => {}
+        }
+        let confirmation = Confirmation::Confirmed { acknowledged_sequence };
+        SentMessage { confirmation, awaits_confirmation: false, ..message }.save(transaction, id)?;
+        if let Some(record @ OutboxRecord { payload: Payload::Repeat { .. }, .. }) =
+            OutboxRecord::load(transaction, id)?
+        {
+            record.delete(transaction)?;
+        }
+        events.extend(build_delivery_event(router, transaction, id)?);
+    }
+    for &sequence in &conclusions.lost_sequences {
+        if let Some((id, message)) = sent.load_message(transaction, sequence)?
+            && let Confirmation::Confirmed { acknowledged_sequence: earlier } = message.confirmation
+            && earlier < acknowledged_sequence
+            && message.seed.is_some()
+            && message.position.is_some_and(|position| (position.stream_key, position.sequence) == (sent.key, sequence))
+        {
+            sent.stream.revoke_confirmation(sequence);
+            SentMessage { confirmation: Confirmation::Lost { acknowledged_sequence }, ..message }
+                .save(transaction, id)?;
+            events.extend(build_delivery_event(router, transaction, id)?);
+        }
+    }
+    Ok(())
+}
+
+/// Whoever has taken over a contact could request its past messages, so a repeat goes only to the same device and route.
+fn queue_repeats(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (conversation_id, sent): (ConversationId, &mut SentLog),
+    conclusions: &Conclusions,
+    requests_confirmation: bool,
+) -> Result<(), StoreError> {
+    for &sequence in &conclusions.repeated_sequences {
+        let version = get_peer_version(transaction, conversation_id)?;
+        match sent.load_message(transaction, sequence)? {
+            Some((_, message)) if message.is_repeatable(version) => {
+                queue_repeat(router, transaction, &message, requests_confirmation)?;
+            }
+            _ => sent.stream.forbid_repeat(sequence),
+        }
+    }
+    Ok(())
+}

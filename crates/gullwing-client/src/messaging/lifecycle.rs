@@ -1,0 +1,159 @@
+//! What blocking, removing, replacing or merging a contact, or restoring the store, does to streams and the outbox.
+
+use std::cmp::Reverse;
+
+use gullwing_protocol::time::Epoch;
+
+use super::announcements::schedule_repeat_check;
+use super::outbox::{
+    OutboxRecord, Payload, list_conversation_records, open_stream, queue_control, start_stream, withdraw_message,
+};
+use super::reports::{defer_former_mailbox_events, queue_report};
+use super::routes::get_local_identity;
+use crate::contacts;
+use crate::conversations::{ConversationLog, SentMessage, list_sent_ids};
+use crate::model::ids::ConversationId;
+use crate::routing::Router;
+use crate::send::delete_progress;
+use crate::store::{Index, StoreError, Transaction};
+
+/// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
+const UNCHECKED_IDS: Index<(), ConversationId> = Index::local("unchecked_conversations");
+
+/// The `pending_reason` of their messages.
+pub(crate) const UNCHECKED_REASON: &str = "the identity was restored: check the contact list before anything is sent";
+
+/// Returns the queued messages of `log`, with the user's in the order in which they were written.
+fn list_queued_messages(
+    transaction: &mut dyn Transaction,
+    log: &ConversationLog,
+) -> Result<Vec<(OutboxRecord, Option<SentMessage>)>, StoreError> {
+    let mut messages = Vec::new();
+    for record in list_conversation_records(transaction, log.id)? {
+        let message = SentMessage::load(transaction, record.seed.derive_id())?;
+        messages.push((record, message));
+    }
+    messages.sort_by_key(|(_, message)| {
+        let position = message.as_ref()?.position?;
+        Some((Reverse(log.sent.iter().rev().position(|sent| sent.key == position.stream_key)), position.sequence))
+    });
+    Ok(messages)
+}
+
+/// Empties the outbox of the conversation `id`. The user's messages fail.
+pub(crate) fn withdraw_conversation_messages(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    let log = ConversationLog::load(transaction, id)?;
+    let mut messages = list_queued_messages(transaction, &log)?.into_iter().rev();
+    messages.try_for_each(|(record, _)| withdraw_message(transaction, record.seed.derive_id()).map(drop))
+}
+
+/// Deletes the streams and the outbox of the conversation `id`, whose contact must still exist.
+pub(crate) fn delete_conversation(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    withdraw_conversation_messages(transaction, id)?;
+    UNCHECKED_IDS.remove(transaction, &(), &id)?;
+    let identity_id = get_local_identity(transaction, id)?;
+    ConversationLog::load(transaction, id)?.delete(transaction, identity_id)
+}
+
+/// Records that the peer of the conversation `id` has another device or mailbox.
+pub(crate) fn record_peer_change(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    let log = ConversationLog::load(transaction, id)?;
+    schedule_repeat_check(transaction, &log, Epoch(0))?;
+    match log.sent.iter().any(|sent| sent.stream.list_repeatable_messages().next().is_some()) {
+        true => defer_former_mailbox_events(transaction, id),
+        false => Ok(()),
+    }
+}
+
+/// Gives the conversation `id` to another peer, who gets the user's pending messages and learns of no earlier one.
+pub(crate) fn restart_conversation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    let old_log = ConversationLog::load(transaction, id)?;
+    let (messages, identity_id) = (list_queued_messages(transaction, &old_log)?, get_local_identity(transaction, id)?);
+    old_log.delete(transaction, identity_id)?;
+    let mut log = ConversationLog::load(transaction, id)?;
+    open_stream(router, transaction, &mut log)?;
+    for (record, message) in messages {
+        let Some(message) = message.filter(|_| matches!(record.payload, Payload::Content { .. })) else {
+            record.delete(transaction)?;
+            continue;
+        };
+        let message_id = record.seed.derive_id();
+        let position = Some(log.append_message(transaction, message_id)?);
+        SentMessage { position, ..message }.save(transaction, message_id)?;
+        delete_progress(transaction, message_id)?;
+        OutboxRecord { seal: None, ..record }.save(transaction)?;
+    }
+    log.save(transaction)
+}
+
+/// Moves the streams and messages of the conversation `source_id` to `target_id`, which has the same two identities.
+pub(crate) fn merge_conversations(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    source_id: ConversationId,
+    target_id: ConversationId,
+) -> Result<(), StoreError> {
+    let mut log = ConversationLog::load(transaction, target_id)?;
+    let source_log = ConversationLog::load(transaction, source_id)?;
+    log.repeats_announcement |= source_log.repeats_announcement;
+    log.merge_log(transaction, source_log)?;
+    for id in list_sent_ids(transaction, source_id)? {
+        if let Some(message) = SentMessage::load(transaction, id)? {
+            SentMessage { conversation_id: target_id, ..message }.save(transaction, id)?;
+        }
+    }
+    for record in list_conversation_records(transaction, source_id)? {
+        record.delete(transaction)?;
+        match record.payload {
+            Payload::Control { purpose, .. } => queue_control(router, transaction, &mut log, purpose, true)?,
+            _ => OutboxRecord { conversation_id: target_id, ..record }.save(transaction)?,
+        }
+    }
+    UNCHECKED_IDS.remove(transaction, &(), &source_id)?;
+    log.save(transaction)
+}
+
+/// Closes every stream of a restored or recovered store, whose other copy may have used the next numbers. No poll or
+/// follower sends anything until [`confirm_contact_list`].
+pub(crate) fn start_new_streams(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for conversation in contacts::list_contacts(transaction)?.iter().flat_map(|contact| &contact.conversations) {
+        let mut log = ConversationLog::load(transaction, conversation.id)?;
+        // The first stream of a conversation is named too, so that a recovery disowns all of a thief's messages.
+        open_stream(router, transaction, &mut log)?;
+        start_stream(router, transaction, &mut log)?;
+        log.save(transaction)?;
+        UNCHECKED_IDS.insert(transaction, &(), &conversation.id)?;
+    }
+    OutboxRecord::list(transaction)?.into_iter().try_for_each(|(id, _)| delete_progress(transaction, id))
+}
+
+pub(crate) fn is_unchecked(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+    UNCHECKED_IDS.contains(transaction, &(), &id)
+}
+
+pub(crate) fn has_unchecked_contacts(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(UNCHECKED_IDS.get_first(transaction, &())?.is_some())
+}
+
+/// Records that the user has written in the conversation `id`, and so has checked its contact.
+pub(crate) fn confirm_conversation(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    UNCHECKED_IDS.remove(transaction, &(), &id).map(drop)
+}
+
+/// Records that the user has checked the contacts, and asks them about the messages that the backup has as unconfirmed.
+pub(crate) fn confirm_contact_list(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for id in UNCHECKED_IDS.delete_partition(transaction, &())? {
+        let mut log = ConversationLog::load(transaction, id)?;
+        if !log.list_queries(transaction)?.is_empty() && queue_report(router, transaction, &mut log)? {
+            log.save(transaction)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,221 @@
+//! The durable queue of messages that are not saved yet.
+//!
+//! It has the user's messages, automatic repeats of them, and at most one control message per conversation. Whether
+//! one may be sealed is decided only by [`super::routes::resolve_destination`].
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_delivery::receive::get_max_delay;
+use gullwing_protocol::message::{MessageId, MessageSeed, StreamId};
+use gullwing_protocol::time::{Epoch, Timestamp};
+use rand::RngExt as _;
+
+use crate::conversations::{ConversationLog, SentMessage};
+use crate::model::ids::ConversationId;
+use crate::routing::Router;
+use crate::send::delete_progress;
+use crate::store::{Index, StoreError, Table, Transaction};
+
+const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
+const IDS_BY_CONVERSATION: Index<ConversationId, MessageId> = Index::backed_up("outbox_by_conversation");
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutboxRecord {
+    pub seed: MessageSeed,
+    pub conversation_id: ConversationId,
+    pub payload: Payload,
+    /// Present if the client sends it by itself, which it does not before this time.
+    pub due_at: Option<Timestamp>,
+    /// Present once it has been sealed.
+    pub seal: Option<SealRecord>,
+    /// Why its last attempt failed, if it cannot be saved without the user's action.
+    pub pending_reason: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Payload {
+    /// The entry of the history with the same id. `written_at` is present until its timestamp is final.
+    Content { written_at: Option<ClockReadings> },
+    /// That entry, for a recipient that lacks it.
+    Repeat { requests_confirmation: bool },
+    /// Only the route and a header, for all the `request_count` requests so far.
+    Control { purpose: ControlPurpose, request_count: u32 },
+}
+
+/// What a control message does besides acknowledging messages. The default is a confirmation.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ControlPurpose {
+    /// It requests the recipient's acknowledgements in return.
+    pub is_report: bool,
+    pub is_announcement: bool,
+}
+
+/// What the stored seal of a message contains. Later attempts of its epoch reuse that seal.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SealRecord {
+    pub payload: Payload,
+    /// Absent if the route did not fit.
+    pub route_hash: Option<[u8; 16]>,
+}
+
+/// The times at which a message was written, which do not depend on the correction of the device's clock.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClockReadings {
+    pub device_time: Timestamp,
+    pub certified_time: Timestamp,
+}
+
+impl OutboxRecord {
+    pub(crate) fn new(seed: MessageSeed, conversation_id: ConversationId, payload: Payload) -> Self {
+        Self { seed, conversation_id, payload, due_at: None, seal: None, pending_reason: None }
+    }
+
+    pub(crate) fn load(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Self>, StoreError> {
+        OUTBOX.get(transaction, &id)
+    }
+
+    /// Returns all records, oldest first.
+    pub(crate) fn list(transaction: &mut dyn Transaction) -> Result<Vec<(MessageId, Self)>, StoreError> {
+        OUTBOX.list(transaction)
+    }
+
+    pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let id = self.seed.derive_id();
+        IDS_BY_CONVERSATION.insert(transaction, &self.conversation_id, &id)?;
+        OUTBOX.put(transaction, &id, self)
+    }
+
+    /// Deletes this record and its stored seal.
+    pub(crate) fn delete(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let id = self.seed.derive_id();
+        delete_progress(transaction, id)?;
+        IDS_BY_CONVERSATION.remove(transaction, &self.conversation_id, &id)?;
+        OUTBOX.delete(transaction, &id).map(drop)
+    }
+
+    pub(crate) fn is_announcement(&self) -> bool {
+        matches!(self.payload, Payload::Control { purpose, .. } if purpose.is_announcement)
+    }
+
+    /// Returns the time until it is due. A longer one than can be sampled is from a clock that was ahead.
+    pub(crate) fn get_delay(&self, router: &Router) -> Duration {
+        let delay = self.due_at.map(|time| time.saturating_duration_since(router.now()));
+        delay.filter(|delay| *delay <= get_max_delay(router)).unwrap_or_default()
+    }
+}
+
+/// Returns the records of the conversation `id`, in no particular order.
+pub(crate) fn list_conversation_records(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Vec<OutboxRecord>, StoreError> {
+    let ids = IDS_BY_CONVERSATION.list(transaction, &id)?;
+    ids.into_iter().filter_map(|id| OutboxRecord::load(transaction, id).transpose()).collect()
+}
+
+pub(crate) fn has_pending_messages(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+    Ok(IDS_BY_CONVERSATION.get_first(transaction, &id)?.is_some())
+}
+
+/// Returns the oldest epoch that the relays retain, by the corrected clock.
+pub(crate) fn get_oldest_retained_epoch(router: &Router) -> Epoch {
+    router.genesis().parameters.calendar.get_oldest_retained_epoch(router.now())
+}
+
+/// Returns a random delay, below `limit`, for a reaction to a delivery. Without one their timing would relate the two.
+pub(crate) fn sample_reaction_delay(router: &Router, limit: Duration) -> Duration {
+    get_max_delay(router).min(limit).mul_f64(router.fork_rng().random_range(0.1..1.0))
+}
+
+fn sample_due_time(router: &Router) -> Timestamp {
+    router.now() + sample_reaction_delay(router, Duration::MAX)
+}
+
+/// Closes the current stream of `log`, if it has one, and starts another.
+pub(crate) fn start_stream(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &mut ConversationLog,
+) -> Result<(), StoreError> {
+    log.start_stream(transaction, StreamId(router.fork_rng().random()))
+}
+
+/// Gives `log` a current stream. Only migrated messages are numbered in [`StreamId::LEGACY`].
+pub(crate) fn open_stream(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &mut ConversationLog,
+) -> Result<(), StoreError> {
+    match log.sent.last().is_some_and(|sent| sent.stream.id != StreamId::LEGACY) {
+        true => Ok(()),
+        false => start_stream(router, transaction, log),
+    }
+}
+
+pub(crate) fn find_control_record(
+    transaction: &mut dyn Transaction,
+    log: &ConversationLog,
+) -> Result<Option<OutboxRecord>, StoreError> {
+    log.control_id.map_or(Ok(None), |id| OutboxRecord::load(transaction, id))
+}
+
+/// Requests a control message, whose header will be composed after this call. A queued one serves the request too, and
+/// is not postponed by it. The caller saves `log`.
+pub(crate) fn queue_control(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &mut ConversationLog,
+    mut purpose: ControlPurpose,
+    is_delayed: bool,
+) -> Result<(), StoreError> {
+    open_stream(router, transaction, log)?;
+    let mut record = find_control_record(transaction, log)?.unwrap_or_else(|| OutboxRecord {
+        due_at: Some(sample_due_time(router)),
+        ..OutboxRecord::new(
+            MessageSeed(router.fork_rng().random()),
+            log.id,
+            Payload::Control { purpose, request_count: 0 },
+        )
+    });
+    if let Payload::Control { purpose: queued_purpose, request_count } = record.payload {
+        purpose.is_report |= queued_purpose.is_report;
+        purpose.is_announcement |= queued_purpose.is_announcement;
+        record.payload = Payload::Control { purpose, request_count: request_count.wrapping_add(1) };
+    }
+    record.due_at.take_if(|_| !is_delayed);
+    log.control_id = Some(record.seed.derive_id());
+    record.save(transaction)
+}
+
+/// Queues the saved `message` again, after a random delay, unless it is queued.
+pub(crate) fn queue_repeat(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: &SentMessage,
+    requests_confirmation: bool,
+) -> Result<(), StoreError> {
+    match message.seed {
+        Some(seed) if OutboxRecord::load(transaction, seed.derive_id())?.is_none() => {
+            let record = OutboxRecord::new(seed, message.conversation_id, Payload::Repeat { requests_confirmation });
+            OutboxRecord { due_at: Some(sample_due_time(router)), ..record }.save(transaction)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Stops sending the message `id`, and returns whether it was in the outbox. If it was never saved, it has failed.
+pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    let Some(record) = OutboxRecord::load(transaction, id)? else { return Ok(false) };
+    if let Some(mut message) = SentMessage::load(transaction, id)?
+        && let Some(position) = message.position.take_if(|_| message.last_save.is_none())
+    {
+        message.save(transaction, id)?;
+        if record.seal.is_none() && !message.is_confirmed() {
+            let mut log = ConversationLog::load(transaction, message.conversation_id)?;
+            log.remove_message(transaction, position)?;
+            log.save(transaction)?;
+        }
+    }
+    record.delete(transaction).map(|()| true)
+}

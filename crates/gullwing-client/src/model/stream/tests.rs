@@ -1,0 +1,1 @@
+//! Properties of both ends of a stream.

@@ -1,0 +1,183 @@
+//! One attempt to save a message of the outbox.
+//!
+//! Nothing is sealed or put until the revocation log is confirmed and `resolve_destination` has then allowed it. The
+//! connection of a send confirms the log, so that costs no round trip of its own.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::token::SpendableToken;
+use itertools::Itertools as _;
+
+use super::future_epochs::{record_save_epoch, verify_epoch_opening};
+use super::reports::log_events;
+use crate::conversations::SentMessage;
+use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
+use crate::messaging::lifecycle::is_unchecked;
+use crate::messaging::moves::complete_retirements;
+use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
+use crate::messaging::routes::{Hold, resolve_destination};
+use crate::messaging::sent_messages::read_saved_report;
+use crate::send::{OutgoingMessage, Saved, SendError};
+use crate::store::{StoreError, Transaction};
+use crate::tokens::TokenError;
+use crate::{Client, ClientError, Event, SendReport, SendStatus, contacts, history};
+
+/// A smaller correction of a timestamp is the time between two readings of one clock.
+const MIN_TIMESTAMP_CORRECTION: Duration = Duration::from_secs(1);
+
+pub(super) enum AttemptOutcome {
+    /// The message is saved. The announcement with `announcement_id` carries the route that did not fit.
+    Saved { report: SendReport, announcement_id: Option<MessageId> },
+    /// Nothing may be sealed, so the network was not used.
+    Held(Hold),
+}
+
+/// Connects to the guards that the messages which are due now would use. Sends nothing.
+pub(super) async fn connect_outbox_guards(client: &Client) -> Result<(), StoreError> {
+    let halves = client.store().read(|transaction| {
+        let mut halves = Vec::new();
+        for (_, record) in OutboxRecord::list(transaction)?.into_iter().filter(|(_, record)| record.due_at.is_none()) {
+            if !is_unchecked(transaction, record.conversation_id)? {
+                halves.extend(resolve_destination(transaction, record.conversation_id)?.map(|end| end.guard_half));
+            }
+        }
+        Ok::<_, StoreError>(halves)
+    })?;
+    join_all(halves.into_iter().unique_by(|half| half.0).map(|half| client.router().connect_for_send(half, false)))
+        .await;
+    Ok(())
+}
+
+/// Makes one attempt, and removes the message `id` from the outbox if it is saved.
+pub(super) async fn attempt_message(
+    client: &Client,
+    id: MessageId,
+    record_progress: &(dyn Fn() + Sync),
+) -> Result<AttemptOutcome, ClientError> {
+    let router = client.router();
+    loop {
+        let message = match client.store().read(|transaction| prepare_message(router, transaction, id))? {
+            Preparation::Ready(message) => message,
+            Preparation::Held(Hold::UnknownRevocation(revocation_id)) => {
+                Box::pin(router.look_up_revocation(revocation_id, Direction::Send)).await.map_err(SendError::from)?;
+                continue;
+            }
+            Preparation::Held(hold) => return Ok(AttemptOutcome::Held(hold)),
+            Preparation::Obsolete => {
+                let report = client.store().write(|transaction| read_final_result(transaction, id))??;
+                return Ok(AttemptOutcome::Saved { report, announcement_id: None });
+            }
+        };
+        let written_at = match message.record.payload {
+            Payload::Content { written_at } => written_at,
+            Payload::Repeat { .. } => None,
+            Payload::Control { .. } => Some(read_clocks(client)),
+        };
+        let get_timestamp = || correct_timestamp(client, message.parts[0].sent_at, written_at);
+        let saved = match Box::pin(put_message(client, &message, &get_timestamp, record_progress)).await {
+            Err(SendError::NotQueued) => continue,
+            result => result?,
+        };
+        Box::pin(verify_epoch_opening(client, saved.epoch)).await?;
+        let report = SendReport::new(id, SendStatus::Saved, Some(saved.clone()));
+        let result = client.store().write(|transaction| {
+            let Some(record) = message.find_record(transaction)? else { return Ok(None) };
+            let announcement_id = message.record_save(router, transaction, &record, &saved)?;
+            record_save_epoch(client, transaction, saved.epoch)?;
+            if record.is_announcement() {
+                complete_retirements(router, transaction)?;
+            } else if message.parts[0].kind.is_content() && get_timestamp() != message.parts[0].sent_at {
+                history::set_timestamp(transaction, id, get_timestamp())?;
+            }
+            let events = log_events(client, transaction, vec![Event::Saved(report.clone())])?;
+            Ok::<_, StoreError>(Some((announcement_id, events)))
+        })?;
+        if let Some((announcement_id, events)) = result {
+            // An event handler that suspends the client must end the refill too.
+            client.start_token_refill();
+            client.emit_events(events);
+            return Ok(AttemptOutcome::Saved { report, announcement_id });
+        }
+    }
+}
+
+/// Returns the result of the message `id`, which is obsolete, or which another call has saved or withdrawn.
+fn read_final_result(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Result<SendReport, ClientError>, StoreError> {
+    delete_obsolete_message(transaction, id)?;
+    let conversation_id = SentMessage::load(transaction, id)?.map(|message| message.conversation_id);
+    Ok(match conversation_id.map_or(Ok(None), |id| contacts::find_by_conversation(transaction, id))? {
+        Some(contact) if contact.is_blocked => Err(ClientError::BlockedContact(contact.name)),
+        _ => read_saved_report(transaction, id)?.ok_or(ClientError::UnknownMessage(id)),
+    })
+}
+
+/// Pays with the identity's own tokens, or else with exactly as many as needed from the voucher in the link.
+async fn put_message(
+    client: &Client,
+    message: &PreparedMessage,
+    get_timestamp: &(dyn Fn() -> Timestamp + Sync),
+    record_progress: &(dyn Fn() + Sync),
+) -> Result<Saved, SendError> {
+    let (router, destination) = (client.router(), &message.destination);
+    // It runs once a guard link is open, when the clock has been corrected.
+    let seal = |epoch, tokens: &[SpendableToken]| message.seal_envelopes(router, epoch, tokens, get_timestamp());
+    let commit_seal = |transaction: &mut dyn Transaction| match router.is_revocation_log_confirmed() {
+        true => message.record_seal(router, transaction).map(|()| true),
+        false => Ok(false),
+    };
+    let outgoing = OutgoingMessage {
+        id: message.id,
+        envelope_count: message.parts.len(),
+        recipient: &destination.recipient,
+        is_queued: &|transaction| Ok(message.find_record(transaction)?.is_some()),
+        guard_half: destination.guard_half,
+        seal: &seal,
+        commit_seal: &commit_seal,
+        record_progress,
+    };
+    let sender = client.sender().with_link_voucher(destination.voucher);
+    loop {
+        // The sender connects before a new seal, but would put a stored one at once.
+        if !router.is_revocation_log_confirmed() && sender.has_seal(&outgoing)? {
+            router.connect_for_send(destination.guard_half, false).await?;
+        }
+        let mut error = match sender.send(&outgoing).await {
+            Err(SendError::Token(error)) => error,
+            result => return result,
+        };
+        if let Some(voucher) = &destination.voucher
+            && !matches!(&error, TokenError::Routing(error) if error.is_guard_failure())
+            && !sender.has_seal(&outgoing)?
+        {
+            match client.wallet().redeem_link_voucher(voucher, outgoing.envelope_count).await {
+                Ok(()) => continue,
+                Err(link_error) if !error.is_retriable() => error = link_error,
+                Err(_) => {}
+            }
+        }
+        // Another process may have spent the last tokens on this message.
+        if !sender.has_seal(&outgoing)? {
+            return Err(error.into());
+        }
+    }
+}
+
+pub(crate) fn read_clocks(client: &Client) -> ClockReadings {
+    ClockReadings { device_time: client.clock().now(), certified_time: client.router().get_directory().timestamp() }
+}
+
+/// Returns the time at which a message was written by the corrected clock, which `timestamp` may have lacked.
+fn correct_timestamp(client: &Client, timestamp: Timestamp, written_at: Option<ClockReadings>) -> Timestamp {
+    let Some(ClockReadings { device_time, certified_time }) = written_at else { return timestamp };
+    let age = client.clock().now().saturating_duration_since(device_time);
+    let corrected_time = (client.router().now() - age).max(certified_time);
+    let correction = Duration::from_millis(corrected_time.0.abs_diff(timestamp.0));
+    if correction < MIN_TIMESTAMP_CORRECTION { timestamp } else { corrected_time }
+}

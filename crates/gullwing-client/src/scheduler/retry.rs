@@ -1,0 +1,202 @@
+//! When the messages of the outbox are attempted. Sends, polls and followers share one loop.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt as _;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use gullwing_delivery::compute_deadline;
+use gullwing_protocol::message::MessageId;
+use gullwing_runtime::backoff::Backoff;
+use rand::RngExt as _;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::attempt::{AttemptOutcome, attempt_message};
+use crate::messaging::active_sends::ActiveSend;
+use crate::messaging::lifecycle::is_unchecked;
+use crate::messaging::outbox::OutboxRecord;
+use crate::messaging::sent_messages::read_saved_report;
+use crate::send::read_progress;
+use crate::store::StoreError;
+use crate::{Client, ClientError, ErrorKind, SendReport, SendStatus};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// How often a follower lists the outbox, and how long it leaves a new message to the process that queued it.
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Which failures end the attempts for a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RetryPolicy {
+    /// Those that need the user's action.
+    Send,
+    /// All.
+    Poll,
+    /// None.
+    Follow,
+}
+
+/// Returns whether an attempt failed because its message has left the outbox.
+fn is_withdrawal(error: &ClientError) -> bool {
+    matches!(error, ClientError::UnknownMessage(_) | ClientError::BlockedContact(_))
+}
+
+/// Returns the messages that a poll or a follower may send.
+pub(super) fn list_released_records(client: &Client) -> Result<Vec<(MessageId, OutboxRecord)>, StoreError> {
+    client.store().read(|transaction| {
+        let mut records = Vec::new();
+        for (id, record) in OutboxRecord::list(transaction)? {
+            if !is_unchecked(transaction, record.conversation_id)? {
+                records.push((id, record));
+            }
+        }
+        Ok(records)
+    })
+}
+
+/// Makes one attempt for each of `messages`, after its delay, and returns the state of those that are not withdrawn.
+pub(crate) async fn attempt_messages(
+    client: &Client,
+    messages: impl IntoIterator<Item = (MessageId, Duration)>,
+    deadline: Instant,
+) -> Result<Vec<SendReport>, StoreError> {
+    let attempts = Vec::from_iter(messages).into_iter().map(|(id, delay)| async move {
+        match run_attempts(client, id, RetryPolicy::Poll, delay, deadline, &Notify::new()).await {
+            Err(error) if is_withdrawal(&error) => Ok(None),
+            result => result.or_else(|error| build_pending_report(client, id, Some(error.to_string()))).map(Some),
+        }
+    });
+    Ok(try_join_all(attempts).await?.into_iter().flatten().collect())
+}
+
+/// Retries each pending message on its own backoff, so that one that keeps failing does not delay the others.
+pub(super) async fn run_outbox_task(client: &Client) -> Result<Infallible, StoreError> {
+    let (mut retries, mut scan_time) = (FuturesUnordered::new(), Instant::now());
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = retries.next() => continue,
+            () = sleep_until(scan_time) => {}
+        }
+        for (id, record) in list_released_records(client)? {
+            if !client.active_sends().contains(id) {
+                let (delay, deadline) =
+                    (record.get_delay(client.router()).max(SCAN_INTERVAL), compute_deadline(Duration::MAX));
+                retries.push(async move {
+                    run_attempts(client, id, RetryPolicy::Follow, delay, deadline, &Notify::new()).await
+                });
+            }
+        }
+        scan_time = Instant::now() + SCAN_INTERVAL.mul_f64(client.router().fork_rng().random_range(1.0..1.25));
+    }
+}
+
+/// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes. For
+/// [`RetryPolicy::Send`], each saved envelope of the calls that share `group_progress` restarts the time until `deadline`.
+pub(crate) async fn run_attempts(
+    client: &Client,
+    id: MessageId,
+    policy: RetryPolicy,
+    mut delay: Duration,
+    deadline: Instant,
+    group_progress: &Notify,
+) -> Result<SendReport, ClientError> {
+    let (send, mut last_error) = (client.active_sends().join_send(id), None);
+    let min_delay = if policy == RetryPolicy::Follow { SCAN_INTERVAL } else { MIN_RETRY_DELAY };
+    let mut backoff = Backoff::new(min_delay, MAX_RETRY_DELAY);
+    let idle_timeout = if policy == RetryPolicy::Send { deadline - Instant::now() } else { Duration::ZERO };
+    let attempts = async {
+        loop {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            match (run_exclusive_attempt(client, id, &send, policy).await, policy) {
+                (Err(ClientError::Send(error)), RetryPolicy::Send) if error.is_retriable() => {
+                    last_error = Some(ClientError::from(error).to_string());
+                }
+                (Err(error), RetryPolicy::Follow) if !is_withdrawal(&error) => {}
+                (result, _) => return result.inspect(|_| group_progress.notify_waiters()),
+            }
+            delay = backoff.next_delay(&mut client.router().fork_rng());
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        report = send.saved_report.wait() => return Ok(report.clone()),
+        () = client.active_sends().interruption.notified() => None,
+        result = attempts => Some(result),
+        () = send.wait_for_timeout(deadline, idle_timeout, group_progress) => None,
+    };
+    result.unwrap_or_else(|| Ok(build_pending_report(client, id, last_error)?))
+}
+
+async fn run_exclusive_attempt(
+    client: &Client,
+    id: MessageId,
+    send: &ActiveSend,
+    policy: RetryPolicy,
+) -> Result<SendReport, ClientError> {
+    let _permit = match policy {
+        RetryPolicy::Send => None,
+        _ => client.active_sends().background_permits.acquire().await.ok(),
+    };
+    let _attempt_guard = match send.attempt_lock.try_lock() {
+        Ok(guard) => guard,
+        Err(_) if policy == RetryPolicy::Poll => return Ok(build_pending_report(client, id, None)?),
+        Err(_) => send.attempt_lock.lock().await,
+    };
+    let result = Box::pin(attempt_message(client, id, &|| send.progress.notify_waiters())).await;
+    if let Err(error) = &result
+        && policy != RetryPolicy::Send
+    {
+        record_failure(client, id, error, policy)?;
+    }
+    match result? {
+        AttemptOutcome::Held(hold) => Ok(build_pending_report(client, id, Some(hold.to_string()))?),
+        AttemptOutcome::Saved { report, announcement_id } => {
+            // Without the route the recipient cannot reply. A failed announcement stays in the outbox.
+            if let Some(id) = announcement_id {
+                let announcement = client.active_sends().join_send(id);
+                Box::pin(run_exclusive_attempt(client, id, &announcement, RetryPolicy::Send)).await.ok();
+            }
+            send.saved_report.set(report.clone()).ok();
+            Ok(report)
+        }
+    }
+}
+
+/// Tells the user of an `error` that no retry ends, because no send is waiting to return it.
+fn record_failure(client: &Client, id: MessageId, error: &ClientError, policy: RetryPolicy) -> Result<(), StoreError> {
+    let needs_user = !is_withdrawal(error) && !matches!(error.kind(), ErrorKind::Network | ErrorKind::Storage);
+    let pending_reason = needs_user.then(|| error.to_string());
+    let record = client.store().read(|transaction| OutboxRecord::load(transaction, id))?;
+    let is_new = record.is_some_and(|record| record.pending_reason != pending_reason);
+    if needs_user && (is_new || policy == RetryPolicy::Poll) {
+        tracing::warn!("message {id} stays pending: {error}");
+    }
+    if !is_new {
+        return Ok(());
+    }
+    client.store().write(|transaction| match OutboxRecord::load(transaction, id)? {
+        Some(record) => OutboxRecord { pending_reason, ..record }.save(transaction),
+        None => Ok(()),
+    })
+}
+
+/// Returns the report of a message that this call has not saved. Another process may have.
+pub(crate) fn build_pending_report(
+    client: &Client,
+    id: MessageId,
+    pending_reason: Option<String>,
+) -> Result<SendReport, StoreError> {
+    client.store().read(|transaction| match read_saved_report(transaction, id)? {
+        Some(report) => Ok(report),
+        None => Ok(SendReport {
+            pending_reason,
+            ..SendReport::new(id, SendStatus::Pending, read_progress(transaction, id)?)
+        }),
+    })
+}
