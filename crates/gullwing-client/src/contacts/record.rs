@@ -189,9 +189,12 @@ impl ContactRecord {
     }
 
     /// Returns the index of the conversation of new messages. It is the one last written to, so that a reply reveals no
-    /// other identity.
+    /// other identity. After a recovery it is one that has the new route, because a thief may have written last.
     pub(crate) fn get_reply_index(&self) -> usize {
-        let get_rank = |index: &usize| (self.conversations[*index].last_written_at, self.conversations[*index].identity_id);
+        let get_rank = |index: &usize| {
+            let Conversation { peer, last_written_at, identity_id, .. } = &self.conversations[*index];
+            (peer.last_route() == peer.get_current_route(), last_written_at, identity_id)
+        };
         (0..self.conversations.len()).max_by_key(get_rank).expect("a contact has a conversation")
     }
 
@@ -201,7 +204,8 @@ impl ContactRecord {
 
     /// Makes the conversation with `index` that of new messages, until the contact writes in another.
     pub(crate) fn select_reply_conversation(&mut self, index: usize) {
-        self.conversations[index].last_written_at = Timestamp(self.get_reply_conversation().last_written_at.0 + 1);
+        let last_time = self.conversations.iter().map(|conversation| conversation.last_written_at.0).max();
+        self.conversations[index].last_written_at = Timestamp(last_time.unwrap_or(0) + 1);
     }
 
     pub(crate) fn find_conversation_index(&self, id: ConversationId) -> Option<usize> {
