@@ -15,13 +15,15 @@ pub enum Rules {
     V1,
     /// The rules of release 0.2.0.
     V2,
-    /// The rules in `docs/credit.md` and `docs/directory.md`.
+    /// The rules of the last release without a revocation log.
     V3,
+    /// The rules in `docs/credit.md`, `docs/directory.md` and `docs/revocations.md`.
+    V4,
 }
 
 impl Rules {
     /// The version that new blocks name.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 
     /// Returns whether `action` exists in this version.
     pub(crate) fn supports_action(self, action: &Action) -> bool {

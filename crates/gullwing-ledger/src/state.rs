@@ -150,7 +150,7 @@ impl State {
             for settlement in settlements {
                 let bucket_bit_count = match self.rules {
                     Rules::V1 => compute_bucket_bit_count(epoch_escrow, parameters.audit_budget),
-                    Rules::V2 | Rules::V3 => {
+                    Rules::V2 | Rules::V3 | Rules::V4 => {
                         compute_key_bit_count(settlement.escrow, epoch_escrow, parameters.audit_budget)
                     }
                 };
