@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt as _;
 use futures::stream::BoxStream;
+use futures::{FutureExt as _, StreamExt as _};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use rustls::server::Acceptor;
@@ -25,7 +25,7 @@ use self::config::ServerConfigs;
 use self::framing::{build_link, encode_length};
 use self::handshakes::{MAX_CONCURRENT_HANDSHAKES, run_handshakes};
 use self::last_flight::LastFlightBuffer;
-use self::version::{MismatchLog, is_mismatch_alert};
+use self::version::{MismatchLog, is_mismatch};
 use crate::datagram::client_handshake::{connect_to_guard, resume_session};
 use crate::datagram::noise::RelayIdentity;
 use crate::datagram::{DatagramEndpoint, Ticket};
@@ -91,13 +91,20 @@ impl TlsNetwork {
         // A client reports the error to its user, and logs no guard's address.
         let mismatch_log = identity.is_some().then(|| (Arc::clone(&self.mismatch_log), address.to_owned()));
         let decode_error = move |error| match mismatch_log {
-            _ if !is_mismatch_alert(&error) => refusal::decode_alert(error),
+            _ if !is_mismatch(&error) => refusal::decode_alert(error),
             Some((log, address)) => log.report_mismatch(&address, protocol),
             None => VersionMismatch(protocol).into(),
         };
         Box::pin(async move {
-            let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol.name()));
-            let mut stream = connector.connect(config::SERVER_NAME.into(), stream).await.map_err(decode_error)?;
+            let connector = TlsConnector::from(config::build_client_config(identity, peer, protocol));
+            let mut stream = match connector.connect(config::SERVER_NAME.into(), stream).into_fallible().await {
+                Ok(stream) => stream,
+                Err((error, mut stream)) => {
+                    // The buffer holds the alert that tells the listener the reason.
+                    let _ = stream.shutdown().now_or_never();
+                    return Err(decode_error(error));
+                }
+            };
             stream.get_mut().0.finish_handshake();
             Ok(build_link(Some(peer), stream, protocol.max_response_length(), protocol.max_request_length()))
         })
@@ -163,7 +170,7 @@ impl Network for TlsNetwork {
         protocol: LinkProtocol,
         greeting: Option<Greeting>,
     ) -> io::Result<BoxStream<'static, Link>> {
-        let configs = ServerConfigs::new(self.get_identity()?.0, protocol.name());
+        let configs = ServerConfigs::new(&self.get_identity()?.0, protocol);
         let acceptor = LinkAcceptor { configs, protocol, greeting, mismatch_log: Arc::clone(&self.mismatch_log) };
         let streams = self.sockets.listen(address).await?.filter_map(|accepted| async {
             if let Err(error) = &accepted {
@@ -194,15 +201,6 @@ impl LinkAcceptor {
     async fn accept_link(self, stream: Box<dyn ByteStream>) -> io::Result<Link> {
         let mut handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let is_node = handshake.client_hello().client_cert_types().is_some();
-        if handshake
-            .client_hello()
-            .alpn()
-            .is_some_and(|mut names| names.all(|name| name != self.protocol.name().as_bytes()))
-        {
-            // The handshake fails, and sends the alert.
-            let _ = handshake.into_stream(self.configs.for_clients).await;
-            return Err(self.mismatch_log.report_mismatch(if is_node { "a node" } else { "a client" }, self.protocol));
-        }
         let mut early_bytes = Vec::new();
         if let Some(build_greeting) = self.greeting.filter(|_| !is_node) {
             let greeting = match build_greeting() {
@@ -219,7 +217,10 @@ impl LinkAcceptor {
         let handshake =
             handshake.into_stream_with(config, |connection| write_result = connection.writer().write_all(&early_bytes));
         write_result?;
-        let stream = handshake.await?;
+        let stream = handshake.await.map_err(|error| match is_mismatch(&error) {
+            true => self.mismatch_log.report_mismatch(if is_node { "a node" } else { "a client" }, self.protocol),
+            false => error,
+        })?;
         let peer = config::get_peer_identity(stream.get_ref().1);
         Ok(build_link(peer, stream, self.protocol.max_request_length(), self.protocol.max_response_length()))
     }

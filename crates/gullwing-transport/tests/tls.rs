@@ -13,7 +13,8 @@ use gullwing_transport::link::{Link, LinkProtocol, Network, SessionOptions, Vers
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::{Sockets as _, SystemSockets};
 use gullwing_transport::tls::TlsNetwork;
-use tokio::io::ReadBuf;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
 fn create_node() -> (NodeId, TlsNetwork) {
@@ -130,4 +131,41 @@ fn shares_no_protocol_name_with_an_earlier_release() {
     for name in [LinkProtocol::Cells, LinkProtocol::Ledger].map(LinkProtocol::name) {
         assert!(!name.ends_with("/1") && !name.ends_with("/2"), "{name}");
     }
+}
+
+#[tokio::test]
+async fn names_no_protocol_in_either_cleartext_flight() {
+    let (id, address, _accepted) = start_server().await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    for network in [create_node().1, TlsNetwork::for_client(Arc::new(SystemSockets::default()))] {
+        let record_flights = async {
+            let (mut client, mut server) = (proxy.accept().await.unwrap().0, TcpStream::connect(&address).await.unwrap());
+            let (mut hello, mut response) = (Vec::with_capacity(4096), Vec::with_capacity(4096));
+            client.read_buf(&mut hello).await.unwrap();
+            server.write_all(&hello).await.unwrap();
+            server.read_buf(&mut response).await.unwrap();
+            [hello, response]
+        };
+        let (_, flights) = tokio::join!(network.connect(id, &proxy_address, LinkProtocol::Cells), record_flights);
+        for flight in flights {
+            assert!(flight.len() > 100, "flight_length={}", flight.len());
+            assert!(!String::from_utf8_lossy(&flight).contains("gullwing"));
+        }
+    }
+}
+
+/// A listener with wire version 3 responds to any other ALPN identifier with this alert.
+#[tokio::test]
+async fn reports_a_mismatch_with_a_listener_that_expects_the_version_in_the_hello() {
+    const NO_APPLICATION_PROTOCOL_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    let (listener, (id, network)) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), create_node());
+    let address = listener.local_addr().unwrap().to_string();
+    let refuse_hello = async {
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.write_all(&NO_APPLICATION_PROTOCOL_ALERT).await.unwrap();
+        stream
+    };
+    let (result, _stream) = tokio::join!(network.connect(id, &address, LinkProtocol::Cells), refuse_hello);
+    assert_eq!(result.err().unwrap().downcast::<VersionMismatch>().unwrap(), VersionMismatch(LinkProtocol::Cells));
 }

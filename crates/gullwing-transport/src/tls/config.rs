@@ -18,6 +18,12 @@ use rustls::{
     ServerConfig, SignatureScheme,
 };
 
+use super::version::MISMATCH_ERROR;
+use crate::link::LinkProtocol;
+
+/// The only ALPN identifier. The `ClientHello` is cleartext, so it has that of HTTP/2, and no version.
+pub(super) const ALPN_IDENTIFIER: &[u8] = b"h2";
+
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410), without the key.
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
@@ -57,16 +63,16 @@ pub(super) fn build_certified_key(identity: &SigningKey) -> Arc<CertifiedKey> {
 pub(super) fn build_client_config(
     identity: Option<Arc<CertifiedKey>>,
     peer: NodeId,
-    protocol_name: &str,
+    protocol: LinkProtocol,
 ) -> Arc<ClientConfig> {
     let max_fragment_size = identity.is_none().then_some(MAX_CLIENT_RECORD_LENGTH);
     let mut config = ClientConfig::builder_with_provider(Arc::clone(&PROVIDER))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(ExpectedNode(peer)))
+        .with_custom_certificate_verifier(Arc::new(ExpectedNode { id: peer, protocol }))
         .with_client_cert_resolver(Arc::new(OptionalIdentity(identity)));
-    config.alpn_protocols = vec![protocol_name.into()];
+    config.alpn_protocols = vec![ALPN_IDENTIFIER.into()];
     config.max_fragment_size = max_fragment_size;
     // A session ticket would identify a client across connections.
     config.resumption = Resumption::disabled();
@@ -82,14 +88,16 @@ pub(super) struct ServerConfigs {
 }
 
 impl ServerConfigs {
-    pub(super) fn new(identity: Arc<CertifiedKey>, protocol_name: &str) -> Self {
+    pub(super) fn new(identity: &CertifiedKey, protocol: LinkProtocol) -> Self {
+        // A raw key has no OCSP response. That field is encrypted and signed, and arrives in the server's first flight.
+        let identity = Arc::new(CertifiedKey { ocsp: Some(protocol.name().into()), ..identity.clone() });
         let build_config = |verifier, max_fragment_size| {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&PROVIDER))
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider supports TLS 1.3")
                 .with_client_cert_verifier(verifier)
                 .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(Arc::clone(&identity))));
-            config.alpn_protocols = vec![protocol_name.into()];
+            config.alpn_protocols = vec![ALPN_IDENTIFIER.into()];
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.max_fragment_size = max_fragment_size;
             config.send_tls13_tickets = 0;
@@ -144,7 +152,10 @@ macro_rules! implement_signature_verification {
 }
 
 #[derive(Debug)]
-struct ExpectedNode(NodeId);
+struct ExpectedNode {
+    id: NodeId,
+    protocol: LinkProtocol,
+}
 
 impl ServerCertVerifier for ExpectedNode {
     fn verify_server_cert(
@@ -152,11 +163,14 @@ impl ServerCertVerifier for ExpectedNode {
         key: &CertificateDer<'_>,
         _: &[CertificateDer<'_>],
         _: &ServerName<'_>,
-        _: &[u8],
+        protocol_name: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if parse_node_id(key) != Some(self.0) {
+        if parse_node_id(key) != Some(self.id) {
             return Err(CertificateError::ApplicationVerificationFailure.into());
+        }
+        if protocol_name != self.protocol.name().as_bytes() {
+            return Err(MISMATCH_ERROR.into());
         }
         Ok(ServerCertVerified::assertion())
     }

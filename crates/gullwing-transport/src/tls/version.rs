@@ -4,11 +4,13 @@ use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustls::AlertDescription;
+use rustls::{AlertDescription, CertificateError, Error};
 use tokio::time::Instant;
 
 use crate::link::{LinkProtocol, VersionMismatch};
 
+/// The result of verifying the key of a listener that names another protocol.
+pub(super) const MISMATCH_ERROR: CertificateError = CertificateError::InvalidOcspResponse;
 /// Anyone can cause the warning, so it is rate-limited.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -29,8 +31,13 @@ impl MismatchLog {
     }
 }
 
-/// Returns whether the listener ended the handshake because it lacks the offered protocol.
-pub(super) fn is_mismatch_alert(error: &io::Error) -> bool {
-    let source = error.get_ref().and_then(|source| source.downcast_ref());
-    source == Some(&rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol))
+/// Returns whether either end has ended the handshake because their protocols differ.
+pub(super) fn is_mismatch(error: &io::Error) -> bool {
+    match error.get_ref().and_then(|source| source.downcast_ref()) {
+        Some(Error::InvalidCertificate(error)) => *error == MISMATCH_ERROR,
+        // Releases up to wire version 3 name their protocol in ALPN.
+        Some(Error::NoApplicationProtocol | Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => true,
+        Some(Error::AlertReceived(description)) => *description == MISMATCH_ERROR.into(),
+        _ => false,
+    }
 }
