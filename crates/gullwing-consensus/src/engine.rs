@@ -142,7 +142,8 @@ impl Engine {
         self.spawn_thread(application, shutdown)?.await.map_err(|_| EngineError::Stopped)?
     }
 
-    /// Starts commonware's runner, which creates a Tokio runtime and so cannot run inside another.
+    /// Starts commonware's runner, which creates a Tokio runtime and so cannot run inside another. The runner first calls
+    /// `syncfs`, which also waits for what other programs have written to the same file system.
     fn spawn_thread(
         self,
         application: Arc<dyn Application>,
@@ -200,7 +201,7 @@ impl Engine {
     ) -> Result<(), EngineError> {
         let CommitteeHandle { signer, application_sender, progress } = &*self.committee;
         let genesis = Block::build_genesis(self.config.chain_id).into_digested();
-        progress.update(|progress| progress.applied = Position::from(&genesis));
+        progress.update(|progress| (progress.has_opened_storage, progress.applied) = (true, Position::from(&genesis)));
         restored_files::remove_archive_metadata(&self.config.storage_directory)?;
         restored_files::remove_hidden_files(&self.config.storage_directory)?;
         let gate = Arc::new(VotingGate::open(&self.config.storage_directory, progress.clone())?);

@@ -94,6 +94,8 @@ pub trait SnapshotStore: Send + Sync + 'static {
 pub struct Status {
     /// Whether it has caught up and signs votes.
     pub is_voting: bool,
+    /// Whether it has locked its directory and synchronized that whole file system, which precedes the replay.
+    pub has_opened_storage: bool,
     /// Whether it has applied the snapshot and the blocks on its own disk.
     pub has_replayed: bool,
     /// The height of the last applied block.

@@ -29,6 +29,7 @@ impl From<&Digested<Block>> for Position {
 pub(crate) struct Progress {
     /// The last applied block.
     pub(crate) applied: Position,
+    pub(crate) has_opened_storage: bool,
     /// Whether the stored snapshot and blocks are applied.
     pub(crate) has_replayed: bool,
     /// The height up to which the archive has no gap.
@@ -60,6 +61,7 @@ impl Progress {
     pub(crate) fn to_status(self) -> Status {
         Status {
             is_voting: self.is_voting(),
+            has_opened_storage: self.has_opened_storage,
             has_replayed: self.has_replayed,
             applied_height: self.applied.height,
             applied_digest: self.applied.digest,

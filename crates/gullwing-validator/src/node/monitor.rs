@@ -20,6 +20,8 @@ impl Node {
         } else if term.commitment.is_some() || watermark.restart_height == Some(status.applied_height) {
             let height = watermark.restart_height.max(term.commitment.as_ref().map(|commitment| commitment.height))?;
             Some(format!("waiting for a quorum to restart the ledger from height {height}"))
+        } else if !status.has_opened_storage {
+            Some("waiting to lock state/, and for its file system to write the cached data of all programs".to_owned())
         } else if !status.has_replayed {
             Some("replaying the stored blocks".to_owned())
         } else if status.finalized_height < watermark.height {

@@ -14,7 +14,7 @@ use gullwing_runtime::files::{create_file, read_identity};
 use gullwing_transport::host::Host;
 use gullwing_validator::{Administrator, sign_with_shares};
 
-use crate::committee::{ALL, TestCommittee, TestValidator};
+use crate::committee::{ALL, TestCommittee, TestValidator, wait_until};
 
 impl TestCommittee {
     async fn decide_change(&self, voter_indexes: &[usize], change: CommitteeChange) {
@@ -95,4 +95,21 @@ async fn the_ledger_resumes_after_two_validators_are_restored_from_before_a_resh
     let result = tokio::time::timeout(start_timeout, committee.wait_for_block(ALL)).await;
     committee.stop_validators(ALL).await;
     assert!(result.is_ok(), "the ledger did not resume");
+}
+
+/// The engine takes this lock and then calls `syncfs`, which a test cannot delay.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_a_wait_for_its_file_system_and_no_replay() {
+    let mut committee = TestCommittee::new().await;
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(&[0]).await;
+    let lock = std::fs::File::open(committee.get_path(0, "state/consensus/.hold")).unwrap();
+    lock.lock().unwrap();
+    committee.start_validators(&[0]);
+    let is_waiting = async || committee.fetch_page(0, "/health").await.contains("for its file system to write");
+    wait_until("the validator names the cause of its wait", is_waiting).await;
+    drop(lock);
+    committee.wait_for_block(ALL).await;
+    committee.stop_validators(ALL).await;
 }
