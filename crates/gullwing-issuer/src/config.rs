@@ -1,9 +1,12 @@
 //! The sponsor's settings.
 
-use gullwing_runtime::config::NodeAddresses;
+use gullwing_protocol::request::MAX_TOKENS_PER_REQUEST;
+use gullwing_runtime::config::{ConfigError, NodeAddresses, check_node_addresses};
 use serde::Deserialize;
 
 const DEFAULT_RESERVE_TOKEN_COUNT: u64 = 20_000;
+/// A reserve is refilled when half of it is used, and the other half must cover a request.
+const MIN_RESERVE_TOKEN_COUNT: u64 = 2 * MAX_TOKENS_PER_REQUEST as u64;
 
 /// The content of `config.toml`.
 #[derive(Debug, Clone, Deserialize)]
@@ -25,6 +28,15 @@ impl IssuerConfig {
         let NodeAddresses { listen: listen_address, advertised: advertised_address, metrics: metrics_address } =
             addresses;
         Self { listen_address, advertised_address, metrics_address, reserve_token_count: DEFAULT_RESERVE_TOKEN_COUNT }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+        if self.reserve_token_count < MIN_RESERVE_TOKEN_COUNT {
+            let (value, expected) =
+                (self.reserve_token_count.to_string(), format!("at least {MIN_RESERVE_TOKEN_COUNT}"));
+            return Err(ConfigError { name: "reserve_token_count", value, expected });
+        }
+        check_node_addresses(&self.listen_address, &self.advertised_address, &self.metrics_address)
     }
 
     pub(crate) fn to_commented_toml(&self) -> String {

@@ -10,9 +10,10 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKey;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
-use gullwing_runtime::config::{NodeAddresses, check_node_addresses};
+use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
+use gullwing_runtime::volume::check_volume;
 use gullwing_transport::onion::build_descriptor;
 use serde::{Deserialize, Serialize};
 
@@ -81,19 +82,33 @@ fn ignore_error<T>(result: Result<T, FileError>, kind: ErrorKind) -> Result<Opti
 
 /// Creates an issuer's identity and configuration in `data_directory`. Never overwrites an identity.
 pub fn init_issuer(data_directory: &Path, addresses: &NodeAddresses) -> Result<NodeDescriptor, IssuerError> {
-    check_node_addresses(&addresses.listen, &addresses.advertised, &addresses.metrics)?;
+    let config = IssuerConfig::new(addresses.clone());
+    config.validate()?;
     files::create_node_identity(data_directory)?;
     for name in [KEY_DIRECTORY_NAME, VOUCHER_DIRECTORY_NAME] {
         files::create_private_directory(&data_directory.join(name))?;
     }
-    files::create_node_directory(data_directory, &IssuerConfig::new(addresses.clone()).to_commented_toml())?;
+    files::create_node_directory(data_directory, &config.to_commented_toml())?;
     describe_issuer(data_directory)
 }
 
 /// Returns what the validators need to admit the issuer in `data_directory`.
 pub fn describe_issuer(data_directory: &Path) -> Result<NodeDescriptor, IssuerError> {
-    let config: IssuerConfig = files::read_toml(&data_directory.join(CONFIG_FILE_NAME))?;
+    let config = read_config(data_directory)?;
     Ok(build_descriptor(&files::read_identity(data_directory)?, &config.advertised_address))
+}
+
+pub(crate) fn read_config(data_directory: &Path) -> Result<IssuerConfig, FileError> {
+    let path = &data_directory.join(CONFIG_FILE_NAME);
+    let config: IssuerConfig = files::read_toml(path)?;
+    config.validate().map_err(|error| FileError::invalid(path, error))?;
+    Ok(config)
+}
+
+/// Fails if a file that this process wrote to the subdirectory `name` would be unreadable or hidden for the issuer.
+fn check_subdirectory(data_directory: &Path, name: &str) -> Result<(), FileError> {
+    files::check_node_owner(data_directory)?;
+    check_volume(data_directory, name)
 }
 
 /// Reads the token key of `epoch`.
@@ -113,6 +128,7 @@ fn create_token_signer(data_directory: &Path, epoch: Epoch) -> Result<TokenSigne
 
 /// Returns the token key of `epoch`, creating it if it does not exist.
 pub fn create_token_key(data_directory: &Path, epoch: Epoch) -> Result<IssuerKey, IssuerError> {
+    check_subdirectory(data_directory, KEY_DIRECTORY_NAME)?;
     Ok(create_token_signer(data_directory, epoch)?.public_key().clone())
 }
 
@@ -121,6 +137,7 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
     if token_count == 0 {
         return Err(IssuerError::EmptyVoucher);
     }
+    check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
     let voucher = Voucher::generate(&describe_issuer(data_directory)?.id, &mut rand::rng());
     let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count, sequence: None };
     files::write_toml(&get_voucher_path(data_directory, &(&voucher.secret).into()), &file)?;
@@ -129,6 +146,7 @@ pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher
 
 /// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.
 pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), IssuerError> {
+    check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
     let voucher_id = VoucherId::from(&voucher.secret);
     let (path, directory) = (get_voucher_path(data_directory, &voucher_id), get_revocation_directory(data_directory));
     // A full disk or a damaged file must not prevent the revocation.
@@ -151,6 +169,7 @@ pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), Is
 /// journal in `state/`, where version 1 of the data directory has it, is moved there. A header of the current format
 /// replaces it, because release 0.1.0 would start with unspent quotas if the file were absent.
 pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>, FileError> {
+    check_volume(data_directory, VOUCHER_DIRECTORY_NAME)?;
     let directory = data_directory.join(VOUCHER_DIRECTORY_NAME);
     let (disk, path) = (SystemDisk::open(&directory)?, directory.join(journal::FILE_NAME));
     let former_directory = data_directory.join(files::STATE_DIRECTORY_NAME);
@@ -176,7 +195,14 @@ pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>
 
 /// The production [`Credentials`].
 pub(crate) struct CredentialFiles {
-    pub(crate) data_directory: PathBuf,
+    data_directory: PathBuf,
+}
+
+impl CredentialFiles {
+    pub(crate) fn open(data_directory: &Path) -> Result<Self, FileError> {
+        check_volume(data_directory, KEY_DIRECTORY_NAME)?;
+        Ok(Self { data_directory: data_directory.to_owned() })
+    }
 }
 
 #[async_trait]

@@ -9,6 +9,7 @@ use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::time::Epoch;
 use gullwing_runtime::backoff::Backoff;
+use gullwing_runtime::clock::Clock as _;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
 use tokio::time::{Duration, Instant, sleep};
 
@@ -251,7 +252,7 @@ fn allocate_balance(keys: &[(Epoch, KeyUsage, Option<u64>)], mut affordable_coun
 /// Returns for how many more tokens to escrow a key, if at least half of its reserve is used.
 fn compute_top_up(usage: KeyUsage, reserve_count: u64, affordable_count: u64) -> Option<u64> {
     const MIN_RESERVE_COUNT: u64 = 64;
-    let reserve_count = reserve_count.min(affordable_count / BALANCE_DIVISOR).max(MIN_RESERVE_COUNT);
+    let reserve_count = reserve_count.min((affordable_count / BALANCE_DIVISOR).max(MIN_RESERVE_COUNT));
     let available_count = usage.count_available_tokens();
     (available_count <= reserve_count / 2 && affordable_count > 0)
         .then(|| (reserve_count - available_count).min(affordable_count))

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt as _;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::DirectoryView;
+use gullwing_runtime::clock::Clock as _;
 use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure, RelaySet};
 use gullwing_transport::link::{FrameStream, Link, write_frames};
 use gullwing_transport::link_tasks::LinkTasks;

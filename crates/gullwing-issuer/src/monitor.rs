@@ -1,4 +1,4 @@
-//! The issuer's health, metrics and status. None of them names a voucher.
+//! The issuer's health, metrics and status. None of them has a voucher's code.
 
 use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal};
 use gullwing_protocol::signature::NodeId;
@@ -72,7 +72,11 @@ impl Service {
             epoch: self.genesis.parameters.calendar.get_epoch(self.clock.now()),
             balance: self.metrics.balance.get(),
             lost_debit_count: self.journal.lock_state().accounts().get_lost_count(),
-            ledger: LedgerHealth::new(&self.directory.borrow(), usage.keys().max().copied(), self.clock.now()),
+            ledger: LedgerHealth::new(
+                &self.directory.borrow(),
+                usage.keys().max().copied(),
+                self.clock.get_steady_time(),
+            ),
             keys: usage.into_iter().map(|(epoch, usage)| KeyStatus { epoch, usage }).collect(),
         }
     }
@@ -84,6 +88,9 @@ impl Monitor for Service {
         if let Some(error) = self.journal.lock_state().write_error() {
             return Err(format!("cannot write vouchers/accounts: {error}"));
         }
+        if let Some(error) = self.find_voucher_error() {
+            return Err(format!("cannot read a voucher: {error}"));
+        }
         if !self.caught_up.initialized() {
             return Err("comparing the spent quotas with the ledger".into());
         }
@@ -93,7 +100,7 @@ impl Monitor for Service {
         if lost_debit_count > 0 {
             return Err(describe_loss(lost_debit_count));
         }
-        let epoch = self.genesis.parameters.calendar.get_epoch(self.network_clock.now());
+        let epoch = self.genesis.parameters.calendar.get_epoch(self.clock.now());
         let is_valid = |key_epoch: &Epoch| is_token_valid(*key_epoch, epoch, &self.genesis.parameters);
         // Clients ask only for the newest valid key in the directory.
         let Some(key_epoch) = self.list_published_keys().into_iter().map(|key| key.epoch).filter(is_valid).max() else {
@@ -107,11 +114,6 @@ impl Monitor for Service {
                 "token-keys/ lacks the published key of epoch {key_epoch}: restore that file, or wait for the next key"
             ));
         }
-        if self.is_key_expired(key_epoch, self.clock.now())
-            && let Some(fault) = self.network_clock.describe_fault()
-        {
-            return Err(format!("the key of epoch {key_epoch} counts as expired: {fault}"));
-        }
         match keys.iter().find(|key| key.epoch == key_epoch) {
             None => Err(format!("no escrow is known for the key of epoch {key_epoch}")),
             // A client repeats a refused batch before it asks for fewer tokens.
@@ -123,7 +125,7 @@ impl Monitor for Service {
     }
 
     fn get_warning(&self) -> Option<String> {
-        self.get_status().ledger.describe_outage()
+        self.get_status().ledger.describe_outage().or_else(|| self.clock.describe_fault())
     }
 
     fn collect_metrics(&self) -> &Registry {

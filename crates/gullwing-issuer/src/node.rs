@@ -30,7 +30,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::accounts::Change;
 use crate::checkpoint::CheckpointCipher;
-use crate::data_directory::{CredentialFiles, open_journal_disk};
+use crate::data_directory::{CredentialFiles, open_journal_disk, read_config};
 use crate::escrow::EscrowWorker;
 use crate::links::serve_links;
 use crate::service::Service;
@@ -66,7 +66,7 @@ pub struct IssuerInputs {
 /// Reads the files in `data_directory`, which the caller has locked.
 fn open_issuer(data_directory: &Path, host: Host) -> Result<(Arc<Service>, IssuerInputs), IssuerError> {
     let identity = files::read_identity(data_directory)?;
-    let config: IssuerConfig = files::read_toml(&data_directory.join(files::CONFIG_FILE_NAME))?;
+    let config = read_config(data_directory)?;
     let network_path = data_directory.join(files::NETWORK_FILE_NAME);
     let budget = DescriptorBudget::new(getrlimit(Resource::Nofile).current);
     let inputs = IssuerInputs {
@@ -76,7 +76,7 @@ fn open_issuer(data_directory: &Path, host: Host) -> Result<(Arc<Service>, Issue
         config,
         clock: host.clock,
         disk: open_journal_disk(data_directory)?,
-        credentials: Arc::new(CredentialFiles { data_directory: data_directory.to_owned() }),
+        credentials: Arc::new(CredentialFiles::open(data_directory)?),
         rng: rand::make_rng(),
         monitoring_listener: None,
     };
@@ -104,7 +104,7 @@ fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker 
 /// Lets vouchers draw again the tokens whose debits the stopped issuer in `data_directory` has lost. Returns their
 /// number. If the ledger cannot be read, it writes off the loss that an earlier run found, and fails without one.
 pub async fn write_off_lost_debits(data_directory: &Path, host: Host) -> Result<u64, IssuerError> {
-    let _lock = files::lock_directory(data_directory)?;
+    let _lock = files::lock_node_directory(data_directory)?;
     let (service, mut inputs) = open_issuer(data_directory, host)?;
     let result = start_run(&service, &mut inputs).publish_checkpoint().await;
     let lost_count = service.journal.lock_state().accounts().get_lost_count();
@@ -119,7 +119,7 @@ pub async fn write_off_lost_debits(data_directory: &Path, host: Host) -> Result<
 /// Adds the revocations in `data_directory` to the ledger's checkpoint, unless the issuer is running and so does that
 /// itself.
 pub async fn publish_revocations(data_directory: &Path, host: Host) -> Result<(), IssuerError> {
-    let _lock = match files::lock_directory(data_directory) {
+    let _lock = match files::lock_node_directory(data_directory) {
         Err(error) if error.cause.kind() == ErrorKind::WouldBlock => return Ok(()),
         result => result?,
     };
@@ -129,7 +129,7 @@ pub async fn publish_revocations(data_directory: &Path, host: Host) -> Result<()
 
 /// Runs the issuer in `data_directory` until `shutdown` is cancelled.
 pub async fn run_issuer(data_directory: &Path, host: Host, shutdown: CancellationToken) -> Result<(), IssuerError> {
-    let _lock = files::lock_directory(data_directory)?;
+    let _lock = files::lock_node_directory(data_directory)?;
     let (service, mut inputs) = open_issuer(data_directory, host)?;
     inputs.monitoring_listener =
         Some(bind_listener(&inputs.config.metrics_address).await.map_err(IssuerError::Listen)?);
@@ -165,11 +165,15 @@ async fn run_service(
         let log_error = |error| tracing::debug!(%error, "cannot update the directory");
         ledger.follow_directory(&directory_sender, retry_delay, log_error).await
     });
-    if let Some(listener) = inputs.monitoring_listener {
-        tasks.spawn(Arc::clone(&service.network_clock).run_checks(escrow_worker.ledger.clone()));
-        tasks.spawn(serve_monitoring(listener, service));
-    }
-    shutdown.run_until_cancelled(escrow_worker.run()).await;
+    let run_worker = async {
+        service.clock.wait_for_first_check(&escrow_worker.ledger).await;
+        tasks.spawn(Arc::clone(&service.clock).run_checks(escrow_worker.ledger.clone()));
+        if let Some(listener) = inputs.monitoring_listener {
+            tasks.spawn(serve_monitoring(listener, service));
+        }
+        escrow_worker.run().await
+    };
+    shutdown.run_until_cancelled(run_worker).await;
     tasks.shutdown().await;
     // It is stored without new debits too, or it would show whether there were any.
     if !matches!(tokio::time::timeout(FINAL_CHECKPOINT_TIMEOUT, escrow_worker.publish_checkpoint()).await, Ok(Ok(()))) {

@@ -11,10 +11,10 @@ use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{BlindedToken, IssuerKey, IssuerKeyId};
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_runtime::clock::Clock;
+use gullwing_runtime::clock::Clock as _;
 use gullwing_runtime::ledger_health::LedgerMetrics;
 use gullwing_transport::corrected_clock::CorrectedClock;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
@@ -31,9 +31,7 @@ const MAX_REVOKED_COUNT: u64 = 1 << 44;
 pub(crate) struct Service {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) identity: SigningKey,
-    pub(crate) clock: Arc<dyn Clock>,
-    /// The time by which clients select a key. Only `/health` uses it.
-    pub(crate) network_clock: Arc<CorrectedClock>,
+    pub(crate) clock: Arc<CorrectedClock>,
     pub(crate) credentials: Arc<dyn Credentials>,
     pub(crate) journal: Journal,
     pub(crate) directory: watch::Sender<Arc<DirectoryView>>,
@@ -42,6 +40,8 @@ pub(crate) struct Service {
     pub(crate) registry: Registry,
     /// Set once the accounts were compared with the ledger's checkpoint, or no validator could be asked for it.
     pub(crate) caught_up: SetOnce<()>,
+    /// The voucher whose file was the last that could not be read.
+    unreadable_voucher: Mutex<Option<VoucherId>>,
     signers: RwLock<BTreeMap<IssuerKeyId, Arc<TokenSigner>>>,
     /// One permit per worker thread of the runtime. Requests wait here and not in the scheduler's queue, where
     /// they would delay the links.
@@ -55,8 +55,7 @@ impl Service {
         let service = Self {
             genesis: Arc::clone(&inputs.genesis),
             identity: inputs.identity.clone(),
-            clock: Arc::clone(&inputs.clock),
-            network_clock: Arc::new(CorrectedClock::new(Arc::clone(&inputs.clock), &inputs.genesis.parameters)),
+            clock: Arc::new(CorrectedClock::new(Arc::clone(&inputs.clock), &inputs.genesis.parameters)),
             credentials: Arc::clone(&inputs.credentials),
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
             directory: watch::Sender::new(DirectoryView::from_genesis(&inputs.genesis)),
@@ -64,6 +63,7 @@ impl Service {
             metrics: Metrics::register(&mut registry),
             registry,
             caught_up: SetOnce::new(),
+            unreadable_voucher: Mutex::default(),
             signers: RwLock::default(),
             signing_permits: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()),
         };
@@ -191,6 +191,12 @@ impl Service {
         Ok(())
     }
 
+    /// Returns the error of the last voucher file that could not be read, if it still cannot.
+    pub(crate) fn find_voucher_error(&self) -> Option<IssuerError> {
+        let voucher_id = (*self.unreadable_voucher.lock())?;
+        self.credentials.find_quota(&voucher_id).err()
+    }
+
     pub(crate) async fn handle_request(&self, request: Request) -> Response {
         let result = match request {
             Request::IssueTokens { voucher, issuer_key_id, blinded_tokens } => {
@@ -209,8 +215,9 @@ impl Service {
         blinded_tokens: &[BlindedToken],
     ) -> Result<Response, Refusal> {
         self.caught_up.wait().await;
-        let quota =
-            self.credentials.find_quota(&voucher_id).map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
+        let quota = self.credentials.find_quota(&voucher_id);
+        let quota = quota.inspect_err(|_| *self.unreadable_voucher.lock() = Some(voucher_id));
+        let quota = quota.map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
         if self.journal.lock_state().accounts().is_revoked(&voucher_id) {
             return Err(Refusal::UnknownVoucher);
         }
@@ -284,5 +291,5 @@ fn count_revoked_tokens(accounts: &Accounts, voucher_id: &VoucherId, quota: u64)
 
 fn report_storage_failure(error: impl std::fmt::Display) -> Refusal {
     tracing::warn!(%error, "cannot access the issuer's files");
-    Refusal::Overloaded
+    Refusal::StorageFailure
 }

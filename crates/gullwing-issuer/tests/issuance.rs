@@ -267,7 +267,7 @@ async fn wait_for_health(issuer: &TestIssuer, expected_text: &str) {
 }
 
 #[tokio::test]
-async fn is_unhealthy_while_the_current_key_has_expired_by_its_own_clock() {
+async fn signs_by_the_validators_time_and_warns_only_of_its_fast_clock() {
     let issuer = TestIssuer::new();
     let network_path = issuer.directory.path().join(NETWORK_FILE_NAME);
     let mut genesis = read_genesis(&network_path).unwrap();
@@ -276,9 +276,14 @@ async fn is_unhealthy_while_the_current_key_has_expired_by_its_own_clock() {
     std::fs::write(network_path, genesis.to_toml()).unwrap();
     let _validator = issuer.start_validator(0);
     let host = Host { clock: Arc::new(AdvancedClock(Duration::from_hours(7 * 24))), ..Host::default() };
+    let check_issuer = async {
+        wait_for_health(&issuer, "ok\nwarning: the system clock is").await;
+        assert!(issuer.fetch_page("/status").await.contains(r#""is_stopped":false"#));
+        assert_eq!(issuer.redeem_voucher(issuer.create_voucher(5), &issuer.blind_tokens(4)).await, Ok(1));
+    };
     tokio::select! {
         result = run_issuer(issuer.directory.path(), host, CancellationToken::new()) => panic!("exited: {result:?}"),
-        () = wait_for_health(&issuer, "the key of epoch 7 counts as expired: the system clock is") => {}
+        () = check_issuer => {}
     }
 }
 
@@ -384,7 +389,7 @@ async fn is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch() {
     let temporary_path = issuer.directory.path().join("vouchers/accounts.new");
     std::fs::create_dir(&temporary_path).unwrap();
     let _node = issuer.start_node();
-    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Err(Refusal::Overloaded));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Err(Refusal::StorageFailure));
     assert!(issuer.fetch_page("/health").await.contains("cannot write vouchers/accounts"));
 
     std::fs::remove_dir(temporary_path).unwrap();
@@ -393,6 +398,20 @@ async fn is_unhealthy_while_it_cannot_write_or_has_no_escrow_for_a_batch() {
         assert_eq!(issuer.fetch_page("/health").await.contains("200 OK"), batch.len() == 4);
     }
     assert!(issuer.fetch_page("/health").await.contains("is exhausted"));
+}
+
+#[tokio::test]
+async fn names_an_unreadable_voucher_file_and_reports_no_overload() {
+    let issuer = TestIssuer::new();
+    let (voucher, _node) = (issuer.create_voucher(5), issuer.start_node());
+    let path = issuer.directory.path().join(format!("vouchers/{}.toml", VoucherId::from(&voucher.secret)));
+    let content = std::fs::read(&path).unwrap();
+    // A directory is unreadable for every user, including root.
+    std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+    assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Err(Refusal::StorageFailure));
+    assert!(issuer.fetch_page("/health").await.contains(path.to_str().unwrap()));
+    std::fs::remove_dir(&path).and_then(|()| std::fs::write(&path, content)).unwrap();
+    assert!(issuer.fetch_page("/health").await.contains("200 OK"));
 }
 
 #[tokio::test]

@@ -261,4 +261,7 @@ pub enum Refusal {
     /// The relay has started to repair another index of the envelope.
     #[error("the relay is repairing another fragment of the message")]
     IndexReserved,
+    /// The node cannot read or write a file, which its log names. The request may have had a partial effect.
+    #[error("the node cannot access its files: its operator must check its log")]
+    StorageFailure,
 }

@@ -2,7 +2,8 @@
 
 use bytesize::ByteSize;
 use gullwing_runtime::config::{ConfigError, NodeAddresses, check_node_addresses};
-use serde::Deserialize;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
 
 /// The default limit on a relay's files: about four times the share of one of 3,000 relays in a network that
 /// carries 250 million messages a day.
@@ -24,10 +25,10 @@ pub struct RelayConfig {
     /// The `host:port` of `/health`, `/metrics` and `/status`.
     pub metrics_address: String,
     /// The size of the store at which puts are refused.
-    #[serde(default = "get_default_disk_limit")]
+    #[serde(default = "get_default_disk_limit", deserialize_with = "deserialize_size")]
     pub disk_limit: ByteSize,
     /// The rate of sent and received cells at which requests are refused.
-    #[serde(default = "get_default_bandwidth_limit")]
+    #[serde(default = "get_default_bandwidth_limit", deserialize_with = "deserialize_size")]
     pub bandwidth_limit_per_second: ByteSize,
     /// The number of links at which a new one replaces the one that has been idle for longest.
     #[serde(default = "get_default_connection_limit")]
@@ -82,6 +83,31 @@ impl RelayConfig {
     }
 }
 
+/// Parses a size whose unit ends in `B` or `bit`. `ByteSize` alone would read `Mb` and `M` as megabytes.
+fn parse_size(text: &str) -> Option<ByteSize> {
+    match text.strip_suffix("bit") {
+        Some(prefix) => format!("{prefix}B").parse().ok().map(|size: ByteSize| ByteSize(size.0 / 8)),
+        None => text.parse().ok().filter(|_| text.ends_with('B') || text.parse::<u64>().is_ok()),
+    }
+}
+
+fn deserialize_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ByteSize, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a number of bytes, or a quoted size such as \"20 MB\"")]
+    enum Size {
+        ByteCount(u64),
+        Text(String),
+    }
+    match Size::deserialize(deserializer)? {
+        Size::ByteCount(byte_count) => Ok(ByteSize(byte_count)),
+        Size::Text(text) => parse_size(text.trim()).ok_or_else(|| {
+            D::Error::custom(format!(
+                "invalid size {text:?}: expected bytes, such as \"20 MB\" or \"20 MiB\", or bits, such as \"20 Mbit\""
+            ))
+        }),
+    }
+}
+
 fn get_default_disk_limit() -> ByteSize {
     DEFAULT_DISK_LIMIT
 }
@@ -103,4 +129,30 @@ fn check_minimum<T: Ord + std::fmt::Display>(name: &'static str, value: T, minim
         return Err(ConfigError { name, value: value.to_string(), expected: format!("at least {minimum}") });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_limits(value: &str) -> [Option<u64>; 2] {
+        let addresses = "listen_address = 'a:1'\nadvertised_address = 'a:1'\nmetrics_address = 'a:1'";
+        let parse_config = |name| toml::from_str::<RelayConfig>(&format!("{addresses}\n{name} = {value}")).ok();
+        [
+            parse_config("disk_limit").map(|config| config.disk_limit.0),
+            parse_config("bandwidth_limit_per_second").map(|config| config.bandwidth_limit_per_second.0),
+        ]
+    }
+
+    #[test]
+    fn reads_a_size_only_if_its_unit_says_bytes_or_bits() {
+        for value in ["2500000", "'2500000'", "'2.5 MB'", "'2500kB'", "'2500 KB '", "'20 Mbit'", "'20000kbit'"] {
+            assert_eq!(parse_limits(value), [Some(2_500_000); 2], "{value}");
+        }
+        assert_eq!(parse_limits("'1 GiB'"), [Some(1 << 30); 2]);
+        for value in ["'20 Mb'", "'20 mb'", "'20 M'", "'20 Mib'", "'20 Mbps'", "'2,5 MB'", "'-1 MB'", "''", "2.5", "-1"]
+        {
+            assert_eq!(parse_limits(value), [None; 2], "{value}");
+        }
+    }
 }

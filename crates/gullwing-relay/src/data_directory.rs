@@ -11,9 +11,10 @@ use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
     CONFIG_FILE_NAME, FileError, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, check_files_absent, create_file,
-    create_key_file, create_node_directory, create_node_identity, lock_directory, read_genesis, read_identity,
+    create_key_file, create_node_directory, create_node_identity, lock_node_directory, read_genesis, read_identity,
     read_key_file, read_secret_file, read_toml, replace_file,
 };
+use gullwing_runtime::volume::check_volume;
 use gullwing_transport::host::Host;
 use gullwing_transport::onion::build_descriptor;
 use gullwing_transport::socket::bind_listener;
@@ -115,7 +116,8 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
         tracing::info!(config.connection_limit, open_file_limit, "connection_limit is reduced to {max_link_count}");
         config.connection_limit = max_link_count;
     }
-    let lock = lock_directory(data_directory)?;
+    let lock = lock_node_directory(data_directory)?;
+    check_volume(data_directory, STATE_DIRECTORY_NAME)?;
     let identity = read_identity(data_directory)?;
     let mut inputs = RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),

@@ -27,7 +27,7 @@ struct Observations {
 /// Observes the clock, and the writes to the store that it decorates.
 pub(crate) struct HostHealth {
     store: Arc<dyn Store>,
-    clock: Arc<CorrectedClock>,
+    pub(crate) clock: Arc<CorrectedClock>,
     observations: Mutex<Observations>,
 }
 

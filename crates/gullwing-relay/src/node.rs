@@ -306,7 +306,6 @@ impl Node {
             membership: self.membership_status.subscribe(),
             claims: self.claims_status.subscribe(),
             health: Arc::clone(&self.health),
-            clock: Arc::clone(&self.inputs.clock),
             ledger_metrics: gullwing_runtime::ledger_health::LedgerMetrics::register(&mut self.registry),
             registry: std::mem::take(&mut self.registry),
             store: Arc::clone(&self.store),

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use gullwing_protocol::directory::{DirectoryView, OperatorClass};
 use gullwing_protocol::signature::{AccountId, NodeId};
-use gullwing_runtime::clock::Clock;
 use gullwing_runtime::ledger_health::{LedgerHealth, LedgerMetrics};
 use gullwing_runtime::monitoring::Monitor;
 use prometheus_client::registry::Registry;
@@ -82,7 +81,6 @@ pub(crate) struct RelayMonitor {
     pub(crate) id: NodeId,
     pub(crate) operator: AccountId,
     pub(crate) health: Arc<HostHealth>,
-    pub(crate) clock: Arc<dyn Clock>,
     pub(crate) ledger_metrics: LedgerMetrics,
     pub(crate) registry: Registry,
     pub(crate) store: Arc<dyn Store>,
@@ -95,7 +93,7 @@ pub(crate) struct RelayMonitor {
 
 impl RelayMonitor {
     fn get_ledger_health(&self) -> LedgerHealth {
-        LedgerHealth::new(&self.directory.borrow(), None, self.clock.now())
+        LedgerHealth::new(&self.directory.borrow(), None, self.health.clock.get_steady_time())
     }
 
     fn get_state(&self) -> RelayState {

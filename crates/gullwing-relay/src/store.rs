@@ -127,6 +127,7 @@ impl StoreError {
                 io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
                     Refusal::StorageFull
                 }
+                io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem => Refusal::StorageFailure,
                 _ => Refusal::Overloaded,
             },
             Self::UnsupportedVersion { .. } | Self::WrongRecordLength { .. } => Refusal::Overloaded,

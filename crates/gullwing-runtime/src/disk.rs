@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 
-use crate::files::{FileError, create_private_directory};
+use crate::files::{FileError, WithPath as _, create_private_directory};
 
 /// A directory without subdirectories.
 #[async_trait]
@@ -83,7 +83,8 @@ impl Disk for SystemDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).mode(0o600);
-        let file = options.open(self.directory.join(name))?;
+        let path = &self.directory.join(name);
+        let file = options.open(path).with_path(path)?;
         // Otherwise the first read after each write updates the inode. Only the file's owner may set the flag.
         #[cfg(target_os = "linux")]
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME).ok();
@@ -91,15 +92,18 @@ impl Disk for SystemDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.directory.join(name))
+        let path = &self.directory.join(name);
+        Ok(fs::remove_file(path).with_path(path)?)
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        fs::rename(self.directory.join(source), self.directory.join(target))
+        let path = &self.directory.join(target);
+        Ok(fs::rename(self.directory.join(source), path).with_path(path)?)
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(&self.directory)?
+        let mut names = fs::read_dir(&self.directory)
+            .with_path(&self.directory)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
@@ -107,7 +111,7 @@ impl Disk for SystemDisk {
     }
 
     async fn sync_directory(&self) -> io::Result<()> {
-        let directory = fs::File::open(&self.directory)?;
+        let directory = fs::File::open(&self.directory).with_path(&self.directory)?;
         tokio::task::spawn_blocking(move || directory.sync_all()).await?
     }
 }
@@ -152,6 +156,17 @@ impl File for SystemFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_error_names_its_file_and_keeps_its_kind() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open(directory.path()).unwrap();
+        let results = [disk.open_file("a/b").map(drop), disk.remove_file("a/b"), disk.rename_file("c", "a/b")];
+        for error in results.map(Result::unwrap_err) {
+            assert_eq!(error.kind(), io::ErrorKind::NotFound);
+            assert!(error.to_string().starts_with(directory.path().join("a/b").to_str().unwrap()), "{error}");
+        }
+    }
 
     #[test]
     fn an_uncached_read_returns_unsynchronized_writes_and_fails_past_the_end() {

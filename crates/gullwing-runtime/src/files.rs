@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write as _};
-use std::os::unix::fs::{DirBuilderExt as _, PermissionsExt as _};
+use std::os::unix::fs::{DirBuilderExt as _, MetadataExt as _, PermissionsExt as _};
 use std::path::{Path, PathBuf};
 
 use gullwing_protocol::genesis::Genesis;
@@ -37,6 +37,12 @@ impl FileError {
     /// Returns an error about the content of the file at `path`.
     pub fn invalid(path: &Path, reason: impl ToString) -> Self {
         Self { path: path.to_owned(), cause: io::Error::new(io::ErrorKind::InvalidData, reason.to_string()) }
+    }
+}
+
+impl From<FileError> for io::Error {
+    fn from(error: FileError) -> Self {
+        Self::new(error.cause.kind(), error)
     }
 }
 
@@ -188,6 +194,27 @@ pub fn lock_directory(directory: &Path) -> Result<DirectoryLock, FileError> {
         Err(fs::TryLockError::Error(error)) => Err(error),
     }
     .with_path(directory)
+}
+
+/// Fails unless this process has the user that owns the node in `data_directory`. Each command that writes there calls
+/// it, because the node could not read another user's files.
+pub fn check_node_owner(data_directory: &Path) -> Result<(), FileError> {
+    let path = &data_directory.join(IDENTITY_FILE_NAME);
+    let (owner_id, user_id) = (fs::metadata(path).with_path(path)?.uid(), rustix::process::geteuid().as_raw());
+    if owner_id != user_id {
+        let reason = format!(
+            "the node belongs to uid {owner_id}, which could not read what uid {user_id} writes: run this command as \
+             that user, for example with `sudo -u '#{owner_id}'`"
+        );
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)).with_path(path);
+    }
+    Ok(())
+}
+
+/// Calls [`check_node_owner`] and [`lock_directory`].
+pub fn lock_node_directory(data_directory: &Path) -> Result<DirectoryLock, FileError> {
+    check_node_owner(data_directory)?;
+    lock_directory(data_directory)
 }
 
 #[cfg(test)]

@@ -20,3 +20,4 @@ pub mod ports;
 pub mod retry_pacer;
 pub mod round_trip;
 pub mod store;
+pub mod volume;

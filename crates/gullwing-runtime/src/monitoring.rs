@@ -1,14 +1,28 @@
 //! The HTTP endpoint with `/health`, `/metrics` and `/status`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+/// The most open connections. Another closes the oldest, so that none can take the descriptors that files need.
+const MAX_CONNECTION_COUNT: usize = 64;
+/// The time within which a connection must send its one request and read the response.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Prevents a busy loop while `accept` fails.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What a node reports to its operator. It never includes a mailbox address or a client's IP address.
 pub trait Monitor: Send + Sync + 'static {
@@ -56,8 +70,25 @@ pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) 
         .route("/health", get(get_health))
         .route("/metrics", get(get_metrics))
         .route("/status", get(get_status));
-    if let Err(error) = axum::serve(listener, router.with_state(monitor)).await {
-        tracing::warn!(%error, "the monitoring endpoint stopped");
+    let service = TowerToHyperService::new(router.with_state(monitor));
+    let (mut tasks, mut connections) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => TokioIo::new(stream),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a monitoring connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while tasks.try_join_next().is_some() {}
+        connections.retain(|connection| !connection.is_finished());
+        if tasks.len() >= MAX_CONNECTION_COUNT {
+            connections.pop_front().inspect(|connection| connection.abort());
+            tasks.join_next().await;
+        }
+        let connection = http1::Builder::new().keep_alive(false).serve_connection(stream, service.clone());
+        connections.push_back(tasks.spawn(timeout(CONNECTION_TIMEOUT, connection)));
     }
 }
 
@@ -79,4 +110,46 @@ async fn get_metrics(State(monitor): MonitorState) -> impl IntoResponse {
 
 async fn get_status(State(monitor): MonitorState) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "application/json")], monitor.get_status_json())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    impl Monitor for Registry {
+        fn check_health(&self) -> Result<(), String> {
+            Ok(())
+        }
+
+        fn collect_metrics(&self) -> &Registry {
+            self
+        }
+
+        fn get_status_json(&self) -> String {
+            "{}".to_owned()
+        }
+    }
+
+    #[tokio::test]
+    async fn closes_answered_and_excess_connections_and_serves_a_new_one() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, mut silent_streams) = (listener.local_addr().unwrap(), Vec::new());
+        tokio::spawn(serve_monitoring(listener, Arc::new(Registry::default())));
+        let check_connections = async {
+            for _ in 0..2 * MAX_CONNECTION_COUNT {
+                silent_streams.push(TcpStream::connect(address).await.unwrap());
+            }
+            let (mut stream, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+            stream.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+            stream.read_to_string(&mut response).await.unwrap();
+            assert!(response.starts_with("HTTP/1.1 200 OK"), "{response}");
+            for stream in &mut silent_streams[..MAX_CONNECTION_COUNT] {
+                assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+            }
+        };
+        timeout(CONNECTION_TIMEOUT / 2, check_connections).await.expect("no connection waits for its timeout");
+    }
 }

@@ -68,8 +68,13 @@ impl CorrectedClock {
     /// Returns the clock after its first check, or after [`STARTUP_TIMEOUT`].
     pub async fn start(host_clock: Arc<dyn Clock>, parameters: &Parameters, ledger: &LedgerClient) -> Arc<Self> {
         let clock = Arc::new(Self::new(host_clock, parameters));
-        timeout(STARTUP_TIMEOUT, clock.check_host_clock(ledger.fetch_times())).await.ok();
+        clock.wait_for_first_check(ledger).await;
         clock
+    }
+
+    /// Checks the host's clock for at most [`STARTUP_TIMEOUT`].
+    pub async fn wait_for_first_check(&self, ledger: &LedgerClient) {
+        timeout(STARTUP_TIMEOUT, self.check_host_clock(ledger.fetch_times())).await.ok();
     }
 
     /// Repeats the check until the future is dropped.
@@ -105,6 +110,13 @@ impl CorrectedClock {
         }
     }
 
+    /// Returns the time that the validators last gave or confirmed, advanced by the monotonic clock. Unlike
+    /// [`Clock::now`], it does not follow a jump of the host's clock until the next check.
+    pub fn get_steady_time(&self) -> Timestamp {
+        let reading = self.correction.lock().or(*self.confirmation.lock());
+        reading.map_or_else(|| self.host_clock.now(), |reading| reading.get_current_time())
+    }
+
     /// Describes the error of the host's clock, if it is wrong.
     pub fn describe_fault(&self) -> Option<String> {
         let (time, host_time) = (self.correction.lock().as_ref()?.get_current_time(), self.host_clock.now());
@@ -125,6 +137,24 @@ mod tests {
         fn now(&self) -> Timestamp {
             Timestamp(500_000)
         }
+    }
+
+    struct AdjustableClock(Mutex<Timestamp>);
+
+    impl Clock for AdjustableClock {
+        fn now(&self) -> Timestamp {
+            *self.0.lock()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_steady_time_ignores_a_jump_of_a_confirmed_clock() {
+        let host_clock = Arc::new(AdjustableClock(Mutex::new(Timestamp(1_000))));
+        let clock = CorrectedClock::new(host_clock.clone(), &Parameters::new(Calendar::new(Timestamp(0), 86_400_000)));
+        clock.check_host_clock(vec![std::future::ready(Some(Timestamp(1_000)))]).await;
+        *host_clock.0.lock() = Timestamp(3_600_000);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(clock.get_steady_time(), Timestamp(3_000));
     }
 
     #[tokio::test(start_paused = true)]

@@ -140,7 +140,8 @@ async fn names_no_protocol_in_either_cleartext_flight() {
     let proxy_address = proxy.local_addr().unwrap().to_string();
     for network in [create_node().1, TlsNetwork::for_client(Arc::new(SystemSockets::default()))] {
         let record_flights = async {
-            let (mut client, mut server) = (proxy.accept().await.unwrap().0, TcpStream::connect(&address).await.unwrap());
+            let (mut client, mut server) =
+                (proxy.accept().await.unwrap().0, TcpStream::connect(&address).await.unwrap());
             let (mut hello, mut response) = (Vec::with_capacity(4096), Vec::with_capacity(4096));
             client.read_buf(&mut hello).await.unwrap();
             server.write_all(&hello).await.unwrap();

@@ -40,6 +40,14 @@ pub(crate) struct ValidatorConfig {
 }
 
 impl ValidatorConfig {
+    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+        check_node_addresses(&self.listen_address, &self.advertised_address, &self.metrics_address)?;
+        check_address("consensus_listen_address", &self.consensus_listen_address)?;
+        check_advertised_address("consensus_advertised_address", &self.consensus_advertised_address)?;
+        self.probe_socks5_proxy.iter().try_for_each(|address| check_address("probe_socks5_proxy", address))?;
+        self.peer_addresses.values().try_for_each(|address| check_address("peer_addresses", address))
+    }
+
     pub(crate) fn get_resharing_interval(&self) -> Duration {
         Duration::from_secs(self.resharing_interval_s.map_or(DEFAULT_RESHARING_INTERVAL_S, NonZeroU32::get).into())
     }

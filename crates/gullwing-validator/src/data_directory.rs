@@ -8,6 +8,7 @@ use gullwing_protocol::genesis::{GroupKey, NetworkId, ValidatorEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
+use gullwing_runtime::volume::check_volume;
 use serde::{Deserialize, Serialize};
 
 use crate::config::ValidatorConfig;
@@ -49,7 +50,10 @@ pub fn read_group_key(data_directory: &Path) -> Result<(GroupKey, Vec<NodeId>), 
 }
 
 pub(crate) fn read_config(data_directory: &Path) -> Result<ValidatorConfig, FileError> {
-    files::read_toml(&data_directory.join(CONFIG_FILE_NAME))
+    let path = &data_directory.join(CONFIG_FILE_NAME);
+    let config: ValidatorConfig = files::read_toml(path)?;
+    config.validate().map_err(|error| FileError::invalid(path, error))?;
+    Ok(config)
 }
 
 pub(crate) fn read_key_share(data_directory: &Path) -> Result<KeyShare, ValidatorError> {
@@ -98,6 +102,7 @@ pub(crate) struct TermDirectory {
 impl StateDirectory {
     /// Creates the directory, or checks its network, and checks and raises its format version.
     pub(crate) fn open(data_directory: &Path, network_id: NetworkId) -> Result<Self, FileError> {
+        check_volume(data_directory, files::STATE_DIRECTORY_NAME)?;
         let directory = data_directory.join(files::STATE_DIRECTORY_NAME);
         files::create_private_directory(&directory)?;
         check_state_header(&directory.join("format.toml"), network_id)?;
@@ -169,7 +174,8 @@ impl TermDirectory {
 
 impl SnapshotStore for TermDirectory {
     fn load_snapshot(&self) -> io::Result<Option<Vec<u8>>> {
-        self.snapshot_path.try_exists()?.then(|| fs::read(&self.snapshot_path)).transpose()
+        let path = &self.snapshot_path;
+        Ok(path.try_exists().and_then(|exists| exists.then(|| fs::read(path)).transpose()).with_path(path)?)
     }
 
     fn save_snapshot(&self, snapshot: &[u8]) -> io::Result<()> {

@@ -37,7 +37,7 @@ pub async fn run_key_generation(
     listen_address: Option<&str>,
     founders: &[ValidatorEntry],
 ) -> Result<GroupKey, ValidatorError> {
-    let _lock = files::lock_directory(data_directory)?;
+    let _lock = files::lock_node_directory(data_directory)?;
     let (network_path, share_path) =
         (data_directory.join(files::NETWORK_FILE_NAME), data_directory.join(KEY_SHARE_FILE_NAME));
     if network_path.exists() && share_path.exists() {

@@ -24,7 +24,6 @@ use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
-use gullwing_runtime::config::check_address;
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::descriptor_budget::DescriptorBudget;
@@ -82,7 +81,7 @@ pub async fn run_validator(
     host: Host,
     shutdown: CancellationToken,
 ) -> Result<(), ValidatorError> {
-    let _lock = files::lock_directory(data_directory)?;
+    let _lock = files::lock_node_directory(data_directory)?;
     let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
     let network_path = data_directory.join(files::NETWORK_FILE_NAME);
     let genesis = Arc::new(files::read_genesis(&network_path)?);
@@ -102,10 +101,8 @@ pub async fn run_validator(
     let credits_file = Arc::new(CreditsFile::open(data_directory, &network_id, &group_key)?);
 
     let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
-    config.peer_addresses.values().try_for_each(|address| check_address("peer_addresses", address))?;
     let mut probes = ProbeInputs::new(Arc::clone(&host.sockets));
     if let Some(proxy) = &config.probe_socks5_proxy {
-        check_address("probe_socks5_proxy", proxy)?;
         let sockets = SystemSockets { socks5_proxy: Some(proxy.clone()) };
         probes.client_network = Arc::new(TlsNetwork::for_client(Arc::new(sockets)));
     }

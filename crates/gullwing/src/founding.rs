@@ -10,6 +10,7 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::IssuerKey;
+use gullwing_runtime::config::check_advertised_address;
 use gullwing_runtime::files::read_toml;
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +84,12 @@ pub(crate) fn read_descriptions(paths: &[PathBuf]) -> anyhow::Result<Description
         ensure!(validators.len() + relays.len() + issuers.len() > 0, "{} describes no node", path.display());
         for validator in &validators {
             validator.node.validate().with_context(|| path.display().to_string())?;
+        }
+        for address in (validators.iter().flat_map(|item| [&item.node.address, &item.node.consensus_address]))
+            .chain(relays.iter().map(|relay| &relay.node.address))
+            .chain(issuers.iter().map(|issuer| &issuer.node.address))
+        {
+            check_advertised_address("address", address).with_context(|| path.display().to_string())?;
         }
         all.validators.extend(validators);
         all.relays.extend(relays);

@@ -14,7 +14,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Sends log records to stderr, filtered by `GULLWING_LOG` or else by `default_filter`. A record that cannot be
 /// written is dropped.
 pub fn init_logging(default_filter: &str) {
-    let filter = EnvFilter::try_from_env("GULLWING_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
+    let (filter, error) = match std::env::var("GULLWING_LOG").map(EnvFilter::try_new) {
+        Ok(Ok(filter)) => (filter, None),
+        result => (EnvFilter::new(default_filter), result.ok().and_then(Result::err)),
+    };
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
@@ -22,6 +25,7 @@ pub fn init_logging(default_filter: &str) {
         // The report of a failed write would panic.
         .log_internal_errors(false)
         .init();
+    error.inspect(|error| tracing::warn!(%error, "GULLWING_LOG is invalid, so the default filter applies"));
 }
 
 /// Raises the soft limit on open files to the hard limit. A guard has one socket per connected device.
@@ -45,6 +49,19 @@ pub fn watch_termination_signals() -> io::Result<CancellationToken> {
     watch_signal(SignalKind::interrupt(), &shutdown)?;
     watch_signal(SignalKind::terminate(), &shutdown)?;
     Ok(shutdown)
+}
+
+/// Keeps a node running after the signals with which log rotation and operators ask other servers to reload.
+pub(crate) fn ignore_reload_signals() -> io::Result<()> {
+    for kind in [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()] {
+        let mut signals = signal(kind)?;
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                tracing::info!("ignoring signal {}: a change of config.toml needs a restart", kind.as_raw_value());
+            }
+        });
+    }
+    Ok(())
 }
 
 /// Makes SIGHUP cancel `shutdown`, unless the parent process has it ignored, as `nohup` does.

@@ -196,8 +196,8 @@ impl TokenWallet {
                 Ok(remaining_count)
             }
             Response::Refused(refusal) => {
-                // Only an overloaded issuer can have debited a batch that it may still sign.
-                if refusal != Refusal::Overloaded {
+                // After no other refusal can the issuer have debited a batch that it may still sign.
+                if !matches!(refusal, Refusal::Overloaded | Refusal::StorageFailure) {
                     let remaining_count = (refusal == Refusal::UnknownVoucher).then_some(0);
                     outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count });
                 }

@@ -65,7 +65,7 @@ impl RestartCommitment {
 /// Lets the stopped validator in `data_directory` continue the ledger from `height`, although it may have applied
 /// later blocks. Returns the difference between the heights, if it is known.
 pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<Option<u64>, ValidatorError> {
-    let _lock = files::lock_directory(data_directory)?;
+    let _lock = files::lock_node_directory(data_directory)?;
     read_key_share(data_directory)?;
     let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
     let min_height = match Handover::load_file(data_directory, &genesis.compute_network_id(), &genesis.group_key)? {

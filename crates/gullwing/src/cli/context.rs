@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use directories::ProjectDirs;
 use gullwing_client::ClientOptions;
-use gullwing_protocol::directory::{AddressError, validate_address};
+use gullwing_runtime::config::{ADDRESS_SYNTAX, is_unambiguous_address};
 use gullwing_transport::host::Host;
 use gullwing_transport::socket::SystemSockets;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
 use super::output::Output;
-use crate::process::{raise_file_limit, watch_termination_signals};
+use crate::process::{ignore_reload_signals, raise_file_limit, watch_termination_signals};
 
 const WORKER_COUNT: usize = 8;
 /// Bounds the wait for a task that is blocked on another process's lock of the store.
@@ -71,7 +71,10 @@ pub(super) fn run_server<E: Into<anyhow::Error>>(
     serve: impl AsyncFnOnce(CancellationToken) -> Result<(), E>,
 ) -> anyhow::Result<()> {
     raise_file_limit();
-    builder.enable_all().build()?.block_on(async { serve(watch_termination_signals()?).await.map_err(Into::into) })
+    builder.enable_all().build()?.block_on(async {
+        ignore_reload_signals()?;
+        serve(watch_termination_signals()?).await.map_err(Into::into)
+    })
 }
 
 /// Parses an option's value in seconds, which may have a fraction.
@@ -81,6 +84,7 @@ pub(super) fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
 }
 
 /// Parses an option's value that is a `host:port`.
-pub(super) fn parse_address(text: &str) -> Result<String, AddressError> {
-    validate_address(text).map(|()| text.to_owned())
+pub(super) fn parse_address(text: &str) -> anyhow::Result<String> {
+    anyhow::ensure!(is_unambiguous_address(text), "invalid address {text:?}: expected {ADDRESS_SYNTAX}");
+    Ok(text.to_owned())
 }

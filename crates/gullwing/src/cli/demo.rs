@@ -17,7 +17,7 @@ use serde_json::json;
 use super::output::{Output, show_progress};
 use crate::localnet::{LocalNetwork, LocalNetworkOptions, VOUCHER_FILE_NAME};
 use crate::monitoring_client::fetch_metric;
-use crate::process::watch_termination_signals;
+use crate::process::{watch_hangup_signal, watch_termination_signals};
 use crate::provision::Role;
 
 const MESSAGE: &str = "The convoy reached the clinic.";
@@ -32,6 +32,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn run_demo(output: Output) -> anyhow::Result<()> {
     let shutdown = watch_termination_signals()?;
+    // The nodes would outlive a closed terminal.
+    watch_hangup_signal(&shutdown)?;
     let directory = tempfile::Builder::new().prefix("gullwing-demo-").tempdir()?;
     let progress = show_progress("Starting a local network");
     let options = LocalNetworkOptions {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use super::output::show_progress;
 use crate::localnet::{LocalNetwork, LocalNetworkOptions};
-use crate::process::{raise_file_limit, watch_termination_signals};
+use crate::process::{raise_file_limit, watch_hangup_signal, watch_termination_signals};
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum LocalnetCommand {
@@ -23,6 +23,8 @@ pub(super) async fn run_localnet_command(command: LocalnetCommand) -> anyhow::Re
     let LocalnetCommand::Start { directory, options } = command;
     raise_file_limit();
     let shutdown = watch_termination_signals()?;
+    // The nodes would outlive a closed terminal.
+    watch_hangup_signal(&shutdown)?;
     let progress = show_progress("Starting the network");
     let start = shutdown.run_until_cancelled(LocalNetwork::start(&directory, &options));
     let Some(mut network) = start.await.transpose()? else { return Ok(()) };

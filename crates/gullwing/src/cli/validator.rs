@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail, ensure};
 use gullwing_ledger::membership::{CommitteeChange, count_tolerated_faults};
 use gullwing_ledger::transaction::{Decision, Proposal};
-use gullwing_protocol::directory::{Mirror, validate_address};
+use gullwing_protocol::directory::Mirror;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::signature::{AccountId, NodeId};
-use gullwing_runtime::config::NodeAddresses;
+use gullwing_runtime::config::{NodeAddresses, check_advertised_address};
 use gullwing_transport::host::Host;
 use gullwing_validator::{
     Administrator, ValidatorAddresses, VoteOutcome, init_validator, prepare_restart, run_key_generation, run_validator,
@@ -120,7 +120,7 @@ pub(super) enum ValidatorCommand {
 
 fn parse_mirror(text: &str) -> anyhow::Result<Mirror> {
     let (id, address) = text.split_once('@').ok_or_else(|| anyhow!("expected ID@HOST:PORT"))?;
-    validate_address(address)?;
+    check_advertised_address("address", address)?;
     Ok(Mirror { id: id.parse()?, address: address.to_owned() })
 }
 

@@ -12,6 +12,7 @@ mod issuer_operation;
 mod local_network;
 mod mailboxes;
 mod messaging;
+mod operator_errors;
 mod output_faults;
 mod receive_faults;
 mod relay_operation;
