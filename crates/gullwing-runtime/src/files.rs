@@ -88,6 +88,15 @@ pub fn create_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     sync_parent(path)
 }
 
+/// Like [`create_file`], at a `path` that the user has chosen. It needs neither hard links nor an exclusive rename, which
+/// FAT32 volumes can lack. In exchange the file is briefly empty.
+pub fn export_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    let file = write_temporary_file(path, content).with_path(path)?;
+    fs::File::create_new(path).with_path(path)?;
+    file.persist(path).map_err(|error| error.error).inspect_err(|_| _ = fs::remove_file(path)).with_path(path)?;
+    sync_parent(path)
+}
+
 /// Atomically and durably creates or replaces the file at `path` with mode 0600.
 pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_temporary_file(path, content).and_then(|file| Ok(file.persist(path)?)).with_path(path)?;
@@ -228,6 +237,16 @@ mod tests {
         let key = create_key_file(&path).unwrap();
         assert_eq!(create_key_file(&path).unwrap_err().cause.kind(), io::ErrorKind::AlreadyExists);
         assert_eq!(read_key_file(&path).unwrap().public_key(), key.public_key());
+    }
+
+    #[test]
+    fn exports_a_private_file_and_never_overwrites_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        export_file(&path, b"first").unwrap();
+        assert_eq!(export_file(&path, b"second").unwrap_err().cause.kind(), io::ErrorKind::AlreadyExists);
+        assert_eq!(*read_secret_file(&path).unwrap(), b"first");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 
     #[test]

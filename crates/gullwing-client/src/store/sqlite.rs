@@ -23,6 +23,9 @@ use crate::cipher::{Cipher, KeyRecord, StoreKey};
 const FILE_NAME: &str = "client.db";
 const FORMAT_VERSION: u32 = 4;
 
+/// The `auto_vacuum` mode in which free pages can be returned to the file system without a copy of the database.
+const INCREMENTAL_VACUUM: u32 = 2;
+
 /// How long a transaction waits for one in another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long an upgrade of the format waits for all other connections to close.
@@ -170,6 +173,9 @@ fn open_connection(path: &Path) -> Result<Connection, StoreError> {
     if version > FORMAT_VERSION {
         return Err(StoreError::UnsupportedVersion { version, supported_version: FORMAT_VERSION });
     }
+    if version == 0 {
+        connection.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
+    }
     connection.execute_batch(CONNECTION_SETTINGS)?;
     Ok(connection)
 }
@@ -213,7 +219,9 @@ impl Store for SqliteStore {
     }
 
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
-        self.writer.run_checkpoint()
+        // The checkpoint zeroes the free pages in the file, which a truncation would leave on the disk as they are.
+        self.writer.run_checkpoint()?;
+        if self.writer.release_free_pages()? { self.writer.run_checkpoint() } else { Ok(()) }
     }
 }
 

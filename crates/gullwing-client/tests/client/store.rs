@@ -107,6 +107,32 @@ async fn stores_no_plaintext_and_erases_the_ciphertext_of_a_deleted_message() {
 }
 
 #[tokio::test]
+async fn deleted_messages_free_their_space_in_a_new_and_in_a_migrated_store() {
+    let [new, migrated] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    create_client(new.path()).await.unwrap();
+    let fixture_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/client-v1.db");
+    fs::copy(fixture_path, migrated.path().join("client.db")).unwrap();
+    for directory in [new.path(), migrated.path()] {
+        let client = Client::open(directory, PASSPHRASE, ClientOptions::default()).await.unwrap();
+        let _second_process = SqliteStore::open(directory, PASSPHRASE).unwrap();
+        for name in ["kept", "cleared"] {
+            client.add_contact(name, &client.create_mailbox(name).unwrap()).unwrap();
+        }
+        // The first round converts the migrated file, and the second uses the mode that it then has.
+        for _ in 0..2 {
+            for _ in 0..40 {
+                client.enqueue_message("cleared", &[1; 60_000]).unwrap();
+                client.enqueue_message("kept", b"text").unwrap();
+            }
+            client.delete_conversation("cleared").unwrap();
+            let length = read_all_files(directory).len();
+            assert!(length < 600_000, "length={length}");
+        }
+        assert_eq!(client.list_history(Some("kept")).unwrap().len(), 80);
+    }
+}
+
+#[tokio::test]
 async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = |passphrase| SqliteStore::open(directory.path(), passphrase);

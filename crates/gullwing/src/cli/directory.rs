@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use gullwing_runtime::files::{WithPath as _, create_file};
+use gullwing_runtime::files::{WithPath as _, export_file};
 
 use super::context::Context;
 use super::identity::open_client;
@@ -25,7 +25,7 @@ pub(super) enum DirectoryCommand {
 pub(super) async fn run_directory_command(context: &Context, command: DirectoryCommand) -> anyhow::Result<()> {
     let client = open_client(context).await?;
     match command {
-        DirectoryCommand::Export { file } => Ok(create_file(&file, &client.export_directory())?),
+        DirectoryCommand::Export { file } => Ok(export_file(&file, &client.export_directory())?),
         DirectoryCommand::Import { file } => {
             client.import_directory(&std::fs::read(&file).with_path(&file)?).with_context(|| file.display().to_string())
         }

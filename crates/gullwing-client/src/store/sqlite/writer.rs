@@ -10,7 +10,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rusqlite::Connection;
 use tokio::runtime::Handle;
 
-use super::{BUSY_TIMEOUT, execute_statement, roll_back_transaction};
+use super::{BUSY_TIMEOUT, INCREMENTAL_VACUUM, execute_statement, roll_back_transaction};
 use crate::store::StoreError;
 
 /// The most transactions per commit. It bounds the wait of the first one.
@@ -18,6 +18,8 @@ const MAX_GROUP_SIZE: usize = 32;
 /// How long an erasure waits for the transactions of other connections.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// Up to this many free pages, of 4 KiB each, are kept for the next records.
+const MAX_FREE_PAGE_COUNT: u32 = 32;
 
 type GroupResult = Arc<OnceLock<Result<(), String>>>;
 
@@ -102,6 +104,30 @@ impl Writer {
         let savepoint = Savepoint { writer: self, state, is_committed: false };
         execute_statement(savepoint.connection(), "SAVEPOINT member")?;
         Ok(savepoint)
+    }
+
+    /// Shortens the database by its free pages, unless they are few. Returns whether it did. The file follows at the next
+    /// checkpoint.
+    pub(super) fn release_free_pages(&self) -> Result<bool, StoreError> {
+        run_blocking(|| {
+            let mut state = self.state.lock();
+            state.end_group(Ok(()));
+            let connection = &state.connection;
+            let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+            if read_pragma("freelist_count")? <= MAX_FREE_PAGE_COUNT {
+                return Ok(false);
+            }
+            connection.busy_timeout(CHECKPOINT_TIMEOUT)?;
+            if read_pragma("auto_vacuum")? == INCREMENTAL_VACUUM {
+                // Each step of this statement releases one page.
+                connection.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
+            } else {
+                // An existing file gets the mode only by being rebuilt.
+                connection.pragma_update(None, "auto_vacuum", INCREMENTAL_VACUUM)?;
+                connection.execute_batch("VACUUM")?;
+            }
+            Ok(true)
+        })
     }
 
     /// Empties the write-ahead log, which has older versions of the pages.
