@@ -18,7 +18,7 @@ pub struct IssuerConfig {
     pub advertised_address: String,
     /// See [`NodeAddresses::metrics`].
     pub metrics_address: String,
-    /// For how many unsigned tokens each key is escrowed in advance.
+    /// The most unsigned tokens for which a key is escrowed in advance, unless it has signed eight times as many.
     pub reserve_token_count: u64,
 }
 
@@ -51,8 +51,8 @@ advertised_address = {advertised_address:?}
 # The host:port of /health, /metrics and /status, which are not authenticated.
 metrics_address = {metrics_address:?}
 
-# For how many unsigned tokens each epoch's key is escrowed in advance. Issuance continues from this reserve
-# while the validators are unreachable. What is left of it when the key expires goes to the treasury.
+# The most unsigned tokens for which each epoch's key is escrowed in advance. The issuer sizes this reserve by its
+# recent demand, and signs from it while the validators are unreachable. Unused escrow returns at the settlement.
 reserve_token_count = {reserve_token_count}
 "
         )

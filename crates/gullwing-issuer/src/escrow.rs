@@ -27,8 +27,12 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CHECKPOINT_ATTEMPT_COUNT: usize = 3;
 /// Keys are published one epoch and this long ahead, so that short epochs leave time for a directory version.
 const PUBLICATION_MARGIN: Duration = Duration::from_secs(6);
-/// A key's reserve is at most this fraction of the balance, because an unused reserve is forfeited.
+/// A key's reserve is at most this fraction of the balance, because an unused reserve returns only after 16 epochs.
 const BALANCE_DIVISOR: u64 = 16;
+/// Without demand a reserve is this fraction of the balance, so the unsettled keys hold about 7% of it.
+const IDLE_BALANCE_DIVISOR: u64 = 256;
+/// The reserve that no fraction of the balance lowers: two refills of a client.
+const MIN_RESERVE_COUNT: u64 = 64;
 /// A busy key's reserve grows to this fraction of what it has signed: three hours of a day's issuance.
 const USAGE_DIVISOR: u64 = 8;
 
@@ -223,15 +227,24 @@ impl EscrowWorker {
             current_epoch.0.checked_sub(1).filter(|&epoch| get_usage(Epoch(epoch)).signed_token_count > 0);
         let requested_epochs: Vec<_> = (current_epoch.0..=last_epoch.0).chain(previous_epoch).map(Epoch).collect();
         let other_epochs = state.accounts().list_usage().into_keys().filter(|epoch| !requested_epochs.contains(epoch));
+        let peak_count = state.accounts().list_usage().values().map(|usage| usage.signed_token_count).max();
+        let base_count = estimate_demand(peak_count.unwrap_or(0), affordable_count).min(self.reserve_token_count);
         let describe_key = |epoch: Epoch| {
             let demand_count = get_usage(epoch.min(current_epoch)).signed_token_count;
-            let reserve_count = self.reserve_token_count.max(demand_count / USAGE_DIVISOR);
+            let reserve_count = base_count.max(demand_count / USAGE_DIVISOR);
             (epoch, get_usage(epoch), requested_epochs.contains(&epoch).then_some(reserve_count))
         };
         let epochs = requested_epochs.iter().copied().chain(other_epochs);
         let keys: Vec<_> = epochs.filter(|epoch| !lost_epochs.contains(epoch)).map(describe_key).collect();
         allocate_balance(&keys, affordable_count)
     }
+}
+
+/// Returns the reserve for an issuer whose busiest unexpired key has signed `peak_count` tokens. An ordinary epoch then
+/// needs no top-up, whose time would be public, and the power of two keeps the exact count off the ledger.
+fn estimate_demand(peak_count: u64, affordable_count: u64) -> u64 {
+    let demand_count = peak_count.saturating_mul(2).checked_next_power_of_two().unwrap_or(u64::MAX);
+    demand_count.max(affordable_count / IDLE_BALANCE_DIVISOR).max(MIN_RESERVE_COUNT)
 }
 
 /// Returns the new total of each of `keys` that gets escrow. A key that is still requested comes with the size of its
@@ -251,7 +264,6 @@ fn allocate_balance(keys: &[(Epoch, KeyUsage, Option<u64>)], mut affordable_coun
 
 /// Returns for how many more tokens to escrow a key, if at least half of its reserve is used.
 fn compute_top_up(usage: KeyUsage, reserve_count: u64, affordable_count: u64) -> Option<u64> {
-    const MIN_RESERVE_COUNT: u64 = 64;
     let reserve_count = reserve_count.min((affordable_count / BALANCE_DIVISOR).max(MIN_RESERVE_COUNT));
     let available_count = usage.count_available_tokens();
     (available_count <= reserve_count / 2 && affordable_count > 0)
@@ -268,6 +280,20 @@ mod tests {
         let keys = [(Epoch(5), KeyUsage::default(), Some(64)), (Epoch(2), deficit, None)];
         assert_eq!(allocate_balance(&keys, 1010), [(Epoch(5), 10), (Epoch(2), 1001)]);
         assert_eq!(allocate_balance(&keys, 900), [(Epoch(2), 901)]);
+    }
+
+    #[test]
+    fn reserves_little_while_idle_and_enough_for_the_busiest_epoch() {
+        let (mut affordable_count, usage) = (200_000, KeyUsage::default());
+        for _ in 0..20 {
+            affordable_count -= compute_top_up(usage, estimate_demand(0, affordable_count), affordable_count).unwrap();
+        }
+        assert!(affordable_count > 180_000, "affordable_count={affordable_count}");
+        for signed_token_count in [1, 390, 1_000, 4_000] {
+            let escrowed_token_count = estimate_demand(signed_token_count, 200_000);
+            let usage = KeyUsage { signed_token_count, escrowed_token_count };
+            assert_eq!(compute_top_up(usage, escrowed_token_count, 200_000), None);
+        }
     }
 
     #[test]

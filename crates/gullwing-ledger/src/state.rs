@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{IssuerIndex, Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{Genesis, Parameters};
-use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::IssuerKeyId;
 
@@ -159,12 +159,21 @@ impl State {
         }
     }
 
-    /// The rest of the escrow goes to the treasury: an issuer that got it back would gain by voiding receipts.
+    /// Moves `amount` from the treasury to `issuer`.
+    fn refund_issuer(&mut self, issuer: IssuerIndex, amount: u64) {
+        self.accounts.treasury -= amount;
+        self.accounts.add_units(AccountId(self.issuers[&issuer].id.0), amount);
+    }
+
+    /// The issuer gets back the escrow that no passing claim covers, and the treasury what remains after the payments.
     fn pay_claims(&mut self, key_id: IssuerKeyId, mut settlement: Settlement, parameters: &Parameters) {
         let get_operator = |id: &NodeId| self.registry.relays.get(id).map(|relay| relay.operator);
         settlement.decide_claims(self.rules, get_operator, parameters);
         self.version_1_audits.remove(&key_id);
         self.accounts.treasury += settlement.escrow;
+        if self.rules >= Rules::V4 {
+            self.refund_issuer(settlement.issuer, settlement.compute_refund());
+        }
         for (id, relay) in &mut self.registry.relays {
             let Some(claim) = settlement.report_claim(key_id, id) else { continue };
             let credit = if let ClaimState::Paid { credit, .. } = claim.state { credit } else { 0 };

@@ -1,14 +1,17 @@
 //! The restart from an older state. It keeps what stored messages depend on: each relay's position in the draw, and
 //! each issuer key. It also keeps what relays cannot repeat: payments and retirements.
 
-use gullwing_protocol::directory::{Directory, IssuerEntry};
+use std::collections::BTreeMap;
+
+use gullwing_protocol::directory::{Directory, IssuerEntry, IssuerIndex};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::State;
 use super::settlement::{Settlement, get_claim_opening};
-use crate::report::CertifiedCredits;
+use crate::report::{CertifiedCredits, StateSummary};
+use crate::rules::Rules;
 
 impl State {
     /// No counter increases as fast as the time in milliseconds, so that exceeds every number in a lost block.
@@ -36,14 +39,19 @@ impl State {
         }
     }
 
-    /// Ends the settlements that lost blocks ended, and pays each relay what `credits` has in excess of this state.
+    /// Ends the settlements that lost blocks ended, and pays each relay and issuer what `credits` has in excess of this
+    /// state.
     pub(crate) fn repeat_payments(&mut self, credits: &CertifiedCredits, parameters: &Parameters) {
         // A key that was published after `credits` is not in it either.
         let settled = self.settlements.extract_if(.., |key_id, settlement| {
             !credits.report.unsettled_keys.contains(key_id)
                 && get_claim_opening(parameters, settlement.key.epoch) <= credits.summary().timestamp
         });
-        self.accounts.treasury += settled.map(|(_, settlement)| settlement.escrow).sum::<u64>();
+        let mut ended_escrows = BTreeMap::<_, u64>::new();
+        for (_, settlement) in settled {
+            self.accounts.treasury += settlement.escrow;
+            *ended_escrows.entry(settlement.issuer).or_default() += settlement.escrow;
+        }
         for (id, credit) in &credits.report.relays {
             if !self.registry.removed_ids.contains(id) {
                 let paid_credit = self.registry.relays.get(id).map_or(0, |relay| relay.settled_credit);
@@ -54,6 +62,21 @@ impl State {
                 relay.import_credit(credit);
             }
         }
+        if self.rules >= Rules::V4 {
+            for (issuer, escrow) in ended_escrows {
+                let amount = self.count_missing_units(issuer, credits.summary());
+                self.refund_issuer(issuer, amount.min(escrow).min(self.accounts.treasury));
+            }
+        }
+    }
+
+    /// Returns by how much the balance and escrow of `issuer` in `summary` exceed those in this state.
+    fn count_missing_units(&self, issuer: IssuerIndex, summary: &StateSummary) -> u64 {
+        let balances = summary.issuers.iter().filter(|report| report.index == issuer).map(|report| report.balance);
+        let escrows = summary.settlements.iter().filter(|key| key.issuer == issuer).map(|key| key.escrow);
+        let own_escrows = self.settlements.values().filter(|key| key.issuer == issuer).map(|key| key.escrow);
+        let own_balance = self.accounts.get_balance(AccountId(self.issuers[&issuer].id.0));
+        balances.chain(escrows).sum::<u64>().saturating_sub(own_balance + own_escrows.sum::<u64>())
     }
 
     /// Takes up to `amount` from the treasury, and then from the issuers, to which lost escrow has returned. Returns the
@@ -108,7 +131,7 @@ impl State {
         }
     }
 
-    /// A directory has only the sum of an issuer's escrows, and escrow never returns. So a key that is unexpired at
+    /// A directory has only the sum of an issuer's escrows, and escrow returns only at its settlement. So a key that is unexpired at
     /// `restart_time` gets the minimum, and its issuer restores the exact amount. A missing key that it cannot fund,
     /// after expiry or suspension, gets the mean of the keys that the lost blocks can have funded.
     fn import_issuer(&mut self, issuer: &IssuerEntry, restart_time: Timestamp, parameters: &Parameters) {

@@ -173,6 +173,20 @@ impl Settlement {
         }
     }
 
+    /// Returns the escrow that the paid claims do not cover. Their voided leaves count too, or an issuer would gain by
+    /// voiding receipts. So does a sample above its mean, or the treasury would pay for it.
+    pub(crate) fn compute_refund(&self) -> u64 {
+        let Phase::Auditing { challenge, .. } = self.phase else { return self.escrow };
+        let (mut claimed_count, mut estimated_count) = (0_u128, 0_u128);
+        for claim in self.claims.values() {
+            if let ClaimState::Paid { unique_leaf_count, .. } = claim.state {
+                claimed_count += u128::from(claim.root.leaf_count);
+                estimated_count += u128::from(unique_leaf_count) << challenge.bucket_bit_count;
+            }
+        }
+        self.escrow.saturating_sub(claimed_count.max(estimated_count).try_into().unwrap_or(u64::MAX))
+    }
+
     pub(crate) fn report_claim(&self, key_id: IssuerKeyId, relay: &NodeId) -> Option<ClaimReport> {
         let claim = self.claims.get(relay)?;
         Some(ClaimReport { key_id, epoch: self.key.epoch, root: claim.root, state: claim.state })

@@ -18,13 +18,52 @@ use crate::receipts::{Claimant, Settlement, create_deliveries, get_storage_opera
 const RELAY: Party = get_storage_relay(0);
 
 #[test]
-fn pays_from_escrow_and_gives_the_rest_to_the_treasury() {
+fn pays_from_escrow_gives_a_tenth_to_the_treasury_and_refunds_the_rest() {
     let mut settlement = Settlement::new(500, 0, 0);
     settlement.settle_claims(&[Claimant::new(RELAY, &create_deliveries(20, 0), 0)]);
     assert_eq!(settlement.network.query_relay(RELAY).settled_credit, 18);
     assert_eq!(settlement.network.sum_balances([get_storage_operator(0)]), 18);
-    assert_eq!(settlement.network.sum_balances([Party::Issuer(0)]), ISSUER_BALANCE - 500);
-    assert_eq!(settlement.network.query_state(Query::Summary).summary.treasury, TREASURY + 482);
+    assert_eq!(settlement.network.sum_balances([Party::Issuer(0)]), ISSUER_BALANCE - 20);
+    assert_eq!(settlement.network.query_state(Query::Summary).summary.treasury, TREASURY + 2);
+}
+
+#[test]
+fn refunds_a_key_without_claims_or_with_only_a_failed_one() {
+    for leaf_count in [0, u32::MAX] {
+        let mut settlement = Settlement::new(500, 0, 0);
+        settlement.open_claim_window();
+        if leaf_count > 0 {
+            let root = Commitment { leaf_count, ..Commitment::EMPTY };
+            settlement.network.apply_action(RELAY, Action::Claim { key_id: settlement.key_id, root }).unwrap();
+            settlement.draw_challenge();
+        }
+        settlement.close_window();
+        assert_eq!(settlement.query_phase(), None);
+        assert_eq!(settlement.network.sum_balances([Party::Issuer(0)]), ISSUER_BALANCE, "leaf_count={leaf_count}");
+    }
+}
+
+#[test]
+fn refunds_nothing_for_receipts_that_a_reused_token_has_voided() {
+    let claimants = [0, 1].map(|seed| Claimant::new(get_storage_relay(seed), &create_deliveries(20, seed.into()), 0));
+    let mut settlement = Settlement::new(500, 0, 0);
+    settlement.settle_claims(&claimants);
+    assert_eq!(settlement.network.sum_balances((0..2).map(get_storage_operator)), 0);
+    assert_eq!(settlement.network.sum_balances([Party::Issuer(0)]), ISSUER_BALANCE - 40);
+}
+
+#[test]
+fn the_treasury_gains_from_every_sample_however_much_escrow_is_unused() {
+    let claimants = [Claimant::new(RELAY, &create_deliveries(20, 0), 0)];
+    let mut max_credit = 0;
+    for beacon_seed in 0..16 {
+        let mut settlement = Settlement::new(500, 2, beacon_seed);
+        settlement.settle_claims(&claimants);
+        max_credit = max_credit.max(settlement.network.query_relay(RELAY).settled_credit);
+        let treasury = settlement.network.query_state(Query::Summary).summary.treasury;
+        assert!(treasury >= TREASURY + beacon_seed + 2, "beacon_seed={beacon_seed}");
+    }
+    assert!(max_credit > 20, "no sample exceeded the claim");
 }
 
 #[test]
