@@ -23,7 +23,10 @@ from gullwing import (
     SendReport,
     SendStatus,
     change_passphrase,
+    change_proxy,
     export_store_key,
+    generate_passphrase,
+    is_passphrase_guessable,
 )
 
 PASSPHRASE = "test passphrase"
@@ -152,6 +155,27 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             carol.suspend()
             self.assertFalse((await poll).is_complete)
             self.assertEqual((await send).status, SendStatus.PENDING)
+
+    async def test_applies_a_new_proxy_to_an_open_client(self) -> None:
+        await self.save_message(self.alice, "bob", b"direct")
+        proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        await change_proxy(str(self.directory / "alice"), PASSPHRASE, f"127.0.0.1:{proxy.getsockname()[1]}")
+        report = await self.alice.send("bob", b"held", timedelta(seconds=3))
+        self.assertEqual((report.status, report.relays), (SendStatus.PENDING, []))
+
+    async def test_publishes_only_a_voucher_that_can_pay(self) -> None:
+        issuer = [os.environ["GULLWING_BINARY"], "--data-dir", str(self.network_directory / "issuer-0"), "issuer"]
+        voucher = subprocess.check_output([*issuer, "voucher", "--tokens", "10"], text=True).strip()
+        self.bob.create_mailbox("tips")
+        self.assertEqual(await self.bob.check_and_publish_mailbox("tips", voucher), self.bob.get_link("tips"))
+        subprocess.run([*issuer, "revoke", voucher], check=True, capture_output=True)
+        with self.assertRaises(GullwingError.VoucherRequired):  # type: ignore[attr-defined]
+            await self.bob.check_and_publish_mailbox("default", voucher)
+        self.assertEqual([mailbox.is_published for mailbox in self.bob.list_mailboxes()], [False, True])
+
+    def test_generates_a_passphrase_that_is_not_guessable(self) -> None:
+        self.assertTrue(is_passphrase_guessable("Password123!"))
+        self.assertFalse(is_passphrase_guessable(generate_passphrase()))
 
     async def test_confirms_a_list_message_to_a_client_that_is_opened_with_its_key(self) -> None:
         directory = str(self.directory / "alice")

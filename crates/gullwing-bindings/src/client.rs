@@ -93,7 +93,7 @@ impl Client {
     pub async fn redeem_voucher(&self, voucher: String) -> Result<(), GullwingError> {
         let voucher = voucher.parse().map_err(GullwingError::from_parse_error)?;
         let result = self.run_until_suspended(self.inner.redeem_voucher(&voucher)).await;
-        Ok(result.ok_or_else(|| GullwingError::Network("the client was suspended".into()))??)
+        Ok(result.ok_or_else(GullwingError::from_suspension)??)
     }
 
     /// Fetches a batch of tokens if few are left, so that sends do not depend on an issuer.
@@ -258,7 +258,20 @@ impl Client {
         Ok(self.inner.create_mailbox(name)?.encode(&self.inner.network_id()))
     }
 
-    /// Marks a mailbox as public and returns its link. `voucher` pays for senders that have no tokens.
+    /// Marks a mailbox as public and returns its link. `voucher` pays for senders that have no tokens. The
+    /// call fails, and changes nothing, unless the issuer confirms that the link's voucher can pay.
+    #[uniffi::method(default(voucher = None))]
+    pub async fn check_and_publish_mailbox(
+        &self,
+        name: String,
+        voucher: Option<String>,
+    ) -> Result<String, GullwingError> {
+        let voucher = voucher.map(|text| text.parse()).transpose().map_err(GullwingError::from_parse_error)?;
+        let result = self.run_until_suspended(self.inner.check_and_publish_mailbox(&name, voucher)).await;
+        Ok(result.ok_or_else(GullwingError::from_suspension)??.encode(&self.inner.network_id()))
+    }
+
+    /// Like `check_and_publish_mailbox`, without the network. The caller must know that `voucher` can pay.
     #[uniffi::method(default(voucher = None))]
     pub fn publish_mailbox(&self, name: &str, voucher: Option<String>) -> Result<String, GullwingError> {
         let voucher = voucher.map(|text| text.parse()).transpose().map_err(GullwingError::from_parse_error)?;

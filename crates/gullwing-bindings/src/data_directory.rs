@@ -80,7 +80,19 @@ pub async fn change_passphrase(
     Ok(gullwing_client::Client::change_passphrase(Path::new(&data_directory), &passphrase, &new_passphrase).await?)
 }
 
-/// Replaces or removes the proxy of the identity in `data_directory`, for the clients that are opened afterwards.
+/// Returns six random words, for a prompt to offer.
+#[uniffi::export]
+pub fn generate_passphrase() -> String {
+    gullwing_client::generate_passphrase().to_string()
+}
+
+/// Returns whether whoever takes the device could guess `passphrase`. A prompt for a new one should then refuse it.
+#[uniffi::export]
+pub fn is_passphrase_guessable(passphrase: &str) -> bool {
+    gullwing_client::is_passphrase_guessable(passphrase)
+}
+
+/// Replaces or removes the proxy of the identity in `data_directory`, also for the clients that are open.
 #[uniffi::export(async_runtime = "tokio")]
 pub async fn change_proxy(
     data_directory: String,

@@ -24,6 +24,10 @@ pub enum GullwingError {
 }
 
 impl GullwingError {
+    pub fn from_suspension() -> Self {
+        Self::Network("the client was suspended".into())
+    }
+
     pub fn from_parse_error(error: impl std::error::Error) -> Self {
         Self::InvalidArgument(error.to_string())
     }

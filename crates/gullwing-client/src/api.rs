@@ -1,4 +1,5 @@
 //! The public methods of [`crate::Client`].
 
+mod publication;
 mod receive;
 mod tokens;

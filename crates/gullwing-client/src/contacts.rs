@@ -38,7 +38,7 @@ use crate::history::delete_contact_history;
 use crate::incoming::delete_partial_messages;
 use crate::lists::replace_list_member;
 use crate::mailboxes::{MAILBOX_SECRETS, MAILBOXES, MailboxId, SUCCESSORS, find_mailbox_in_use};
-use crate::names::parse_name;
+use crate::names::{Namespace, find_by_name, release_name};
 use crate::outbox::{SUSPENDED_NOTICES, resume_notices, withdraw_contact_messages};
 use crate::store::{StoreError, Table, Transaction};
 use crate::tokens::delete_unused_link_tokens;
@@ -106,6 +106,7 @@ fn delete_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) ->
     delete_contact_events(transaction, contact.id)?;
     replace_list_member(transaction, contact.id, None)?;
     CONTACTS_BY_NAME.delete(transaction, &contact.name)?;
+    release_name(transaction, Namespace::Recipient, &contact.name)?;
     CONTACTS.delete(transaction, &contact.id)?;
     delete_unused_link_tokens(transaction, |transaction| {
         Ok(CONTACTS.list_values(transaction)?.into_iter().filter_map(|contact| contact.link.voucher).collect())
@@ -129,10 +130,10 @@ impl Client {
         link: &ContactLink,
         mailbox: Option<&str>,
     ) -> Result<(), ClientError> {
-        let name = parse_name(name)?;
         let events = self.store().write(|transaction| {
             let local_mailbox = find_mailbox_in_use(transaction, mailbox)?.id;
-            let named_contact = CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?;
+            let named_contact = find_by_name(name, |name| CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, name))?;
+            let name = named_contact.as_ref().map_or(name, |contact| &contact.name).to_owned();
             let mailbox_id = MailboxId::from(&link.keys);
             let owner =
                 find_owner(transaction, mailbox_id)?.filter(|owner| owner.is_stranger || owner.link.keys == link.keys);

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use gullwing_protocol::genesis::Genesis;
 use gullwing_runtime::clock::SystemClock;
-use gullwing_transport::socket::{Sockets, SystemSockets, TcpOnlySockets};
+use gullwing_runtime::files::WithPath as _;
 use gullwing_transport::tls::TlsNetwork;
 
 use crate::cipher::run_key_derivation;
+use crate::configured_sockets::ConfiguredSockets;
 use crate::routing::{DirectoryCache, Environment, RoutingOptions};
 use crate::store::{SqliteStore, Store, StoreError, Table};
 use crate::{Client, ClientError, ClientOptions, StoreKey};
@@ -78,8 +79,8 @@ impl Client {
         Ok(())
     }
 
-    /// Applies `change` to the stored options of the identity in `data_directory`, for clients opened afterwards.
-    /// Nothing else removes a proxy.
+    /// Applies `change` to the stored options of the identity in `data_directory`, also for the open clients of
+    /// every process. Nothing else removes a proxy.
     pub async fn change_options(
         data_directory: &Path,
         passphrase: &str,
@@ -101,16 +102,16 @@ impl Client {
         let genesis = store
             .read(|transaction| GENESIS.get(transaction, &()))?
             .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
-        let options = options.merge(ClientOptions::load(&*store, data_directory)?);
-        let sockets = SystemSockets { socks5_proxy: options.socks5_proxy };
-        let sockets: Arc<dyn Sockets> =
-            if options.is_tcp_only { Arc::new(TcpOnlySockets(sockets)) } else { Arc::new(sockets) };
+        let uses_datagrams = !options.clone().merge(ClientOptions::load(&*store, data_directory)?).is_tcp_only;
+        // The process may change its working directory.
+        let data_directory = std::path::absolute(data_directory).with_path(data_directory).map_err(StoreError::from)?;
+        let sockets = Arc::new(ConfiguredSockets { store: store.clone(), data_directory, overrides: options });
         Self::new(Environment {
             clock: Arc::new(SystemClock),
             network: Arc::new(TlsNetwork::for_client(sockets)),
             store,
             rng: rand::make_rng(),
-            routing_options: RoutingOptions { uses_datagrams: !options.is_tcp_only, ..RoutingOptions::default() },
+            routing_options: RoutingOptions { uses_datagrams, ..RoutingOptions::default() },
             directory_cache: DirectoryCache::new(Arc::new(genesis)),
         })
     }

@@ -17,8 +17,18 @@ use crate::tokens::TokenError;
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     /// A contact, list or mailbox cannot have this name.
-    #[error("invalid name {0:?}: expected 1 to {MAX_NAME_LENGTH} characters and no control character")]
+    #[error("invalid name {0:?}: expected 1 to {MAX_NAME_LENGTH} visible characters and no control character")]
     InvalidName(String),
+    /// A new name could be mistaken for one that is in use.
+    #[error(
+        "name {name:?} looks like the existing name {existing_name:?} but has other characters: choose a distinct one"
+    )]
+    ConfusableName {
+        /// The new name.
+        name: String,
+        /// The name in use.
+        existing_name: String,
+    },
     /// No contact has this name.
     #[error("unknown contact {0:?}")]
     UnknownContact(String),
@@ -37,8 +47,8 @@ pub enum ClientError {
     /// A broadcast list has this name.
     #[error("list {0:?} already exists")]
     DuplicateList(String),
-    /// A broadcast list is empty or too long.
-    #[error("list {name:?} has {member_count} members, expected 1 to {MAX_MEMBER_COUNT}")]
+    /// A broadcast list is too long, or has no member that is not blocked.
+    #[error("list {name:?} has {member_count} members to write to, expected 1 to {MAX_MEMBER_COUNT}")]
     InvalidMemberCount {
         /// The list's name.
         name: String,
@@ -159,6 +169,7 @@ impl ClientError {
             | Self::UnknownCursor { .. }
             | Self::Store(StoreError::NotFound(_)) => ErrorKind::NotFound,
             Self::DuplicateContact(_)
+            | Self::ConfusableName { .. }
             | Self::DuplicateLink(_)
             | Self::DuplicateList(_)
             | Self::DuplicateMailbox(_)

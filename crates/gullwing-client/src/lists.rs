@@ -3,7 +3,7 @@
 use itertools::Itertools as _;
 
 use crate::contacts::{CONTACTS, CONTACTS_BY_NAME, ContactId, ContactRecord, build_contacts, find_contact};
-use crate::names::{normalize_name, parse_name};
+use crate::names::{Namespace, find_by_name, normalize_name, release_name, reserve_name};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError, Contact};
 
@@ -25,16 +25,34 @@ fn load_members(transaction: &mut dyn Transaction, ids: &[ContactId]) -> Result<
     ids.iter().map(|id| CONTACTS.get(transaction, id)).flatten_ok().collect()
 }
 
-/// Returns the members of the list `name` with its stored name, or else the contact `name`.
+/// Returns the stored name and the members of the list `name`.
+fn find_list(transaction: &mut dyn Transaction, name: &str) -> Result<(String, Vec<ContactId>), ClientError> {
+    let list =
+        find_by_name(name, |name| Ok::<_, StoreError>(LISTS.get(transaction, name)?.map(|ids| (name.clone(), ids))))?;
+    list.ok_or_else(|| ClientError::UnknownList(normalize_name(name)))
+}
+
+/// Returns the unblocked members of the list `name` with its stored name, or else the contact `name`.
 pub(crate) fn find_recipients(
     transaction: &mut dyn Transaction,
     name: &str,
 ) -> Result<(Vec<ContactRecord>, Option<String>), ClientError> {
-    let name = normalize_name(name);
-    match LISTS.get(transaction, &name)? {
-        Some(ids) if ids.is_empty() => Err(ClientError::InvalidMemberCount { name, member_count: 0 }),
-        Some(ids) => Ok((load_members(transaction, &ids)?, Some(name))),
-        None => Ok((vec![find_contact(transaction, &name)?], None)),
+    // One search covers both tables, so that a contact's exact spelling precedes a list's cleaned one.
+    let find_recipient = |name: &String| {
+        let ids = LISTS.get(transaction, name)?;
+        Ok::<_, StoreError>(
+            (ids.is_some() || CONTACTS_BY_NAME.contains(transaction, name)?).then(|| (name.clone(), ids)),
+        )
+    };
+    let Some((name, Some(ids))) = find_by_name(name, find_recipient)? else {
+        return Ok((vec![find_contact(transaction, name)?], None));
+    };
+    let mut members = load_members(transaction, &ids)?;
+    members.retain(|member| !member.is_blocked);
+    if members.is_empty() {
+        Err(ClientError::InvalidMemberCount { name, member_count: 0 })
+    } else {
+        Ok((members, Some(name)))
     }
 }
 
@@ -54,11 +72,11 @@ pub(crate) fn replace_list_member(
 impl Client {
     /// Creates a list of at most 256 contacts, to which [`Client::send_message`] can write.
     pub fn create_broadcast_list(&self, name: &str, members: &[impl AsRef<str> + Sync]) -> Result<(), ClientError> {
-        let name = parse_name(name)?;
         if !(1..=MAX_MEMBER_COUNT).contains(&members.len()) {
-            return Err(ClientError::InvalidMemberCount { name, member_count: members.len() });
+            return Err(ClientError::InvalidMemberCount { name: name.to_owned(), member_count: members.len() });
         }
         self.store().write(|transaction| {
+            let name = reserve_name(transaction, Namespace::Recipient, name)?;
             if CONTACTS_BY_NAME.contains(transaction, &name)? {
                 return Err(ClientError::DuplicateContact(name));
             }
@@ -76,20 +94,18 @@ impl Client {
 
     /// Removes a list. Its members and their messages stay.
     pub fn remove_broadcast_list(&self, name: &str) -> Result<(), ClientError> {
-        let name = normalize_name(name);
-        match self.store().erase(|transaction| LISTS.delete(transaction, &name))? {
-            true => Ok(()),
-            false => Err(ClientError::UnknownList(name)),
-        }
+        self.store().erase(|transaction| {
+            let (name, _) = find_list(transaction, name)?;
+            LISTS.delete(transaction, &name)?;
+            Ok(release_name(transaction, Namespace::Recipient, &name)?)
+        })
     }
 
     /// Returns the list `name`, or all lists in the order of their creation.
     pub fn list_broadcast_lists(&self, name: Option<&str>) -> Result<Vec<BroadcastList>, ClientError> {
         self.store().read(|transaction| {
-            let records = match name.map(normalize_name) {
-                Some(name) => {
-                    vec![(name.clone(), LISTS.get(transaction, &name)?.ok_or(ClientError::UnknownList(name))?)]
-                }
+            let records = match name {
+                Some(name) => vec![find_list(transaction, name)?],
                 None => LISTS.list(transaction)?,
             };
             let build_list = |(name, ids): (String, Vec<ContactId>)| {
@@ -100,7 +116,7 @@ impl Client {
         })
     }
 
-    /// Returns the contacts that a send to the contact or list `name` addresses.
+    /// Returns the contacts that a send to the contact or list `name` addresses. It skips a list's blocked members.
     pub fn list_recipients(&self, name: &str) -> Result<Vec<Contact>, ClientError> {
         self.store().read(|transaction| {
             let (records, _) = find_recipients(transaction, name)?;

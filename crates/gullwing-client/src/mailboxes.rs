@@ -17,7 +17,7 @@ pub use self::retirement::Retirement;
 use self::retirement::has_pending_notice;
 pub(crate) use self::retirement::{PENDING_RETIREMENTS, SUCCESSORS, complete_retirements};
 use crate::contacts::CONTACTS;
-use crate::names::{normalize_name, parse_name};
+use crate::names::{Namespace, find_by_name, index_name, release_name, reserve_name};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError};
 
@@ -76,6 +76,7 @@ pub(crate) fn insert_mailbox(
     let name = name.to_owned();
     let record =
         MailboxRecord { id, name, created_at: now, first_epoch, last_epoch: None, is_published: false, voucher: None };
+    index_name(transaction, Namespace::Mailbox, &record.name)?;
     MAILBOXES.put(transaction, &id, &record)?;
     MAILBOX_SECRETS.put(transaction, &id, &MailboxSecrets { secret, key_chain: KeyChain::generate(first_epoch, rng) })
 }
@@ -94,7 +95,10 @@ pub(crate) fn find_mailbox_in_use(
 ) -> Result<MailboxRecord, ClientError> {
     let mailbox = match name {
         Some(name) => {
-            MAILBOXES.list_values(transaction)?.into_iter().find(|mailbox| mailbox.name == normalize_name(name))
+            let mailboxes = MAILBOXES.list_values(transaction)?;
+            find_by_name(name, |name| {
+                Ok::<_, StoreError>(mailboxes.iter().find(|mailbox| mailbox.name == *name).cloned())
+            })?
         }
         None => find_default_mailbox(transaction)?,
     };
@@ -108,6 +112,11 @@ pub(crate) fn find_mailbox_in_use(
 /// Erases the keys that open only envelopes older than `oldest_epoch`, and retired mailboxes with no later epoch.
 pub(crate) fn erase_expired_keys(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     let is_expired = |_: &_, mailbox: &MailboxRecord| mailbox.last_epoch.is_some_and(|epoch| epoch < oldest_epoch);
+    for (id, mailbox) in MAILBOXES.list(transaction)? {
+        if is_expired(&id, &mailbox) {
+            release_name(transaction, Namespace::Mailbox, &mailbox.name)?;
+        }
+    }
     let erased_ids = MAILBOXES.delete_matching(transaction, is_expired)?;
     let remaining_ids = Vec::from_iter(MAILBOXES.list(transaction)?.into_iter().map(|(id, _)| id));
     let mut awaited_ids = Vec::new();
@@ -170,15 +179,14 @@ impl Client {
 
     /// Creates a mailbox that shares no key with the others, and returns its link. Each mailbox is polled separately.
     pub fn create_mailbox(&self, name: &str) -> Result<ContactLink, ClientError> {
-        let name = parse_name(name)?;
-        let name = name.as_str();
         let first_epoch = get_first_open_epoch(self.parameters(), self.router().get_directory().directory());
         let (now, mut rng) = (self.router().now(), self.router().fork_rng());
         self.store().write(|transaction| {
+            let name = reserve_name(transaction, Namespace::Mailbox, name)?;
             if MAILBOXES.list_values(transaction)?.iter().any(|mailbox| mailbox.name == name) {
-                return Err(ClientError::DuplicateMailbox(name.to_owned()));
+                return Err(ClientError::DuplicateMailbox(name));
             }
-            Ok(insert_mailbox(transaction, name, MailboxSecret::generate(&mut rng), first_epoch, now, &mut rng)?)
+            Ok(insert_mailbox(transaction, &name, MailboxSecret::generate(&mut rng), first_epoch, now, &mut rng)?)
         })?;
         self.get_link(Some(name))
     }
@@ -186,7 +194,8 @@ impl Client {
     /// Marks a mailbox as public and returns its link. Any relay can then recognize its addresses, so it is only
     /// polled: a push would let a relay time a message to find the recipient.
     ///
-    /// `voucher` becomes part of the link, and pays for senders that have no tokens. Anyone can spend it.
+    /// `voucher` becomes part of the link, and pays for senders that have no tokens. Anyone can spend it. This
+    /// call uses no network, so prefer [`Client::check_and_publish_mailbox`], which refuses a voucher that cannot pay.
     pub fn publish_mailbox(&self, name: &str, voucher: Option<Voucher>) -> Result<ContactLink, ClientError> {
         self.store().write(|transaction| {
             let mut mailbox = find_mailbox_in_use(transaction, Some(name))?;

@@ -59,6 +59,11 @@ impl ClientOptions {
         OPTIONS.put(transaction, &(), self)
     }
 
+    /// Returns the options of an identity, with the changes that its `config.toml` makes.
+    pub(crate) fn read(store: &dyn Store, data_directory: &Path) -> Result<Self, StoreError> {
+        Ok(apply_config_file(store.read(|transaction| OPTIONS.get(transaction, &()))?, data_directory)?)
+    }
+
     /// Returns the options of an identity, after storing the changes that its `config.toml` makes.
     pub(crate) fn load(store: &dyn Store, data_directory: &Path) -> Result<Self, StoreError> {
         let stored_options = store.read(|transaction| OPTIONS.get(transaction, &()))?;

@@ -222,17 +222,19 @@ impl TokenWallet {
             .await
     }
 
+    /// Returns the quota of `voucher`. Fails unless its issuer confirms that it can pay.
+    pub async fn check_voucher(&self, voucher: Voucher) -> Result<u64, TokenError> {
+        self.synchronize_router().await?;
+        match retry_during_overload(&self.router, || self.fetch_quota(voucher)).await? {
+            0 => Err(TokenError::VoucherExhausted { missing_count: 1, remaining_count: 0 }),
+            quota => Ok(quota),
+        }
+    }
+
     /// Stores `voucher` unless its issuer reports that it is unusable.
     pub async fn check_and_add_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
         let _redemption_guard = self.shared.redemption_lock.lock().await;
-        let result = async {
-            self.synchronize_router().await?;
-            match retry_during_overload(&self.router, || self.fetch_quota(voucher)).await? {
-                0 => Err(TokenError::VoucherExhausted { missing_count: 1, remaining_count: 0 }),
-                quota => Ok(quota),
-            }
-        }
-        .await;
+        let result = self.check_voucher(voucher).await;
         if result.as_ref().err().is_none_or(TokenError::is_retriable) {
             let quota = result.as_ref().ok().copied();
             self.store.write(|transaction| VOUCHERS.put(transaction, &voucher, &quota))?;

@@ -15,6 +15,7 @@ mod localnet;
 mod mailbox;
 mod network;
 mod output;
+mod prompts;
 mod receive;
 mod relay;
 mod send;
@@ -22,6 +23,7 @@ mod settings;
 mod status;
 mod validator;
 mod voucher;
+mod wrapping;
 
 use std::io::{self, Write as _};
 use std::path::PathBuf;

@@ -11,7 +11,7 @@ use super::{Endpoint, FORMER_MAILBOXES};
 use crate::ClientError;
 use crate::lists::LISTS;
 use crate::mailboxes::MailboxId;
-use crate::names::{normalize_name, parse_name};
+use crate::names::{Namespace, find_by_name, normalize_name, release_name, reserve_name};
 use crate::store::{StoreError, Table, Transaction};
 
 pub(crate) const CONTACTS: Table<ContactId, ContactRecord> = Table::new("contacts_v3");
@@ -118,7 +118,10 @@ impl ContactRecord {
     /// Stores the record under a `name` that the user chose.
     pub(super) fn save_with_name(&mut self, transaction: &mut dyn Transaction, name: &str) -> Result<(), ClientError> {
         CONTACTS_BY_NAME.delete(transaction, &self.name)?;
-        self.name = parse_name(name)?;
+        if self.name.is_empty() || self.is_stranger || self.name != name {
+            release_name(transaction, Namespace::Recipient, &self.name)?;
+            self.name = reserve_name(transaction, Namespace::Recipient, name)?;
+        }
         self.is_stranger = false;
         self.get_reply_endpoint_mut().is_accepted = true;
         self.release_replaced_link(transaction)?;
@@ -150,8 +153,8 @@ impl ContactRecord {
 }
 
 pub(crate) fn find_contact(transaction: &mut dyn Transaction, name: &str) -> Result<ContactRecord, ClientError> {
-    let name = normalize_name(name);
-    CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, &name)?.ok_or(ClientError::UnknownContact(name))
+    let contact = find_by_name(name, |name| CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, name))?;
+    contact.ok_or_else(|| ClientError::UnknownContact(normalize_name(name)))
 }
 
 /// Returns the contacts whose current mailbox is `mailbox_id`.

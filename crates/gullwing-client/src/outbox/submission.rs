@@ -86,7 +86,7 @@ impl Client {
         })
     }
 
-    /// Sends `body` to the contact `name`, or to each member of the broadcast list `name`, with one `timeout` as in
+    /// Sends `body` to the contact `name`, or to each unblocked member of the broadcast list `name`, with one `timeout` as in
     /// [`Client::send`].
     pub async fn send_message(
         &self,
@@ -117,7 +117,9 @@ impl Client {
             };
             RecipientReport { contact, list: list.clone(), id, result }
         };
-        Ok(join_all(messages.into_iter().map(transmit_message)).await)
+        let mut reports = join_all(messages.into_iter().map(transmit_message)).await;
+        reports.retain(|report| list.is_none() || !matches!(report.result, Err(ClientError::BlockedContact(_))));
+        Ok(reports)
     }
 
     /// Sends the message `id` of the history again, whether it is failed, pending, saved or expired. It keeps its

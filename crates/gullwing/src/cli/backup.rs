@@ -4,16 +4,17 @@ use std::path::Path;
 
 use anyhow::Context as _;
 use gullwing_client::Client;
-use gullwing_runtime::files::{WithPath as _, create_file};
+use gullwing_runtime::files::{WithPath as _, export_file};
 use serde_json::json;
 
 use super::context::Context;
-use super::identity::{CLIENT_ROLE, read_passphrase, unlock_client};
+use super::identity::{CLIENT_ROLE, unlock_client};
+use super::prompts::read_passphrase;
 use super::send::refill_tokens;
 
 pub(super) async fn write_backup(context: &Context, path: &Path) -> anyhow::Result<()> {
     let (client, passphrase) = unlock_client(context).await?;
-    create_file(path, &client.create_backup(&passphrase).await?)?;
+    export_file(path, &client.create_backup(&passphrase).await?)?;
     let file = path.display().to_string();
     Ok(context
         .output

@@ -1,16 +1,18 @@
 //! The `invite` and `contact` commands.
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal as _};
 use std::sync::mpsc;
 
-use gullwing_client::{Client, ContactChange, ContactChangeReason, ContactLink, Event};
+use gullwing_client::{Client, ContactChange, ContactChangeReason, ContactLink, Event, compute_name_skeleton};
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::Output;
+use super::output::{Output, format_name};
+use super::prompts::read_text;
 use crate::records::{build_contact_change_record, build_contact_record};
 
 /// Scanners need dark modules on a light background, whatever the terminal's colours are.
@@ -33,8 +35,7 @@ pub(super) enum ContactCommand {
     Add {
         /// A name of your choice
         name: String,
-        /// The link, as pasted. Line breaks and surrounding text are ignored
-        #[arg(required = true)]
+        /// The link, as pasted. Line breaks and surrounding text are ignored [default: a prompt, or stdin]
         link: Vec<String>,
         /// The mailbox from which you write to this contact
         #[arg(long, value_name = "NAME")]
@@ -87,18 +88,11 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
     let client = open_client(context).await?;
     match command {
         ContactCommand::Add { name, link, mailbox } => {
-            let link = ContactLink::parse(&link.join(" "), &client.network_id())?;
+            let text = if link.is_empty() { read_text("link")? } else { link.join(" ") };
+            let link = ContactLink::parse(&text, &client.network_id())?;
             print_changes(context.output, &client, || client.add_contact_to_mailbox(&name, &link, mailbox.as_deref()))?;
         }
-        ContactCommand::List => {
-            for contact in client.list_contacts()? {
-                let blocked = if contact.is_blocked { ", blocked" } else { "" };
-                let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
-                let link_state = if contact.has_unacknowledged_move { ", may still have your old link" } else { "" };
-                let text = format!("{} (mailbox {}{blocked}{conflict}{link_state})", contact.name, contact.mailbox);
-                context.output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
-            }
-        }
+        ContactCommand::List => print_contacts(context.output, &client)?,
         ContactCommand::Rename { name, new_name } => client.rename_contact(&name, &new_name)?,
         ContactCommand::Verify { name } => {
             let number = client.get_safety_number(&name)?;
@@ -109,6 +103,24 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
         ContactCommand::Block { name } => client.block_contact(&name)?,
         ContactCommand::Unblock { name } => print_changes(context.output, &client, || client.unblock_contact(&name))?,
         ContactCommand::Remove { name } => client.remove_contact(&name)?,
+    }
+    Ok(())
+}
+
+fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
+    let mut names_by_skeleton = BTreeMap::new();
+    for contact in client.list_contacts()? {
+        let (name, mailbox) = (format_name(&contact.name), format_name(&contact.mailbox));
+        let blocked = if contact.is_blocked { ", blocked" } else { "" };
+        let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
+        let link_state = if contact.has_unacknowledged_move { ", may still have your old link" } else { "" };
+        let text = format!("{name} (mailbox {mailbox}{blocked}{conflict}{link_state})");
+        output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
+        // Only an earlier release can have stored such a pair.
+        if let Some(other_name) = names_by_skeleton.insert(compute_name_skeleton(&contact.name), contact.name.clone()) {
+            let [first, second] = [&other_name, &contact.name].map(|name| name.escape_default());
+            eprintln!("warning: the names \"{first}\" and \"{second}\" look alike: rename one of these contacts");
+        }
     }
     Ok(())
 }
@@ -131,7 +143,7 @@ fn print_changes(
 }
 
 pub(super) fn print_contact_change(output: Output, client: &Client, change: &ContactChange) -> io::Result<()> {
-    let (name, network_id) = (&change.name, client.network_id());
+    let (name, network_id) = (format_name(&change.name), client.network_id());
     let text = match change.reason {
         ContactChangeReason::Moved => format!(
             "The keys of {name} changed: it moved to a new mailbox. Compare safety numbers with `gullwing contact verify`."
@@ -139,7 +151,7 @@ pub(super) fn print_contact_change(output: Output, client: &Client, change: &Con
         ContactChangeReason::Conflict => format!(
             "Conflict: {} also claims to be {name}, so one of the two has stolen keys. Messages to {name} may reach \
              the thief. Get the right link in person, and run `gullwing contact add` with it.",
-            change.claimant.as_deref().unwrap_or_default()
+            format_name(change.claimant.as_deref().unwrap_or_default())
         ),
         ContactChangeReason::Replaced => {
             format!("The keys of {name} changed. Its previous link was {}", change.other_link.encode(&network_id))

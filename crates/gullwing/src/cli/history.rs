@@ -6,11 +6,12 @@ use gullwing_client::{DeliveryState, HistoryQuery, Message, MessageDirection, Me
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, format_time};
+use super::output::{Output, escape_text, format_name, format_time};
+use super::wrapping::{get_column_count, wrap_line};
 use crate::records::build_message_record;
 
-/// Precedes each line of a message, so that a sender cannot imitate the heading of another message.
-const BODY_PREFIX: &str = "\n  | ";
+/// Precedes each row of a message, so that a sender cannot imitate the heading of another message.
+const BODY_PREFIX: &str = "  | ";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct HistoryArguments {
@@ -64,19 +65,31 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
         MessageDirection::Outgoing if message.is_failed => "Not sent to",
         MessageDirection::Outgoing => "To",
     };
-    let list = message.list.as_ref().map(|list| format!(" (list {list})")).unwrap_or_default();
+    let list = message.list.as_ref().map(|list| format!(" (list {})", format_name(list))).unwrap_or_default();
     let delivery = message.delivery.map(|state| format!(", {}", describe_delivery(state))).unwrap_or_default();
     let body: String = match str::from_utf8(&message.body) {
         Ok("") => "\n  (empty)".into(),
-        Ok(text) => text.lines().flat_map(|line| [BODY_PREFIX, line]).collect(),
+        Ok(text) => format_body(text),
         Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
     };
     // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
     let text = format!(
         "{preposition} {}{list}, mailbox {}, {time}{delivery}, id {}{body}",
-        message.contact, message.mailbox, message.id
+        format_name(&message.contact),
+        format_name(&message.mailbox),
+        message.id
     );
     output.print_record(&build_message_record(message), text)
+}
+
+/// Escapes `text` before it is wrapped, because an escape is wider than its character.
+fn format_body(text: &str) -> String {
+    let column_count = get_column_count().saturating_sub(BODY_PREFIX.len());
+    escape_text(text)
+        .lines()
+        .flat_map(|line| wrap_line(line, column_count))
+        .flat_map(|row| ["\n", BODY_PREFIX, row])
+        .collect()
 }
 
 pub(super) fn describe_delivery(state: DeliveryState) -> &'static str {

@@ -9,12 +9,12 @@ use gullwing_runtime::files::read_genesis;
 use zeroize::Zeroizing;
 
 use super::context::Context;
+use super::prompts::{PASSPHRASE_VARIABLE, read_new_passphrase, read_passphrase};
 use super::voucher::redeem_voucher;
 use crate::records::build_token_record;
 
 /// The client's subdirectory of the platform's data directory.
 pub(super) const CLIENT_ROLE: &str = "client";
-const PASSPHRASE_VARIABLE: &str = "GULLWING_PASSPHRASE";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct InitArguments {
@@ -24,24 +24,6 @@ pub(super) struct InitArguments {
     /// A voucher that pays for the messages that you send
     #[arg(long, value_name = "CODE")]
     voucher: Option<String>,
-}
-
-fn prompt_passphrase(variable: &str, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
-    let passphrase = std::env::var(variable).or_else(|_| rpassword::prompt_password(prompt));
-    passphrase.map(Zeroizing::new).with_context(|| format!("cannot prompt for a passphrase: set {variable}"))
-}
-
-/// Returns the passphrase of an existing identity.
-pub(super) fn read_passphrase() -> anyhow::Result<Zeroizing<String>> {
-    prompt_passphrase(PASSPHRASE_VARIABLE, "Passphrase: ")
-}
-
-/// Returns the value of the environment `variable`, or else prompts twice.
-pub(super) fn read_new_passphrase(variable: &str) -> anyhow::Result<Zeroizing<String>> {
-    let passphrase = prompt_passphrase(variable, "New passphrase: ")?;
-    ensure!(!passphrase.is_empty(), "the passphrase is empty");
-    ensure!(passphrase == prompt_passphrase(variable, "Repeat the passphrase: ")?, "the passphrases differ");
-    Ok(passphrase)
 }
 
 /// Opens the identity in the data directory.
@@ -79,8 +61,7 @@ pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -
     }
     let status = client.get_status()?;
     let token_count = status.count_available_tokens();
-    let voucher_hint =
-        if voucher.is_none() { "\nTo send, add a voucher with `gullwing voucher add CODE`." } else { "" };
+    let voucher_hint = if voucher.is_none() { "\nTo send, add a voucher with `gullwing voucher add`." } else { "" };
     let text = format!(
         "Created an identity with {token_count} tokens in {}.\n\
          Run `gullwing invite` for your contact link.{voucher_hint}",

@@ -2,6 +2,7 @@
 
 use super::context::Context;
 use super::identity::open_client;
+use super::output::format_name;
 use crate::records::build_list_record;
 
 #[derive(Debug, clap::Subcommand)]
@@ -32,7 +33,8 @@ pub(super) async fn run_list_command(context: &Context, command: ListCommand) ->
         ListCommand::Create { name, contacts } => client.create_broadcast_list(&name, &contacts)?,
         ListCommand::Show { name } => {
             for list in client.list_broadcast_lists(name.as_deref())? {
-                let text = format!("{}: {}", list.name, list.members.join(", "));
+                let members = Vec::from_iter(list.members.iter().map(|name| format_name(name)));
+                let text = format!("{}: {}", format_name(&list.name), members.join(", "));
                 context.output.print_record(&build_list_record(&list), text)?;
             }
         }

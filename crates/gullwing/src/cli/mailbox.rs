@@ -4,12 +4,13 @@ use std::io;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context as _;
 use gullwing_client::{Client, ContactLink, Mailbox, Retirement, SendStatus};
 use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, escape_text, show_progress};
+use super::output::{Output, format_name, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::records::{build_mailbox_record, build_send_record};
 
@@ -71,7 +72,11 @@ pub(super) async fn run_mailbox_command(
         }
         MailboxCommand::Create { name } => print_link(client.create_mailbox(&name)?)?,
         MailboxCommand::Publish { name, voucher } => {
-            print_link(client.publish_mailbox(&name, voucher.as_deref().map(str::parse).transpose()?)?)?;
+            let voucher = voucher.as_deref().map(str::parse).transpose()?;
+            let progress = show_progress("Checking the voucher");
+            let link = client.check_and_publish_mailbox(&name, voucher).await.context("the mailbox is unchanged")?;
+            drop(progress);
+            print_link(link)?;
         }
         MailboxCommand::Move { contact, mailbox } => {
             client.move_contact(&contact, &mailbox)?;
@@ -88,7 +93,7 @@ pub(super) async fn run_mailbox_command(
     if let Some(name) = find_default_name()?.filter(|name| Some(name) != previous_default.as_ref()) {
         eprintln!(
             "warning: `invite` and `contact add` now use the mailbox {} unless you pass --mailbox",
-            escape_text(&name)
+            format_name(&name)
         );
     }
     Ok(ExitCode::SUCCESS)
@@ -102,7 +107,7 @@ fn print_mailbox(output: Output, mailbox: &Mailbox) -> io::Result<()> {
         None if mailbox.is_default => ", default".to_owned(),
         None => String::new(),
     };
-    output.print_record(&build_mailbox_record(mailbox), format!("{}: {visibility}{state}", mailbox.name))
+    output.print_record(&build_mailbox_record(mailbox), format!("{}: {visibility}{state}", format_name(&mailbox.name)))
 }
 
 async fn send_notices(output: Output, client: &Client) -> anyhow::Result<ExitCode> {

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write as _};
 use std::time::Duration;
 
+use gullwing_client::clean_name;
 use gullwing_protocol::time::Timestamp;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::tz::TimeZone;
@@ -45,6 +46,12 @@ pub(super) fn format_time(time: Timestamp) -> String {
     time.to_zoned_datetime(TimeZone::system()).strftime("%F %R").to_string()
 }
 
+/// Returns `name` for display. One that an earlier release stored with invisible characters or surplus spaces is quoted
+/// and escaped, so that it differs from the name without them.
+pub(super) fn format_name(name: &str) -> String {
+    if clean_name(name) == name { name.to_owned() } else { format!("{name:?}") }
+}
+
 /// Escapes the characters with which another party's text could control a terminal or reorder a line.
 pub(super) fn escape_text(text: &str) -> String {
     replace_controls(&text.replace("\r\n", "\n"), |control| control.escape_default().collect())
@@ -71,6 +78,12 @@ mod tests {
     #[test]
     fn escapes_terminal_and_bidirectional_controls() {
         assert_eq!(escape_text("a\x1b[2J\r\u{9b}\u{202e}b"), r"a\u{1b}[2J\r\u{9b}\u{202e}b");
+    }
+
+    #[test]
+    fn shows_the_invisible_characters_of_a_stored_name() {
+        let names = ["bob", "bob ", "bob\u{200f}", "علی\u{200c}رضا"].map(format_name);
+        assert_eq!(names, ["bob", r#""bob ""#, r#""bob\u{200f}""#, "علی\u{200c}رضا"]);
     }
 
     #[test]

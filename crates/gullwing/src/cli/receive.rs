@@ -19,7 +19,7 @@ use super::contacts::print_contact_change;
 use super::context::{Context, parse_seconds};
 use super::history::{describe_delivery, print_message};
 use super::identity::{CLIENT_ROLE, open_client};
-use super::output::{Output, escape_text, format_time, show_progress};
+use super::output::{Output, format_name, format_time, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
 use crate::process::{watch_hangup_signal, watch_termination_signals};
 use crate::records::{build_missing_record, build_pending_record};
@@ -243,7 +243,7 @@ fn report_incomplete_poll(cause: &str, retry_deadline: Timestamp) -> ExitCode {
 }
 
 fn describe_missing(missing: &MissingMessage) -> String {
-    let sender = missing.contact.as_deref().unwrap_or("an unknown sender");
+    let sender = missing.contact.as_deref().map_or("an unknown sender".into(), format_name);
     format!("A message from {sender} is missing: it arrives only if it is sent again.")
 }
 
@@ -253,7 +253,7 @@ fn print_diagnostic(event: &Event) {
         Event::Waiting(wait) => eprintln!("{}", describe_wait(*wait)),
         Event::DeliveryChanged(message) => {
             let state = message.delivery.map(describe_delivery).unwrap_or_default();
-            eprintln!("Message {} to {}: {state}.", message.id, escape_text(&message.contact));
+            eprintln!("Message {} to {}: {state}.", message.id, format_name(&message.contact));
         }
         Event::ConnectionChanged { is_connected: false } => eprintln!("warning: no relay answers; retrying"),
         Event::ConnectionChanged { is_connected: true } => eprintln!("Connected again."),

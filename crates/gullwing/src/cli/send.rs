@@ -1,17 +1,16 @@
 //! The `send`, `resend` and `outbox` commands.
 
 use std::ffi::OsString;
-use std::io::{self, IsTerminal as _, Read as _};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{bail, ensure};
 use gullwing_client::{Client, MessageId, RecipientReport, SendOptions, SendReport, SendStatus};
-use gullwing_protocol::message::MAX_MESSAGE_LENGTH;
 
 use super::context::{Context, parse_seconds};
 use super::identity::open_client;
-use super::output::{escape_text, show_progress};
+use super::output::{format_name, show_progress};
+use super::prompts::read_input;
 use super::voucher::warn_of_low_tokens;
 use crate::records::{build_member_record, build_outbox_record, build_result_record, build_send_record};
 
@@ -23,7 +22,8 @@ const REFILL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct SendArguments {
     /// The contact or list
     name: String,
-    /// The message, of at most 64 KiB. Put `--` before one that starts with a dash [default: stdin]
+    /// The message, of at most 64 KiB. Put `--` before one that starts with a dash [default: a prompt, which
+    /// keeps it out of the shell's history, or stdin]
     text: Option<OsString>,
     /// Ask the recipient's device to confirm the delivery even without a reply
     #[arg(long)]
@@ -51,10 +51,10 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
     let client = open_client(context).await?;
     // Checked first, so that a message typed on stdin is not lost to a mistyped name.
     for contact in client.list_recipients(&arguments.name)?.iter().filter(|contact| contact.has_conflict) {
-        let name = escape_text(&contact.name);
+        let name = format_name(&contact.name);
         eprintln!("warning: two parties claim to be {name}: confirm the link with `gullwing contact add`");
     }
-    let body = arguments.text.map_or_else(read_stdin, |text| Ok(text.into_encoded_bytes()))?;
+    let body = arguments.text.map_or_else(|| read_input("message"), |text| Ok(text.into_encoded_bytes()))?;
     let options = SendOptions { requests_confirmation: arguments.confirm, idempotency_key: None };
     let progress = show_progress("Sending");
     let reports = client.send_message(&arguments.name, &body, &options, arguments.wait.timeout).await?;
@@ -65,7 +65,9 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
             Err(error) => format!("{error}. The history keeps the message: send it later with `gullwing resend {id}`"),
         };
         match (list, result) {
-            (Some(_), _) => context.output.print_record(&build_member_record(report), format!("{contact}: {text}"))?,
+            (Some(_), _) => context
+                .output
+                .print_record(&build_member_record(report), format!("{}: {text}", format_name(contact)))?,
             (None, Ok(report)) => context.output.print_record(&build_send_record(report), text)?,
             (None, Err(_)) => {
                 if context.output.is_json {
@@ -73,6 +75,12 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
                 }
                 bail!(text)
             }
+        }
+    }
+    if let Some(list) = reports.first().and_then(|report| report.list.as_deref()) {
+        let members = client.list_broadcast_lists(Some(list)).into_iter().flatten().flat_map(|list| list.members);
+        for name in members.filter(|name| reports.iter().all(|report| report.contact != *name)) {
+            eprintln!("Skipped {}, who is blocked.", format_name(&name));
         }
     }
     let queued_reports: Vec<_> = reports.iter().filter_map(|report| report.result.as_ref().ok()).collect();
@@ -107,19 +115,6 @@ pub(super) async fn refill_tokens(client: &Client) {
     }
 }
 
-fn read_stdin() -> anyhow::Result<Vec<u8>> {
-    if io::stdin().is_terminal() {
-        eprintln!("Type the message, then press Ctrl-D on an empty line.");
-    }
-    let mut body = Vec::new();
-    io::stdin().take(MAX_MESSAGE_LENGTH as u64 + 1).read_to_end(&mut body).context("cannot read stdin")?;
-    ensure!(
-        body.len() <= MAX_MESSAGE_LENGTH,
-        "the message is too long: the limit is {MAX_MESSAGE_LENGTH} bytes (64 KiB)"
-    );
-    Ok(body)
-}
-
 pub(super) fn describe_report(report: &SendReport) -> String {
     let (id, relay_count) = (report.id, report.relays.len());
     match report.status {
@@ -133,7 +128,12 @@ pub(super) fn describe_report(report: &SendReport) -> String {
 
 pub(super) async fn print_outbox(context: &Context) -> anyhow::Result<()> {
     for entry in open_client(context).await?.list_outbox()? {
-        let text = format!("{} to {}: pending, acknowledged by {} relays", entry.id, entry.contact, entry.relays.len());
+        let text = format!(
+            "{} to {}: pending, acknowledged by {} relays",
+            entry.id,
+            format_name(&entry.contact),
+            entry.relays.len()
+        );
         let reason = entry.pending_reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
         context.output.print_record(&build_outbox_record(&entry), text + &reason)?;
     }

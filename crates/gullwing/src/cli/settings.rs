@@ -3,7 +3,8 @@
 use gullwing_client::{Client, ClientOptions};
 
 use super::context::{Context, parse_address};
-use super::identity::{CLIENT_ROLE, read_new_passphrase, unlock_client};
+use super::identity::{CLIENT_ROLE, unlock_client};
+use super::prompts::read_new_passphrase;
 
 const NEW_PASSPHRASE_VARIABLE: &str = "GULLWING_NEW_PASSPHRASE";
 
@@ -15,7 +16,7 @@ pub(super) enum PassphraseCommand {
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum ProxyCommand {
-    /// Make every later connection of this identity use a SOCKS5 proxy
+    /// Make every connection of this identity use a SOCKS5 proxy, also those of a running daemon
     Set {
         /// The proxy
         #[arg(value_name = "HOST:PORT", value_parser = parse_address)]
@@ -42,6 +43,6 @@ pub(super) async fn run_proxy_command(context: &Context, command: ProxyCommand) 
     let (_, passphrase) = unlock_client(context).await?;
     let change_proxy = |options| ClientOptions { socks5_proxy, ..options };
     Client::change_options(&context.get_data_directory(CLIENT_ROLE)?, &passphrase, change_proxy).await?;
-    eprintln!("Changed the proxy. Restart a running daemon or `receive --follow` to apply it there.");
+    eprintln!("Changed the proxy, also for the commands and programs that are running.");
     Ok(())
 }

@@ -5,14 +5,15 @@ use gullwing_client::{Client, Status, Voucher};
 use super::context::Context;
 use super::identity::open_client;
 use super::output::show_progress;
+use super::prompts::read_text;
 use crate::records::build_token_record;
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum VoucherCommand {
     /// Store a voucher and fetch tokens with it
     Add {
-        /// The voucher's code
-        code: String,
+        /// The voucher's code [default: a prompt, or stdin]
+        code: Option<String>,
     },
 }
 
@@ -23,7 +24,7 @@ pub(super) async fn redeem_voucher(client: &Client, voucher: &Voucher) -> anyhow
 
 pub(super) async fn run_voucher_command(context: &Context, command: VoucherCommand) -> anyhow::Result<()> {
     let VoucherCommand::Add { code } = command;
-    let voucher = code.parse()?;
+    let voucher = code.map_or_else(|| read_text("voucher code"), Ok)?.parse()?;
     let client = open_client(context).await?;
     redeem_voucher(&client, &voucher).await?;
     let status = client.get_status()?;

@@ -192,7 +192,9 @@ pub(super) async fn call_method(
         }
         Call::ListMailboxes {} => client.list_mailboxes()?.iter().map(build_mailbox_record).collect(),
         Call::CreateMailbox { name } => build_link_record(client.create_mailbox(&name)?),
-        Call::PublishMailbox { name, voucher } => build_link_record(client.publish_mailbox(&name, voucher)?),
+        Call::PublishMailbox { name, voucher } => {
+            build_link_record(client.check_and_publish_mailbox(&name, voucher).await?)
+        }
         Call::MoveContact { contact, mailbox } => client.move_contact(&contact, &mailbox).map(Value::from)?,
         Call::RetireMailbox { name, move_to, immediately } => {
             let retirement = if immediately == Some(true) { Retirement::Immediate } else { Retirement::Graceful };

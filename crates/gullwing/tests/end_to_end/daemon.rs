@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{BackgroundProcess, PASSPHRASE, TestClient, TestNetwork, WAIT_TIMEOUT, assert_error, wait_until};
 
-struct Connection {
+pub struct Connection {
     reader: BufReader<UnixStream>,
     notifications: VecDeque<Value>,
 }
@@ -29,7 +29,7 @@ impl Connection {
         serde_json::from_str(&(&mut self.reader).lines().next().unwrap().unwrap()).unwrap()
     }
 
-    fn get_response(&mut self, method: &str, parameters: Value) -> Value {
+    pub fn get_response(&mut self, method: &str, parameters: Value) -> Value {
         writeln!(
             self.reader.get_mut(),
             "{}",
@@ -45,18 +45,18 @@ impl Connection {
     }
 
     #[track_caller]
-    fn call_method(&mut self, method: &str, parameters: Value) -> Value {
+    pub fn call_method(&mut self, method: &str, parameters: Value) -> Value {
         let response = self.get_response(method, parameters);
         response.get("result").unwrap_or_else(|| panic!("{method}: {response}")).clone()
     }
 
-    fn wait_for_delivery(&mut self) -> Value {
+    pub fn wait_for_delivery(&mut self) -> Value {
         std::iter::repeat_with(|| self.wait_for_notification("receive"))
             .find(|record| record["status"] == "delivered")
             .unwrap()
     }
 
-    fn wait_for_notification(&mut self, method: &str) -> Value {
+    pub fn wait_for_notification(&mut self, method: &str) -> Value {
         loop {
             let mut notification = self.notifications.pop_front().unwrap_or_else(|| self.read_value());
             if notification["method"] == method {
@@ -66,7 +66,7 @@ impl Connection {
     }
 }
 
-fn start_daemon(client: &TestClient) -> (BackgroundProcess, Connection) {
+pub fn start_daemon(client: &TestClient) -> (BackgroundProcess, Connection) {
     let daemon = BackgroundProcess::spawn(&mut client.build_command(&["daemon"]));
     let connection = Connection::open(Path::new(daemon.read_record()["socket"].as_str().unwrap()));
     (daemon, connection)

@@ -1,0 +1,145 @@
+//! A setting that protects the user applies at once, or fails.
+
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+
+use gullwing::ports::PortAllocator;
+use gullwing::provision::Role;
+use serde_json::json;
+
+use crate::daemon::start_daemon;
+use crate::harness::{BackgroundProcess, TestClient, TestNetwork, WAIT_TIMEOUT, assert_error, wait_until};
+
+/// Returns a proxy that accepts connections and answers none, and its address.
+fn start_silent_proxy() -> (TcpListener, String) {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    (proxy, address)
+}
+
+#[test]
+fn a_running_daemon_sends_nothing_around_a_new_proxy() {
+    let network = TestNetwork::start(&[]);
+    let bob = network.create_client("bob");
+    for (name, transport_options) in [("udp", &[][..]), ("tcp", &["--tcp-only"])] {
+        let voucher = network.read_voucher();
+        let alice = network.create_client_with_options(name, &[&["--voucher", &voucher], transport_options].concat());
+        alice.add_contact(&bob);
+        let ((_daemon, mut connection), (proxy, address)) = (start_daemon(&alice), start_silent_proxy());
+        let mut send_text = |text: &str, timeout_s: u64| {
+            connection.call_method("send", json!({"name": "bob", "text": text, "timeout": timeout_s}))
+        };
+        assert_eq!(send_text("direct", WAIT_TIMEOUT.as_secs())["status"], "saved");
+        alice.run_command(&["proxy", "set", &address]);
+        let report = send_text("held", 3);
+        assert_eq!((&report["status"], &report["relays"]), (&json!("pending"), &json!([])));
+        wait_until("the daemon dials the proxy", || proxy.accept().is_ok());
+        assert_eq!(bob.receive_texts(), ["direct"]);
+
+        drop(proxy);
+        alice.run_command(&["proxy", "clear"]);
+        wait_until("the outbox is empty", || connection.call_method("outbox", json!({})) == json!([]));
+        assert_eq!(bob.receive_texts(), ["held"]);
+    }
+}
+
+fn start_follower(sender: &TestClient, recipient: &TestClient) -> BackgroundProcess {
+    let follower = BackgroundProcess::spawn(&mut recipient.build_command(&["receive", "--follow"]));
+    sender.send_text(&recipient.name, "direct");
+    assert_eq!(follower.read_record()["text"], "direct");
+    follower
+}
+
+#[test]
+fn a_running_follower_receives_nothing_around_a_proxy_in_the_configuration_file() {
+    let network = TestNetwork::start(&[]);
+    let ((alice, bob), (proxy, address)) = (network.create_contacts(), start_silent_proxy());
+    let mut follower = start_follower(&alice, &bob);
+    std::fs::write(bob.data_directory.join("config.toml"), format!("socks5_proxy = {address:?}")).unwrap();
+    alice.send_text("bob", "held");
+    wait_until("the follower dials the proxy", || proxy.accept().is_ok());
+    assert_eq!(follower.terminate(), Some(0));
+    assert_eq!(bob.list_received_texts(), ["direct"]);
+    bob.run_command(&["proxy", "clear"]);
+    assert_eq!(bob.receive_texts(), ["held"]);
+}
+
+#[test]
+#[ignore = "needs the microsocks program; .ci/run installs it and runs this test"]
+fn a_running_follower_continues_through_a_new_socks5_proxy() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    let address = PortAllocator::new(Ipv4Addr::LOCALHOST.into()).allocate_address().unwrap();
+    let (host, port) = address.split_once(':').unwrap();
+    let _proxy =
+        BackgroundProcess::spawn(Command::new("microsocks").args(["-i", host, "-p", port]).stderr(Stdio::null()));
+    wait_until("the proxy listens", || TcpStream::connect(&address).is_ok());
+    let follower = start_follower(&alice, &bob);
+    bob.run_command(&["proxy", "set", &address]);
+    alice.send_text("bob", "through the proxy");
+    assert_eq!(follower.read_record()["text"], "through the proxy");
+}
+
+#[test]
+fn publishes_a_voucher_only_if_its_issuer_confirms_that_it_can_pay() {
+    let mut network = TestNetwork::start(&[]);
+    let newsroom = network.create_client("newsroom");
+    let issuer_id = network.list_ids(Role::Issuer)[0];
+    let issuer =
+        TestClient { name: "issuer".into(), data_directory: network.get_node(issuer_id).node.data_directory.clone() };
+    let [revoked_voucher, exhausted_voucher, voucher] =
+        [100, 1, 100].map(|token_count| network.create_voucher(token_count));
+    issuer.run_command(&["issuer", "revoke", &revoked_voucher]);
+    network.create_client_with_options("spender", &["--voucher", &exhausted_voucher]);
+    newsroom.run_command(&["mailbox", "create", "tips"]);
+    let (daemon, mut connection) = start_daemon(&newsroom);
+    for code in [&revoked_voucher, &exhausted_voucher] {
+        assert_error(&newsroom.get_output(&["mailbox", "publish", "tips", "--voucher", code]), "voucher");
+        let response = connection.get_response("mailbox.publish", json!({"name": "tips", "voucher": code}));
+        assert_eq!(response["error"]["code"], -32004);
+    }
+    drop(daemon);
+    assert_eq!(newsroom.run_command(&["mailbox", "list"])[1]["is_published"], false);
+
+    let link = newsroom.run_command(&["mailbox", "publish", "tips", "--voucher", &voucher])[0]["link"].take();
+    assert_eq!(newsroom.run_command(&["status"])[0]["vouchers"].as_array().unwrap().len(), 1);
+    let source = network.create_client_with_options("source", &[]);
+    source.run_command(&["contact", "add", "tips", link.as_str().unwrap()]);
+    source.send_text("tips", "a tip");
+    issuer.run_command(&["issuer", "revoke", &voucher]);
+    assert_error(&newsroom.get_output(&["mailbox", "publish", "tips"]), "voucher");
+
+    let unchecked_voucher = network.create_voucher(100);
+    network.kill_nodes(&[issuer_id]);
+    assert_error(&newsroom.get_output(&["mailbox", "publish", "tips", "--voucher", &unchecked_voucher]), "not reached");
+    assert_eq!(newsroom.run_command(&["invite", "--mailbox", "tips"])[0]["link"], link);
+}
+
+#[test]
+fn a_send_to_a_list_skips_a_blocked_member() {
+    let network = TestNetwork::start(&[]);
+    let ((alice, bob), former) = (network.create_contacts(), network.create_client("former"));
+    alice.add_contact(&former);
+    alice.run_command(&["list", "create", "team", "former", "bob"]);
+    let (daemon, mut connection) = start_daemon(&alice);
+    let request = json!({"name": "team", "text": "before", "idempotency_key": "1", "timeout": WAIT_TIMEOUT.as_secs()});
+    assert_eq!(connection.call_method("send", request).as_array().unwrap().len(), 2);
+    alice.run_command(&["contact", "block", "former"]);
+    let reports =
+        connection.call_method("send", json!({"name": "team", "text": "daemon", "timeout": WAIT_TIMEOUT.as_secs()}));
+    assert_eq!((reports.as_array().unwrap().len(), &reports[0]["to"]), (1, &json!("bob")));
+    drop(daemon);
+    let output = alice.get_output(&["send", "team", "command", "--timeout", "180"]);
+    let [record] = crate::harness::parse_records(&output, 0).try_into().unwrap();
+    assert_eq!((&record["to"], &record["status"]), (&json!("bob"), &json!("saved")));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("Skipped former"));
+
+    alice.run_command(&["contact", "block", "bob"]);
+    assert_error(&alice.get_output(&["send", "team", "nobody"]), "0 members");
+    alice.run_command(&["contact", "unblock", "former"]);
+    alice.run_command(&["receive"]);
+    assert_eq!(alice.run_command(&["history", "--contact", "former"]).len(), 1);
+    assert_eq!(former.receive_texts(), ["before"]);
+    assert_eq!(bob.receive_texts(), ["before", "daemon", "command"]);
+}
