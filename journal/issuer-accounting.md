@@ -16,6 +16,8 @@ so that collisions cannot be searched for, and only two generations of 2^22 per 
 
 ## How far escrow runs ahead
 
+This was the rule before [refunds](escrow-refunds.md).
+
 Unused escrow goes to the treasury, so the reserve that covers a validator outage is also lost each epoch. Doubling the
 escrow at each top-up would forfeit up to half. A reserve of 1/8 of what the key has signed forfeits at most 11%, and
 covers 1.5 to 3 hours by the end of a day, but less early in one. The floor of 20,000 tokens covers a small network's bursts. The limit of 1/16 of the balance

@@ -21,3 +21,6 @@ Test: `a_restart_pays_a_bond_with_the_one_that_lost_blocks_returned`.
 
 If the blocks were lost under 0.2.0, or every `credits` file is lost with them, no file has the receipts or a certificate of the payment. An honest relay then has
 nothing that one without any work lacks, so B16 excludes a fix. The validators can `grant` the amount. `a_restart_without_credits_repeats_a_lost_payment` is expected to fail.
+
+A restart needs a quorum's key shares, which are in the same directory as `credits`. So only a selective restore, or blocks of 0.2.0, lead here.
+`docs/committee.md` states the limit, and says to back up that file.
