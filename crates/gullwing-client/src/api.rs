@@ -3,7 +3,11 @@
 pub(crate) mod contacts;
 pub(crate) mod events;
 pub(crate) mod history;
+pub(crate) mod lists;
 pub(crate) mod mailboxes;
+mod outbox;
+mod publication;
+mod send;
 mod receive;
 pub(crate) mod recovery;
 pub(crate) mod retained_events;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use gullwing_protocol::genesis::{NetworkId, Parameters};
 use gullwing_protocol::mailbox::MailboxSecret;
@@ -14,12 +14,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
 use crate::migration::{is_migrated, migrate_records};
-use crate::outbox::ActiveSends;
+use crate::messaging::active_sends::ActiveSends;
+use crate::messaging::delivery_queue::DeliveryQueue;
+use crate::messaging::events::{append_events, log_deliveries};
 use crate::receive::ReceiveState;
 use crate::routing::{Environment, Router};
-use crate::scheduler::DeliveryQueue;
 use crate::send::Sender;
-use crate::store::Store;
+use crate::store::{Store, StoreError, Transaction};
 use crate::tokens::TokenWallet;
 use crate::{ClientError, Event};
 
@@ -142,6 +143,24 @@ impl Client {
         }
     }
 
+    /// Logs the durable ones of `events`, and returns all, for the caller to emit after the commit.
+    pub(crate) fn log_events(&self, transaction: &mut dyn Transaction, events: Vec<Event>) -> Result<Vec<Event>, StoreError> {
+        let is_retaining = self.0.is_retaining_events.load(Ordering::Relaxed);
+        append_events(self.router(), transaction, &events, is_retaining).map(|()| events)
+    }
+
+    /// Commits `operation`, and logs and emits its events.
+    pub(crate) fn write_with_events(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<Vec<Event>, ClientError> + Send,
+    ) -> Result<(), ClientError> {
+        self.emit_events(self.store().write(|transaction| {
+            let events = operation(transaction)?;
+            self.log_events(transaction, events).map_err(ClientError::from)
+        })?);
+        Ok(())
+    }
+
     pub(crate) fn emit_event(&self, build_event: impl FnOnce() -> Event) {
         self.emit_events([build_event()]);
     }
@@ -152,7 +171,7 @@ impl Client {
             |event: &Event| if let Event::Delivered(delivery) = event { Some(delivery.message.id) } else { None };
         let delivered_ids: BTreeSet<_> = events.iter().filter_map(get_delivered_id).collect();
         if !delivered_ids.is_empty()
-            && let Err(error) = self.log_deliveries(|id| delivered_ids.contains(id))
+            && let Err(error) = log_deliveries(self.store(), |id| delivered_ids.contains(id))
         {
             tracing::warn!(%error, "a delivery was not added to the event log yet");
         }

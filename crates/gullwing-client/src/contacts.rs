@@ -50,9 +50,13 @@ pub(crate) fn find_by_name(transaction: &mut dyn Transaction, name: &str) -> Res
     names::find_by_name(name, |name| CONTACTS.get_by_index(transaction, &CONTACTS_BY_NAME, name))
 }
 
+pub(crate) fn has_name(transaction: &mut dyn Transaction, stored_name: &String) -> Result<bool, StoreError> {
+    CONTACTS_BY_NAME.contains(transaction, stored_name)
+}
+
 /// Like [`find_by_name`], and fails if no contact has `name`.
 pub(crate) fn find_contact(transaction: &mut dyn Transaction, name: &str) -> Result<ContactRecord, ClientError> {
-    find_by_name(transaction, name)?.ok_or_else(|| ClientError::UnknownContact(name.to_owned()))
+    find_by_name(transaction, name)?.ok_or_else(|| ClientError::UnknownContact(names::normalize_name(name)))
 }
 
 pub(crate) fn find_by_sender(

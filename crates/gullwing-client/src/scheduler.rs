@@ -9,6 +9,7 @@ mod poll_report;
 mod reports;
 mod retry;
 
+pub(crate) use self::reports::get_last_complete_poll;
 pub(crate) use self::attempt::read_clocks;
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write as _};
-use std::os::unix::fs::{DirBuilderExt as _, PermissionsExt as _};
+use std::os::unix::fs::{DirBuilderExt as _, MetadataExt as _, PermissionsExt as _};
 use std::path::{Path, PathBuf};
 
 use gullwing_protocol::genesis::Genesis;
@@ -37,6 +37,12 @@ impl FileError {
     /// Returns an error about the content of the file at `path`.
     pub fn invalid(path: &Path, reason: impl ToString) -> Self {
         Self { path: path.to_owned(), cause: io::Error::new(io::ErrorKind::InvalidData, reason.to_string()) }
+    }
+}
+
+impl From<FileError> for io::Error {
+    fn from(error: FileError) -> Self {
+        Self::new(error.cause.kind(), error)
     }
 }
 
@@ -79,6 +85,15 @@ fn write_temporary_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile
 /// Atomically and durably creates the file at `path` with mode 0600. Fails if it exists.
 pub fn create_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_temporary_file(path, content).and_then(|file| Ok(file.persist_noclobber(path)?)).with_path(path)?;
+    sync_parent(path)
+}
+
+/// Like [`create_file`], at a `path` that the user has chosen. It needs neither hard links nor an exclusive rename, which
+/// FAT32 volumes can lack. In exchange the file is briefly empty.
+pub fn export_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    let file = write_temporary_file(path, content).with_path(path)?;
+    fs::File::create_new(path).with_path(path)?;
+    file.persist(path).map_err(|error| error.error).inspect_err(|_| _ = fs::remove_file(path)).with_path(path)?;
     sync_parent(path)
 }
 
@@ -190,6 +205,27 @@ pub fn lock_directory(directory: &Path) -> Result<DirectoryLock, FileError> {
     .with_path(directory)
 }
 
+/// Fails unless this process has the user that owns the node in `data_directory`. Each command that writes there calls
+/// it, because the node could not read another user's files.
+pub fn check_node_owner(data_directory: &Path) -> Result<(), FileError> {
+    let path = &data_directory.join(IDENTITY_FILE_NAME);
+    let (owner_id, user_id) = (fs::metadata(path).with_path(path)?.uid(), rustix::process::geteuid().as_raw());
+    if owner_id != user_id {
+        let reason = format!(
+            "the node belongs to uid {owner_id}, which could not read what uid {user_id} writes: run this command as \
+             that user, for example with `sudo -u '#{owner_id}'`"
+        );
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)).with_path(path);
+    }
+    Ok(())
+}
+
+/// Calls [`check_node_owner`] and [`lock_directory`].
+pub fn lock_node_directory(data_directory: &Path) -> Result<DirectoryLock, FileError> {
+    check_node_owner(data_directory)?;
+    lock_directory(data_directory)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -201,6 +237,16 @@ mod tests {
         let key = create_key_file(&path).unwrap();
         assert_eq!(create_key_file(&path).unwrap_err().cause.kind(), io::ErrorKind::AlreadyExists);
         assert_eq!(read_key_file(&path).unwrap().public_key(), key.public_key());
+    }
+
+    #[test]
+    fn exports_a_private_file_and_never_overwrites_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        export_file(&path, b"first").unwrap();
+        assert_eq!(export_file(&path, b"second").unwrap_err().cause.kind(), io::ErrorKind::AlreadyExists);
+        assert_eq!(*read_secret_file(&path).unwrap(), b"first");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }
 
     #[test]

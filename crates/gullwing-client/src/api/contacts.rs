@@ -9,6 +9,7 @@ use crate::event_log::delete_contact_events;
 use crate::messaging::{announcements, contact_changes, lifecycle, links, moves, reassembly, routes};
 use crate::names::{self, Namespace};
 use crate::store::{StoreError, Transaction};
+use crate::tokens::delete_unused_link_tokens;
 use crate::{Client, ClientError, identities, lists};
 
 /// A safety number has this many groups of five digits, or 199 bits.
@@ -112,7 +113,10 @@ impl Client {
             for sender in contact.list_senders().filter(|_| contact.is_blocked) {
                 contacts::set_sender_blocked(transaction, sender, true)?;
             }
-            Ok(crate::tokens::delete_unused_link_tokens(transaction)?)
+            let list_vouchers = |transaction: &mut dyn Transaction| {
+                Ok(contacts::list_contacts(transaction)?.into_iter().filter_map(|contact| contact.voucher).collect())
+            };
+            contact.voucher.map_or(Ok(()), |_| Ok(delete_unused_link_tokens(transaction, list_vouchers)?))
         })
     }
 

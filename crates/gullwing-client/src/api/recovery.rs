@@ -62,26 +62,29 @@ fn compute_scope(transaction: &mut dyn Transaction, options: &RecoveryOptions) -
 }
 
 impl Client {
-    /// Creates the recovery code, which no device or backup stores: show it to the user once. The links change, and the
-    /// old ones stay valid. An announcement to each named contact is queued.
+    /// Generates a code, and calls [`Client::set_recovery_code`]. A code that is lost before the user has seen it cannot
+    /// be replaced, so an application should show one from [`RecoveryCode::generate`] first, and then set it.
     pub fn create_recovery_code(&self) -> Result<RecoveryCode, ClientError> {
         let code = RecoveryCode::generate(&mut self.router().fork_rng());
-        self.store().write(|transaction| {
-            recovery::install_code(transaction, &code, false)?;
-            recovery::announce_certificates(self.router(), transaction, |_| true, true).map_err(ClientError::from)
-        })?;
-        Ok(code)
+        self.set_recovery_code(&code).map(|()| code)
     }
 
-    /// Like [`Client::create_recovery_code`], directly after [`Client::create`]. An earlier link of the default mailbox
+    /// Makes `code`, which no device or backup stores, the recovery code. The links change, and the old ones stay valid.
+    /// An announcement to each named contact is queued.
+    pub fn set_recovery_code(&self, code: &RecoveryCode) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            recovery::install_code(transaction, code, false)?;
+            Ok(recovery::announce_certificates(self.router(), transaction, |_| true, true)?)
+        })
+    }
+
+    /// Like [`Client::set_recovery_code`], directly after [`Client::create`]. An earlier link of the default mailbox
     /// does not stay valid, so the new one is shorter, and the code alone revokes all that a thief can get.
-    pub fn create_first_recovery_code(&self) -> Result<RecoveryCode, ClientError> {
+    pub fn set_first_recovery_code(&self, code: &RecoveryCode) -> Result<(), ClientError> {
         if !self.store().read(recovery::is_store_unused)? {
-            return self.create_recovery_code();
+            return self.set_recovery_code(code);
         }
-        let code = RecoveryCode::generate(&mut self.router().fork_rng());
-        self.store().write(|transaction| recovery::install_code(transaction, &code, true))?;
-        Ok(code)
+        self.store().write(|transaction| recovery::install_code(transaction, code, true))
     }
 
     /// Returns whether this call of [`Client::retire_mailbox`] is the procedure for a lost device, which needs
@@ -134,9 +137,23 @@ impl Client {
         options: &RecoveryOptions,
         timeout: Duration,
     ) -> Result<RecoveryReport, ClientError> {
+        self.run_recovery(self.replace_lost_keys(code, options), options, timeout).await
+    }
+
+    /// Continues the recovery whose [`RecoveryPlan::is_resumed`] is set, which needs no code.
+    pub async fn resume_recovery(&self, options: &RecoveryOptions, timeout: Duration) -> Result<RecoveryReport, ClientError> {
+        self.run_recovery(async { Ok(()) }, options, timeout).await
+    }
+
+    async fn run_recovery(
+        &self,
+        replace_keys: impl Future<Output = Result<(), ClientError>>,
+        options: &RecoveryOptions,
+        timeout: Duration,
+    ) -> Result<RecoveryReport, ClientError> {
         let (deadline, mut link) = (gullwing_delivery::compute_deadline(timeout), None);
         let run_recovery = async {
-            self.replace_lost_keys(code, options).await?;
+            replace_keys.await?;
             link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
             revocations::submit_revocations(self.router(), self.store(), self.wallet()).await
         };

@@ -1,22 +1,15 @@
 //! A summary of whether an identity can send and is up to date.
 
-use std::time::Duration;
-
 use gullwing_protocol::time::Timestamp;
 
 use crate::messaging::{revocations, routes};
-use crate::store::{StoreError, Table};
+use crate::scheduler::get_last_complete_poll;
 use crate::tokens::VoucherStatus;
-use crate::{Client, ClientError, Event, identities};
-
-pub(crate) const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::local("last_complete_poll");
+use crate::{Client, ClientError, identities};
 
 /// With fewer tokens than this, held or still to be redeemed, the user should get a voucher: about a day of typical
 /// use.
 const LOW_TOKEN_COUNT: u64 = 64;
-
-/// A following client and routine polls store the time of a complete visit at most this often, to save commits.
-const VISIT_RECORD_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The result of [`Client::get_status`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,7 +56,7 @@ impl Client {
             Ok(Status {
                 token_count,
                 vouchers,
-                last_complete_poll: LAST_COMPLETE_POLL.get(transaction, &())?,
+                last_complete_poll: get_last_complete_poll(transaction)?,
                 has_recovery_code: identities::get_seed(transaction)?.is_some(),
                 is_revoked,
                 has_pending_revocations: revocations::has_pending_revocations(transaction)?,
@@ -74,23 +67,5 @@ impl Client {
     /// Returns whether relays answered the last visit of this client's [`Client::follow`], if there was one.
     pub fn is_connected(&self) -> Option<bool> {
         *self.connection_state().lock()
-    }
-
-    /// Records whether relays answer [`Client::follow`], and emits an event if that has changed.
-    pub(crate) fn record_connection_state(&self, is_connected: bool) {
-        let previous_state = self.connection_state().lock().replace(is_connected);
-        if previous_state.unwrap_or(true) != is_connected {
-            self.emit_events([Event::ConnectionChanged { is_connected }]);
-        }
-    }
-
-    /// Records that [`Client::follow`] or a routine poll has fetched every waiting message.
-    pub(crate) fn record_complete_visit(&self) -> Result<(), StoreError> {
-        let now = self.router().now();
-        let last_time = self.store().read(|transaction| LAST_COMPLETE_POLL.get(transaction, &()))?;
-        if last_time.is_some_and(|time| (time..time + VISIT_RECORD_INTERVAL).contains(&now)) {
-            return Ok(());
-        }
-        self.store().write(|transaction| LAST_COMPLETE_POLL.put(transaction, &(), &now))
     }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, timeout_at};
 
-use super::send_report::SendReport;
+use crate::model::send_report::SendReport;
 
 /// The most attempts at once that no send is waiting for.
 const MAX_BACKGROUND_ATTEMPT_COUNT: usize = 16;

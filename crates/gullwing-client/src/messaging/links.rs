@@ -4,14 +4,14 @@ use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::mailbox::MailboxSecret;
 
 use super::contact_changes::{describe_change, merge_stranger, save_changes};
-use super::{lifecycle, moves, outbox, routes};
+use super::{lifecycle, moves, outbox, recipients, routes};
 use crate::contacts::{self, ClaimStatus, ContactRecord, RouteStatus, SenderKey};
 use crate::model::event::{ContactChangeReason, Event};
 use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::{ClientError, identities, lists};
+use crate::{ClientError, identities};
 
 /// The prefix of the names of the mailboxes that are created for writing to published links.
 const PSEUDONYM_PREFIX: &str = "pseudonym";
@@ -158,14 +158,13 @@ pub(crate) fn set_name(
     contact: &mut ContactRecord,
     name: &str,
 ) -> Result<(), ClientError> {
-    let named_contact = contacts::find_by_name(transaction, name)?;
-    if let Some(other) = named_contact.as_ref().filter(|other| other.id != contact.id) {
-        return Err(ClientError::DuplicateContact(other.name.clone()));
-    }
-    if named_contact.is_none() || contact.is_stranger {
-        lists::check_unused_name(transaction, name)?;
-        names::release_name(transaction, Namespace::Recipient, &contact.name)?;
-        contact.name = names::reserve_name(transaction, Namespace::Recipient, name)?;
+    match contacts::find_by_name(transaction, name)? {
+        Some(other) if other.id != contact.id => return Err(ClientError::DuplicateContact(other.name)),
+        Some(_) => names::index_name(transaction, Namespace::Recipient, &contact.name)?,
+        None => {
+            names::release_name(transaction, Namespace::Recipient, &contact.name)?;
+            contact.name = recipients::reserve_name(transaction, name)?;
+        }
     }
     let index = contact.get_reply_index();
     (contact.is_stranger, contact.conversations[index].is_accepted) = (false, true);

@@ -172,6 +172,10 @@ pub(crate) fn list_pending_messages(transaction: &mut dyn Transaction) -> Result
     Ok(messages)
 }
 
+pub(crate) fn has_expired_messages(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<bool, StoreError> {
+    Ok(PARTIAL_MESSAGES.list_all(transaction)?.iter().any(|(_, partial)| partial.newest_epoch < oldest_epoch))
+}
+
 /// Deletes the partial messages of the epochs before `oldest_epoch`, and returns those that were not reported before.
 pub(crate) fn take_expired_messages(
     transaction: &mut dyn Transaction,

@@ -13,7 +13,7 @@ use crate::contacts::{self, ContactRecord};
 use crate::conversations::{Confirmation, ConversationLog, SentMessage};
 use crate::error::ClientError;
 use crate::history::{self, HistoryRecord};
-use crate::lists::find_recipients;
+use super::recipients::find_recipients;
 use crate::names::normalize_name;
 use crate::routing::Router;
 use crate::store::{Index, Order, StoreError, Table, Transaction};

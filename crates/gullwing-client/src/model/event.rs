@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::message::Message;
 use super::order::Position;
-use crate::SendReport;
+use super::send_report::SendReport;
 
 /// The argument of the handler of [`crate::Client::set_event_handler`].
 #[derive(Debug, Clone, PartialEq, Eq)]

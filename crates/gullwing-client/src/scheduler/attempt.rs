@@ -93,7 +93,7 @@ pub(super) async fn attempt_message(
             } else if message.parts[0].kind.is_content() && get_timestamp() != message.parts[0].sent_at {
                 history::set_timestamp(transaction, id, get_timestamp())?;
             }
-            let events = log_events(client, transaction, vec![Event::Saved(report.clone())])?;
+            let events = client.log_events(transaction, vec![Event::Saved(report.clone())])?;
             Ok::<_, StoreError>(Some((announcement_id, events)))
         })?;
         if let Some((announcement_id, events)) = result {

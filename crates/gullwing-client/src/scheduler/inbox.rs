@@ -111,11 +111,11 @@ impl Inbox for ClientInbox<'_> {
             ReceiveEvent::Pending(message) => client.emit_events([Event::Pending(message)]),
             ReceiveEvent::Waiting(wait) => client.emit_events([Event::Waiting(wait)]),
             ReceiveEvent::ClockCorrected => repeat_future_saves(client)?,
-            ReceiveEvent::ConnectionTested { is_connected } => client.record_connection_state(is_connected),
+            ReceiveEvent::ConnectionTested { is_connected } => super::reports::record_connection_state(client, is_connected),
             ReceiveEvent::RoundAnswered => record_answered_poll(client, None)?,
             ReceiveEvent::MailboxesListed { is_directory_overdue, is_current } => {
                 if !is_directory_overdue {
-                    client.record_complete_visit()?;
+                    super::reports::record_complete_visit(client)?;
                 }
                 if is_current {
                     record_answered_poll(client, Some(client.router().now() - MAX_ROUND_AGE))?;
@@ -153,7 +153,7 @@ impl EnvelopeSink for MailboxSink<'_> {
     ) -> Result<Acceptance, StoreError> {
         let (client, mut events) = (self.inbox.client, Vec::new());
         let acceptance = accept_envelope(client.router(), transaction, self.mailbox_id, envelope, &mut events)?;
-        self.events.extend(log_events(client, transaction, events)?);
+        self.events.extend(client.log_events(transaction, events)?);
         Ok(acceptance)
     }
 

@@ -1,14 +1,12 @@
 //! The transactions that follow a poll or a round. Each is preceded by a read, so that an idle poll writes nothing.
 
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use gullwing_delivery::receive::{count_lost_envelopes, take_lost_envelopes};
 use gullwing_protocol::time::Timestamp;
 use tokio::time::Instant;
 
 use super::poll_report::PollReport;
-use crate::api::status::LAST_COMPLETE_POLL;
-use crate::messaging::events::append_events;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
 use crate::messaging::reassembly::{has_expired_messages, take_expired_messages};
 use crate::messaging::reports::{
@@ -16,17 +14,33 @@ use crate::messaging::reports::{
 };
 use crate::messaging::revocations::apply_new_revocations;
 use crate::model::stream::Search;
-use crate::store::{StoreError, Transaction};
+use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, Event, MissingMessage, PollMode};
 
-/// Logs the durable ones of `events`, and returns all, for the caller to emit after the commit.
-pub(super) fn log_events(
-    client: &Client,
-    transaction: &mut dyn Transaction,
-    events: Vec<Event>,
-) -> Result<Vec<Event>, StoreError> {
-    let is_retaining = client.is_retaining_events().load(Ordering::Relaxed);
-    append_events(client.router(), transaction, &events, is_retaining).map(|()| events)
+const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::local("last_complete_poll");
+
+/// A following client and routine polls store the time of a complete visit at most this often, to save commits.
+const VISIT_RECORD_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) fn get_last_complete_poll(transaction: &mut dyn Transaction) -> Result<Option<Timestamp>, StoreError> {
+    LAST_COMPLETE_POLL.get(transaction, &())
+}
+
+/// Records that [`Client::follow`] or a routine poll has fetched every waiting message.
+pub(super) fn record_complete_visit(client: &Client) -> Result<(), StoreError> {
+    let (now, last_time) = (client.router().now(), client.store().read(get_last_complete_poll)?);
+    if last_time.is_some_and(|time| (time..time + VISIT_RECORD_INTERVAL).contains(&now)) {
+        return Ok(());
+    }
+    client.store().write(|transaction| LAST_COMPLETE_POLL.put(transaction, &(), &now))
+}
+
+/// Records whether relays answer [`Client::follow`], and emits an event if that has changed.
+pub(super) fn record_connection_state(client: &Client, is_connected: bool) {
+    let previous_state = client.connection_state().lock().replace(is_connected);
+    if previous_state.unwrap_or(true) != is_connected {
+        client.emit_events([Event::ConnectionChanged { is_connected }]);
+    }
 }
 
 /// Ends a poll or round that a relay has answered, so that the clock is corrected. It was complete if it has a
@@ -62,7 +76,7 @@ pub(super) fn record_complete_poll(
     record_answered_poll(client, Some(search.start_time))?;
     if mode == PollMode::Routine && client.store().read(|transaction| count_due_conclusions(router, transaction))? == 0
     {
-        return if report.is_directory_overdue { Ok(()) } else { client.record_complete_visit() };
+        return if report.is_directory_overdue { Ok(()) } else { record_complete_visit(client) };
     }
     let events = client.store().write(|transaction| {
         if !report.is_directory_overdue {
@@ -70,7 +84,7 @@ pub(super) fn record_complete_poll(
         }
         apply_new_revocations(transaction)?;
         let events = record_search(router, transaction, search)?;
-        log_events(client, transaction, events)
+        client.log_events(transaction, events)
     })?;
     for event in &events {
         if let Event::Missing(message) = event {
@@ -96,7 +110,7 @@ pub(super) fn report_lost_envelopes(client: &Client) -> Result<Vec<MissingMessag
         let mut messages: Vec<_> =
             epochs.map(|epoch| MissingMessage { id: None, contact: None, epoch: Some(epoch) }).collect();
         messages.extend(take_expired_messages(transaction, oldest_epoch)?);
-        log_events(client, transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
+        client.log_events(transaction, messages.iter().cloned().map(Event::Missing).collect()).map(|_| messages)
     })?;
     client.emit_events(messages.iter().cloned().map(Event::Missing));
     Ok(messages)

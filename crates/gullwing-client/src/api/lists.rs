@@ -1,0 +1,70 @@
+//! Creating, removing and listing broadcast lists.
+
+use itertools::Itertools as _;
+
+use super::contacts::build_contacts;
+use crate::contacts::find_contact;
+use crate::lists::{self, MAX_MEMBER_COUNT, find_list};
+use crate::messaging::recipients::{find_recipients, load_members, reserve_name};
+use crate::model::ids::ContactId;
+use crate::names::{Namespace, release_name};
+use crate::{Client, ClientError, Contact};
+
+/// Contacts that one send addresses together.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BroadcastList {
+    /// The local name, which no contact has.
+    pub name: String,
+    /// The names of the members.
+    pub members: Vec<String>,
+}
+
+impl Client {
+    /// Creates a list of at most 256 contacts, to which [`Client::send_message`] can write.
+    pub fn create_broadcast_list(&self, name: &str, members: &[impl AsRef<str> + Sync]) -> Result<(), ClientError> {
+        if !(1..=MAX_MEMBER_COUNT).contains(&members.len()) {
+            return Err(ClientError::InvalidMemberCount { name: name.to_owned(), member_count: members.len() });
+        }
+        self.store().write(|transaction| {
+            let name = reserve_name(transaction, name)?;
+            let ids: Vec<_> = members
+                .iter()
+                .map(|member| find_contact(transaction, member.as_ref()))
+                .map_ok(|contact| contact.id)
+                .try_collect()?;
+            Ok(lists::save_list(transaction, &name, ids)?)
+        })
+    }
+
+    /// Removes a list. Its members and their messages stay.
+    pub fn remove_broadcast_list(&self, name: &str) -> Result<(), ClientError> {
+        self.store().erase(|transaction| {
+            let (name, _) = find_list(transaction, name)?;
+            lists::delete_list(transaction, &name)?;
+            Ok(release_name(transaction, Namespace::Recipient, &name)?)
+        })
+    }
+
+    /// Returns the list `name`, or all lists in the order of their creation.
+    pub fn list_broadcast_lists(&self, name: Option<&str>) -> Result<Vec<BroadcastList>, ClientError> {
+        self.store().read(|transaction| {
+            let records = match name {
+                Some(name) => vec![find_list(transaction, name)?],
+                None => lists::list_lists(transaction)?,
+            };
+            let build_list = |(name, ids): (String, Vec<ContactId>)| {
+                let members = load_members(transaction, &ids)?.into_iter().map(|contact| contact.name).collect();
+                Ok(BroadcastList { name, members })
+            };
+            records.into_iter().map(build_list).collect()
+        })
+    }
+
+    /// Returns the contacts that a send to the contact or list `name` addresses. It skips a list's blocked members.
+    pub fn list_recipients(&self, name: &str) -> Result<Vec<Contact>, ClientError> {
+        self.store().read(|transaction| {
+            let (records, _) = find_recipients(transaction, name)?;
+            Ok(build_contacts(transaction, records)?)
+        })
+    }
+}

@@ -1,0 +1,47 @@
+//! The names that a send accepts, which contacts and broadcast lists share.
+
+use itertools::Itertools as _;
+
+use crate::contacts::{self, ContactRecord, find_contact};
+use crate::model::ids::ContactId;
+use crate::names::{self, Namespace, find_by_name};
+use crate::store::{StoreError, Transaction};
+use crate::{ClientError, lists};
+
+/// Validates the `name` of a new contact or list, and returns its stored spelling.
+pub(crate) fn reserve_name(transaction: &mut dyn Transaction, name: &str) -> Result<String, ClientError> {
+    let name = names::reserve_name(transaction, Namespace::Recipient, name)?;
+    if contacts::has_name(transaction, &name)? {
+        return Err(ClientError::DuplicateContact(name));
+    }
+    if lists::get_list(transaction, &name)?.is_some() { Err(ClientError::DuplicateList(name)) } else { Ok(name) }
+}
+
+pub(crate) fn load_members(transaction: &mut dyn Transaction, ids: &[ContactId]) -> Result<Vec<ContactRecord>, StoreError> {
+    ids.iter().map(|id| contacts::get_contact(transaction, *id)).flatten_ok().collect()
+}
+
+/// Returns the unblocked members of the list `name` with its stored name, or else the contact `name`.
+pub(crate) fn find_recipients(
+    transaction: &mut dyn Transaction,
+    name: &str,
+) -> Result<(Vec<ContactRecord>, Option<String>), ClientError> {
+    // One search covers both tables, so that a contact's exact spelling precedes a list's cleaned one.
+    let find_recipient = |name: &String| {
+        let ids = lists::get_list(transaction, name)?;
+        Ok::<_, StoreError>(
+            (ids.is_some() || contacts::has_name(transaction, name)?).then(|| (name.clone(), ids)),
+        )
+    };
+    let Some((name, Some(ids))) = find_by_name(name, find_recipient)? else {
+        return Ok((vec![find_contact(transaction, name)?], None));
+    };
+    let mut members = load_members(transaction, &ids)?;
+    members.retain(|member| !member.is_blocked);
+    if members.is_empty() {
+        Err(ClientError::InvalidMemberCount { name, member_count: 0 })
+    } else {
+        Ok((members, Some(name)))
+    }
+}
+
