@@ -1,204 +1,250 @@
-//! The conversion of contacts, their moves and their partial messages from version 2.
+//! Writes identities and contacts.
+//!
+//! Earlier releases identified a party by its mailbox, which is now an identity of generation 0. So a conversation takes
+//! the identity of the last local mailbox that its contact can know, with a route to the current one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::contact_link::ContactLink;
-use gullwing_protocol::key_chain::AdvertisedKey;
-use gullwing_protocol::mailbox::MailboxKeys;
-use gullwing_protocol::message::MessageId;
-use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::identity::{Credentials, IdentityId, SignedRoute};
+use gullwing_protocol::mailbox::MailboxSecret;
 use itertools::Itertools as _;
 
-use crate::contacts::{
-    CONTACTS, ContactId, ContactRecord, Departure, FORMER_MAILBOXES, FormerMailbox, MoveProof, REPORTED_CLAIMS,
-    UNREVIEWED_MAILBOXES, deserialize_stored_link, store_proof,
-};
-use crate::conversation::{Conversation, ConversationId};
-use crate::history::{HISTORY, HistoryRecord, MessageDirection, SenderOrder, StreamId};
-use crate::incoming::{PARTIAL_MESSAGES, PartialKey, PartialMessage, insert_recovered_message, is_message_delivered};
-use crate::mailboxes::{MAILBOXES, MailboxId};
+use super::released::{Contact, Endpoint, LogId, Payload, ReleasedStore};
+use super::take_table;
+use crate::contacts::{self, Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
+use crate::identities::{self, IdentityRecord, PendingRetirement};
+use crate::messaging::announcements::queue_announcement;
+use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
+use crate::model::peer_state::PeerVersion;
+use crate::names::{Namespace, index_name};
+use crate::routing::Router;
 use crate::store::{StoreError, Table, Transaction};
 
-pub(super) const CONTACTS_V2: Table<ContactId, ContactV2> = Table::new("contacts_v2");
-pub(super) const CONTACTS_BY_MAILBOX_V2: Table<MailboxId, ContactId> = Table::new("contacts_by_mailbox");
-const FORMER_MAILBOXES_V2: Table<MailboxId, (ContactId, Option<DepartureV2>)> = Table::new("former_mailboxes");
-const EARLY_MOVES_V2: Table<(MailboxId, MailboxId), (MailboxKeys, DepartureV2)> = Table::new("early_moves");
-const PARTIAL_MESSAGES_V2: Table<(ContactId, MailboxId, MessageId, u16), PartialMessage> =
-    Table::new("partial_messages");
-
-/// The tables that a restore copies before they are converted.
-pub(crate) const CONTACT_TABLES_V2: &[&str] = &[
-    CONTACTS_V2.name(),
-    CONTACTS_BY_MAILBOX_V2.name(),
-    FORMER_MAILBOXES_V2.name(),
-    EARLY_MOVES_V2.name(),
-    PARTIAL_MESSAGES_V2.name(),
-];
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct ContactV2 {
-    pub id: ContactId,
-    pub name: String,
-    pub is_stranger: bool,
-    pub is_blocked: bool,
-    pub has_conflict: bool,
-    pub is_reported_claimant: bool,
-    #[borsh(deserialize_with = "deserialize_stored_link")]
-    pub link: ContactLink,
-    pub advertised_key: Option<AdvertisedKey>,
-    pub local_mailbox: MailboxId,
-    pub former_local_mailboxes: Vec<MailboxId>,
-    pub is_move_unacknowledged: bool,
-    pub is_local_mailbox_fixed: bool,
-    pub accepted_mailbox: MailboxId,
+/// What has become of a contact's endpoints.
+pub(super) struct Target<'a> {
+    pub peer_version: PeerVersion,
+    /// From the endpoint of new messages. Endpoints with one identity share a conversation.
+    pub endpoints: Vec<(&'a Endpoint, ConversationId)>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct DepartureV2 {
-    move_count: u8,
-    last_sequence: Option<u32>,
-    epoch: Epoch,
-}
+pub(super) type Targets<'a> = BTreeMap<ContactId, Target<'a>>;
 
-impl DepartureV2 {
-    fn convert(self, local_mailbox: MailboxId) -> Departure {
-        let last_sequence = self.last_sequence.unwrap_or(0);
-        Departure {
-            local_mailbox,
-            move_count: self.move_count,
-            last_sequence,
-            last_id: None,
-            notice_predecessor: None,
-            epoch: self.epoch,
-            announced_at: Timestamp(u64::MAX),
-            version_1_time: None,
-            target_id: None,
-            precedes_added_link: false,
-        }
+impl Target<'_> {
+    pub(super) fn find_by_log(&self, id: LogId) -> Option<ConversationId> {
+        self.find_conversation(|endpoint| endpoint.list_log_ids().contains(&id))
+    }
+
+    pub(super) fn find_by_mailbox(&self, id: MailboxId) -> Option<ConversationId> {
+        self.find_conversation(|endpoint| endpoint.mailboxes.contains(&id))
+    }
+
+    pub(super) fn get_reply_conversation(&self) -> ConversationId {
+        self.endpoints[0].1
+    }
+
+    fn find_conversation(&self, predicate: impl Fn(&Endpoint) -> bool) -> Option<ConversationId> {
+        self.endpoints.iter().find(|(endpoint, _)| predicate(endpoint)).map(|(_, id)| *id)
     }
 }
 
-pub(super) fn migrate_contact_tables(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
-    let mut histories = HISTORY.list(transaction)?.into_iter().into_group_map_by(|(_, record)| record.contact_id);
-    let mailboxes = MAILBOXES.list_values(transaction)?;
-    let records = CONTACTS_V2.list_values(transaction)?;
-    // Version 2 does not record whom a claimant has claimed to be.
-    for claimant in records.iter().filter(|record| record.is_reported_claimant) {
-        records.iter().try_for_each(|contact| REPORTED_CLAIMS.put(transaction, &[contact.id, claimant.id], &()))?;
+impl From<LogId> for ConversationId {
+    fn from(id: LogId) -> Self {
+        Self(compute_truncated_hash("gullwing/v4/migrated-conversation", &id))
     }
-    for record in records {
-        // The other mailboxes of a contact with a fixed one may be those that it was moved from.
-        let history = histories.remove(&record.id).filter(|_| !record.is_local_mailbox_fixed);
-        let (reply_mailbox, mut contact) = (record.local_mailbox, convert_contact(record));
-        for ((direction, _), entry) in history.into_iter().flatten() {
-            if let Some(mailbox) = mailboxes.iter().find(|mailbox| mailbox.name == entry.mailbox) {
-                contact.get_or_insert_endpoint(mailbox.id).is_accepted |= direction == MessageDirection::Outgoing;
-            }
-        }
-        for first_mailbox in mailboxes.iter().map(|mailbox| mailbox.id) {
-            if Conversation::exists(transaction, ConversationId { contact_id: contact.id, first_mailbox })? {
-                contact.get_or_insert_endpoint(first_mailbox);
-            }
-        }
-        contact.select_mailbox(reply_mailbox);
-        contact.save(transaction)?;
-    }
-    migrate_moves(transaction)?;
-    migrate_partial_messages(transaction, calendar)?;
-    super::clear_tables(transaction, CONTACT_TABLES_V2)
 }
 
-fn convert_contact(record: ContactV2) -> ContactRecord {
-    let mailboxes = [record.former_local_mailboxes, vec![record.local_mailbox]].concat();
-    let mut contact = ContactRecord {
-        name: record.name,
-        is_stranger: record.is_stranger,
-        is_blocked: record.is_blocked,
-        // The claimant is unknown, so only the user resolves the conflict.
-        claimant_ids: record.has_conflict.then_some(record.id).into_iter().collect(),
-        ..ContactRecord::new(record.id, record.link, mailboxes[0])
+/// Gives each mailbox its identity, and indexes the names of the mailboxes and lists.
+pub(super) fn write_identities(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for mailbox in identities::list_mailboxes(transaction)? {
+        let secrets = identities::get_secrets(transaction, mailbox.id)?;
+        let secret = secrets.ok_or_else(|| StoreError::Corrupt("a mailbox has no secret".into()))?.secret;
+        identities::bind_new_identity(transaction, mailbox.id, Credentials::from_mailbox(&secret))?;
+        index_name(transaction, Namespace::Mailbox, &mailbox.name)?;
+    }
+    let lists = Table::<String, Vec<ContactId>>::backed_up("lists").list(transaction)?;
+    lists.iter().try_for_each(|(name, _)| index_name(transaction, Namespace::Recipient, name))
+}
+
+struct ContactWriter<'a> {
+    router: &'a Router,
+    released: &'a ReleasedStore,
+    contacts: BTreeMap<ContactId, &'a Contact>,
+    /// The contact under whose name each mailbox's messages were delivered.
+    owners: BTreeMap<MailboxId, &'a Contact>,
+    identities: BTreeMap<MailboxId, (LocalIdentityId, IdentityId)>,
+    /// Each log with the targets of its moves whose first notice is not saved.
+    unannounced_moves: BTreeSet<(LogId, MailboxId)>,
+    /// Each log with the local mailboxes from which it has saved a message, and so the proof of the move to them.
+    saving_mailboxes: BTreeSet<(LogId, MailboxId)>,
+    contacts_with_messages: BTreeSet<ContactId>,
+}
+
+pub(super) fn write_contacts<'a>(
+    router: &'a Router,
+    transaction: &mut dyn Transaction,
+    released: &'a ReleasedStore,
+) -> Result<Targets<'a>, StoreError> {
+    let mut identities = BTreeMap::new();
+    for (mailbox_id, binding) in identities::list_bindings(transaction)? {
+        let identity = identities::get_identity(transaction, binding.get_identity_id())?;
+        identities.insert(mailbox_id, (identity.id, identity.credentials.certificate().identity_id()));
+    }
+    let notices = released.outbox.iter().filter_map(|record| match record.payload {
+        Payload::Control { sender, previous_sender: Some(_), .. } if record.due_at.is_none() => {
+            Some((record.position.log_id, sender))
+        }
+        _ => None,
+    });
+    let saved_states = released.outgoing_states.values().filter(|state| state.last_save.is_some());
+    let owners = released.contacts.iter().sorted_by_key(|contact| (contact.is_stranger, contact.is_blocked)).rev();
+    let writer = ContactWriter {
+        router,
+        released,
+        contacts: released.contacts.iter().map(|contact| (contact.id, contact)).collect(),
+        owners: owners.map(|contact| (contact.get_mailbox_id(), contact)).collect(),
+        identities,
+        unannounced_moves: notices.collect(),
+        saving_mailboxes: saved_states.filter_map(|state| Some((state.position?.log_id, state.mailbox_id?))).collect(),
+        contacts_with_messages: released.history.iter().map(|(_, record)| record.contact_id).collect(),
     };
-    let endpoint = contact.get_reply_endpoint_mut();
-    (endpoint.mailboxes, endpoint.advertised_key) = (mailboxes, record.advertised_key);
-    endpoint.acknowledged_index = if record.is_move_unacknowledged { 0 } else { endpoint.count_moves() };
-    contact.get_or_insert_endpoint(record.accepted_mailbox).is_accepted = !record.is_stranger;
-    contact
+    released.contacts.iter().map(|contact| Ok((contact.id, writer.write_contact(transaction, contact)?))).collect()
 }
 
-fn migrate_moves(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-    for (mailbox_id, (contact_id, departure)) in FORMER_MAILBOXES_V2.list(transaction)? {
-        let Some(contact) = CONTACTS.get(transaction, &contact_id)? else { continue };
-        // Version 2 has no departure for a replaced link and for a move under version 1. Only the former restarts a log.
-        let mut has_restarted = false;
-        for endpoint in &contact.endpoints {
-            has_restarted |= Conversation::load(transaction, endpoint.conversation_id)?.received.generation() > 0;
-        }
-        let version_1_move = DepartureV2 { move_count: 0, last_sequence: None, epoch: Epoch(0) };
-        let departure = departure.or((!has_restarted).then_some(version_1_move));
-        let departure = departure.map(|departure| departure.convert(contact.get_reply_mailbox()));
-        FORMER_MAILBOXES.put(transaction, &mailbox_id, &FormerMailbox::new(contact_id, departure))?;
-    }
-    for (mailbox_id, former) in FORMER_MAILBOXES.list(transaction)? {
-        if let Some(mut contact) = CONTACTS.get(transaction, &former.contact_id)? {
-            contact.former_mailboxes.push(mailbox_id);
-            contact.save(transaction)?;
-        }
-    }
-    for contact in CONTACTS.list_values(transaction)? {
-        contact.release_replaced_link(transaction)?;
-    }
-    for ((source_id, local_mailbox), (keys, departure)) in EARLY_MOVES_V2.list(transaction)? {
-        if source_id != (&keys).into() {
-            store_proof(
-                transaction,
-                source_id,
-                MoveProof { keys, departure: departure.convert(local_mailbox), is_latest_move: false },
-            )?;
-            UNREVIEWED_MAILBOXES.put(transaction, &source_id, &())?;
-        }
-    }
-    Ok(())
-}
-
-fn merge_parts(target: &mut PartialMessage, source: &PartialMessage) {
-    target.newest_epoch = target.newest_epoch.max(source.newest_epoch);
-    target.parts.extend(source.parts.clone());
-}
-
-/// Delivers the messages whose parts were divided between contacts. The parts of an incomplete one are stored under
-/// every mailbox that their contact has had, because version 2 did not record which one sent them.
-fn migrate_partial_messages(transaction: &mut dyn Transaction, calendar: &Calendar) -> Result<(), StoreError> {
-    let mut messages = BTreeMap::<_, Vec<_>>::new();
-    for ((contact_id, mailbox_id, id, part_count), partial) in PARTIAL_MESSAGES_V2.list(transaction)? {
-        if let Some(contact) = CONTACTS.get(transaction, &contact_id)? {
-            messages.entry((mailbox_id, id, part_count)).or_default().push((contact, partial));
-        }
-    }
-    for ((mailbox_id, id, part_count), mut shares) in messages {
-        let mut joined = PartialMessage::default();
-        shares.iter().for_each(|(_, partial)| merge_parts(&mut joined, partial));
-        if joined.parts.len() == usize::from(part_count) && !is_message_delivered(transaction, id)? {
-            // A text to which a stranger has contributed does not get a chosen name.
-            shares.sort_by_key(|(contact, _)| !contact.is_stranger);
-            let (contact, timestamp) = (&shares[0].0, calendar.get_start(joined.newest_epoch));
-            let mailbox = MAILBOXES.get(transaction, &mailbox_id)?.map(|mailbox| mailbox.name).unwrap_or_default();
-            // Its sequence number is unknown, so it gets the stream that no numbered message has.
-            let conversation = Conversation::load(transaction, contact.get_conversation_id_at(mailbox_id))?;
-            let stream_id = StreamId::new(conversation.id, None);
-            let order =
-                Some(SenderOrder { stream_id, ..SenderOrder::new(&conversation, id, None, timestamp, timestamp) });
-            let record = HistoryRecord { contact_id: contact.id, mailbox, timestamp, order };
-            insert_recovered_message(transaction, id, &record, &joined.join_parts().1)?;
-            continue;
-        }
-        for (contact, partial) in shares {
-            for sender_id in contact.former_mailboxes.iter().copied().chain([contact.get_mailbox_id()]) {
-                let key = PartialKey { sender_id, mailbox_id, id, part_count };
-                let mut stored = PARTIAL_MESSAGES.get(transaction, &key)?.unwrap_or_default();
-                merge_parts(&mut stored, &partial);
-                PARTIAL_MESSAGES.put(transaction, &key, &stored)?;
+impl<'a> ContactWriter<'a> {
+    fn write_contact(&self, transaction: &mut dyn Transaction, contact: &'a Contact) -> Result<Target<'a>, StoreError> {
+        let route = SignedRoute::from_mailbox(&contact.link.keys);
+        let (mut conversations, mut endpoints) = (Vec::<Conversation>::new(), Vec::new());
+        for endpoint in contact.rank_endpoints() {
+            let mut conversation = self.build_conversation(transaction, contact, route, endpoint)?;
+            conversation.awaits_successor &= endpoints.is_empty() || endpoint.is_accepted;
+            match conversations.iter_mut().find(|other| other.identity_id == conversation.identity_id) {
+                Some(other) => {
+                    other.former_mailbox_ids.extend(endpoint.mailboxes.iter().filter(|id| **id != other.mailbox_id));
+                    other.former_identity_ids.extend(conversation.former_identity_ids);
+                    other.is_accepted |= conversation.is_accepted;
+                    other.is_used |= conversation.is_used;
+                    endpoints.push((endpoint, other.id));
+                }
+                None => {
+                    endpoints.push((endpoint, conversation.id));
+                    conversations.push(conversation);
+                }
             }
+        }
+        let (identity_id, owner) = (route.certificate().identity_id(), self.owners[&contact.get_mailbox_id()]);
+        let is_displaced = owner.id != contact.id && (contact.is_stranger || contact.is_blocked);
+        let sender = if is_displaced { SenderKey::Misaddressed(identity_id) } else { SenderKey::Identity(identity_id) };
+        let mut record = ContactRecord::new(contact.id, contact.name.clone(), sender, conversations.remove(0));
+        record.conversations.extend(conversations);
+        record.select_reply_conversation(0);
+        (record.is_stranger, record.is_blocked) = (contact.is_stranger, contact.is_blocked);
+        (record.voucher, record.is_published) = (contact.link.voucher, contact.link.voucher.is_some());
+        record.reported_route =
+            Some(contact.last_reported_link.map_or(route, |link| SignedRoute::from_mailbox(&link.keys)));
+        record.claims = self.list_claims(contact);
+        for &id in contact.former_mailboxes.iter().filter(|id| **id != contact.get_mailbox_id()) {
+            let end = self.released.departures.get(&id);
+            record.former_mailboxes.extend(end.map(|&(last_epoch, last_sequence)| FormerMailbox {
+                id,
+                last_epoch,
+                last_sequence,
+            }));
+        }
+        contacts::save_contact(transaction, &record)?;
+        if !contact.is_stranger {
+            index_name(transaction, Namespace::Recipient, &contact.name)?;
+        }
+        Ok(Target { peer_version: (&route).into(), endpoints })
+    }
+
+    /// Returns the index of the last mailbox of `endpoint` that the contact knows, or will know from a saved envelope.
+    fn find_known_index(&self, endpoint: &Endpoint) -> usize {
+        let is_announced = |&index: &usize| {
+            let key @ (_, id) = (endpoint.log_id, endpoint.mailboxes[index]);
+            !self.unannounced_moves.contains(&key)
+                || (self.saving_mailboxes.contains(&key) && !endpoint.mailboxes[..index].contains(&id))
+        };
+        (endpoint.acknowledged_index + 1..endpoint.mailboxes.len())
+            .rfind(is_announced)
+            .unwrap_or(endpoint.acknowledged_index)
+    }
+
+    fn build_conversation(
+        &self,
+        transaction: &mut dyn Transaction,
+        contact: &Contact,
+        route: SignedRoute,
+        endpoint: &Endpoint,
+    ) -> Result<Conversation, StoreError> {
+        let (&mailbox_id, former_ids) = endpoint.mailboxes.split_last().expect("an endpoint has a mailbox");
+        let known_id = endpoint.mailboxes[self.find_known_index(endpoint)];
+        let identity_id = match self.identities.get(&known_id) {
+            Some((id, _)) => *id,
+            // The identity was erased with its mailbox. Any existing one would relate this contact to another mailbox.
+            None => {
+                let secret = MailboxSecret::generate(&mut self.router.fork_rng());
+                let identity = IdentityRecord::new(Credentials::from_mailbox(&secret));
+                identities::save_identity(transaction, &identity).map(|()| identity.id)?
+            }
+        };
+        let advance_revision = |identity: &mut IdentityRecord| identity.advance_revision(self.router.now());
+        let revision = if known_id == mailbox_id {
+            0
+        } else {
+            identities::update_identity(transaction, identity_id, advance_revision)?
+        };
+        let log = self.released.logs.get(&endpoint.log_id);
+        let route_status = match log {
+            _ if endpoint.acknowledged_index < former_ids.len() => RouteStatus::Moved(endpoint.returned_at),
+            Some(log) if !log.received_ranges.is_empty() => RouteStatus::Acknowledged,
+            _ => RouteStatus::Unacknowledged,
+        };
+        let other_ids = endpoint.mailboxes.iter().filter(|id| **id != known_id).unique();
+        let has_messages = log.is_some() || !former_ids.is_empty() || self.contacts_with_messages.contains(&contact.id);
+        Ok(Conversation {
+            route_status,
+            former_mailbox_ids: former_ids.iter().copied().unique().collect(),
+            former_identity_ids: other_ids.filter_map(|id| Some(self.identities.get(id)?.1)).collect(),
+            advertised_key: endpoint.advertised_key.map(|key| (contact.get_mailbox_id(), key)),
+            is_accepted: endpoint.is_accepted,
+            is_used: has_messages && (endpoint.is_accepted || !endpoint.precedes_link),
+            awaits_successor: contact.is_blocked
+                && !contact.is_stranger
+                && !endpoint.withholds_successor
+                && identities::get_successor(transaction, mailbox_id)?.is_some(),
+            last_written_at: endpoint.last_written_at,
+            ..Conversation::new(endpoint.log_id.into(), identity_id, mailbox_id, revision, route.into())
+        })
+    }
+
+    fn list_claims(&self, contact: &Contact) -> Vec<Claim> {
+        // A claimant may have been removed, and only the user resolves its conflict.
+        let get_keys = |id: &ContactId| self.contacts.get(id).unwrap_or(&contact).link.keys;
+        let open_claims = contact.claimant_ids.iter().map(|id| (get_keys(id), ClaimStatus::Reported));
+        let pairs = self
+            .released
+            .reported_claims
+            .range([contact.id, ContactId([0; 32])]..=[contact.id, ContactId([u8::MAX; 32])]);
+        let resolved_claims =
+            pairs.filter_map(|[_, id]| Some((self.contacts.get(id)?.link.keys, ClaimStatus::Resolved)));
+        let moves = contact.list_mailbox_ids().filter_map(|id| self.released.unreported_moves.get(&id)).flatten();
+        let moves = moves.filter(|keys| !contact.list_mailbox_ids().contains(&MailboxId::from(*keys)));
+        let claims = open_claims.chain(resolved_claims).chain(moves.map(|keys| (*keys, ClaimStatus::Unreported)));
+        let claims = claims.unique_by(|(keys, _)| MailboxId::from(keys));
+        claims.map(|(keys, status)| Claim { route: SignedRoute::from_mailbox(&keys), status }).collect()
+    }
+}
+
+/// Queues an announcement in place of the unsaved notices of each conversation, and makes the retirements wait for them.
+pub(super) fn write_pending_moves(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let contacts = contacts::list_contacts(transaction)?.into_iter().filter(|contact| !contact.is_blocked);
+    let moved = Vec::from_iter(contacts.flat_map(|contact| contact.conversations).filter(|other| other.revision > 0));
+    moved.iter().try_for_each(|conversation| queue_announcement(router, transaction, conversation.id, false))?;
+    for (id, retirement) in take_table(transaction, "pending_retirements")? {
+        let conversation_ids = moved.iter().filter(|other| other.has_used_mailbox(id)).map(|other| other.id).collect();
+        if let Some(mailbox) = identities::get_mailbox(transaction, id)? {
+            identities::begin_retirement(transaction, mailbox, &PendingRetirement { retirement, conversation_ids })?;
         }
     }
     Ok(())
