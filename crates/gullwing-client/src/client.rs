@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::mailboxes::{FIRST_MAILBOX_NAME, MAILBOXES, get_first_open_epoch, insert_mailbox};
-use crate::migration::{is_migrated, migrate_records};
+use crate::migration::prepare_store;
 use crate::messaging::active_sends::ActiveSends;
 use crate::messaging::delivery_queue::DeliveryQueue;
 use crate::messaging::events::{append_events, log_deliveries};
@@ -62,25 +61,7 @@ impl Client {
     ) -> Result<Self, ClientError> {
         let (store, clock) = (environment.store.clone(), environment.clock.clone());
         let router = Router::open(environment)?;
-        let (now, mut rng) = (router.now(), router.fork_rng());
-        // An existing identity opens without a write, so a suspended writer does not delay a reader.
-        if !store.read(is_migrated)? {
-            let genesis = router.genesis();
-            store.write(|transaction| {
-                if MAILBOXES.count(transaction)? == 0 {
-                    let first_epoch = get_first_open_epoch(&genesis.parameters, &genesis.directory);
-                    insert_mailbox(
-                        transaction,
-                        FIRST_MAILBOX_NAME,
-                        create_secret(&mut rng),
-                        first_epoch,
-                        now,
-                        &mut rng,
-                    )?;
-                }
-                migrate_records(transaction, &genesis.parameters.calendar)
-            })?;
-        }
+        prepare_store(&router, &*store, create_secret)?;
         let wallet = TokenWallet::open(router.clone(), store.clone());
         Ok(Self(Arc::new(ClientState {
             sender: Sender::new(router.clone(), wallet.clone(), store.clone()),

@@ -15,7 +15,7 @@ use crate::store::{SqliteStore, Store, StoreError, Table};
 use crate::{Client, ClientError, ClientOptions, StoreKey};
 
 /// The network of a data directory.
-pub(crate) const GENESIS: Table<(), Genesis> = Table::new("genesis");
+pub(crate) const GENESIS: Table<(), Genesis> = Table::backed_up("genesis");
 
 async fn unlock_store(data_directory: &Path, passphrase: &str) -> Result<SqliteStore, StoreError> {
     let directory = data_directory.to_owned();

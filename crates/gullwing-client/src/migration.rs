@@ -1,6 +1,6 @@
 //! The conversion of an earlier release's store or backup. No other module knows their records.
 //!
-//! A reader per format takes the old tables into one [`ReleasedStore`], and the writers store that in today's tables.
+//! A reader per format takes the old tables into one [`released::ReleasedStore`], and the writers store that in today's tables.
 //! All of it is one transaction, so an interrupted migration changes nothing.
 
 mod contacts;
@@ -13,16 +13,21 @@ mod version_2;
 mod version_3;
 
 use borsh::BorshDeserialize;
+use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_runtime::store::BACKUP_CATALOG;
+use rand::rngs::StdRng;
 
-use self::released::ReleasedStore;
-use crate::identities;
+use crate::ClientError;
+use crate::identities::{self, FIRST_MAILBOX_NAME};
+use crate::messaging::recovery::record_restore;
 use crate::routing::Router;
-use crate::store::{StoreError, Table, Transaction};
+use crate::store::{Store, StoreError, Table, Transaction};
 
 const CURRENT_RECORD_VERSION: u32 = 4;
 /// Absent in version 1.
 const RECORD_VERSION: Table<(), u32> = Table::backed_up("record_version");
+/// Present from the creation of a store from a backup until a client has opened it.
+const PENDING_RESTORE: Table<(), ()> = Table::local("pending_restore");
 
 /// The backed-up tables whose records need no conversion. Earlier releases kept no catalog of them.
 const UNCHANGED_TABLES: &[&str] = &[
@@ -83,36 +88,48 @@ const OBSOLETE_TABLES: &[&str] = &[
     "withdrawals",
 ];
 
-pub(crate) fn is_migrated(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
-    Ok(RECORD_VERSION.get(transaction, &())? == Some(CURRENT_RECORD_VERSION))
+pub(crate) fn mark_restore(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    PENDING_RESTORE.put(transaction, &(), &())
 }
 
-/// Converts the records of an earlier version, unless another process has. A store without a mailbox is new.
-pub(crate) fn migrate_records(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-    let calendar = &router.genesis().parameters.calendar;
-    let released = match RECORD_VERSION.get(transaction, &())? {
-        Some(CURRENT_RECORD_VERSION) => return Ok(()),
-        None if identities::list_mailboxes(transaction)?.is_empty() => None,
-        None => Some(version_1::take_records(transaction, calendar)?),
-        Some(2) => Some(version_2::take_records(transaction, calendar)?),
-        Some(3) => Some(version_3::take_records(transaction)?),
-        Some(version) => {
-            return Err(StoreError::UnsupportedVersion { version, supported_version: CURRENT_RECORD_VERSION });
-        }
-    };
-    if let Some(released) = released {
-        OBSOLETE_TABLES.iter().try_for_each(|table| delete_table(transaction, table))?;
-        UNCHANGED_TABLES.iter().try_for_each(|table| BACKUP_CATALOG.put(transaction, &table.to_string(), &()))?;
-        write_records(router, transaction, &released)?;
-    }
-    RECORD_VERSION.put(transaction, &(), &CURRENT_RECORD_VERSION)
-}
-
-fn write_records(
+/// Gives an empty `store` its first mailbox, migrates an earlier release's, and completes a restore.
+pub(crate) fn prepare_store(
     router: &Router,
-    transaction: &mut dyn Transaction,
-    released: &ReleasedStore,
-) -> Result<(), StoreError> {
+    store: &dyn Store,
+    create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret + Send,
+) -> Result<(), ClientError> {
+    // An existing identity opens without a write, so a suspended writer does not delay a reader.
+    let is_prepared = store.read(|transaction| {
+        Ok::<_, StoreError>(RECORD_VERSION.get(transaction, &())? == Some(CURRENT_RECORD_VERSION) && !PENDING_RESTORE.contains(transaction, &())?)
+    })?;
+    if is_prepared {
+        return Ok(());
+    }
+    store.erase(|transaction| {
+        match RECORD_VERSION.get(transaction, &())? {
+            Some(CURRENT_RECORD_VERSION) => {}
+            None if identities::list_mailboxes(transaction)?.is_empty() => {
+                identities::create_mailbox(router, transaction, FIRST_MAILBOX_NAME, create_secret(&mut router.fork_rng()))?;
+            }
+            version => migrate_records(router, transaction, version.unwrap_or(1))?,
+        }
+        if PENDING_RESTORE.delete(transaction, &())? {
+            record_restore(router, transaction)?;
+        }
+        Ok(RECORD_VERSION.put(transaction, &(), &CURRENT_RECORD_VERSION)?)
+    })
+}
+
+fn migrate_records(router: &Router, transaction: &mut dyn Transaction, version: u32) -> Result<(), StoreError> {
+    let calendar = &router.genesis().parameters.calendar;
+    let released = &match version {
+        1 => version_1::take_records(transaction, calendar)?,
+        2 => version_2::take_records(transaction, calendar)?,
+        3 => version_3::take_records(transaction)?,
+        _ => return Err(StoreError::UnsupportedVersion { version, supported_version: CURRENT_RECORD_VERSION }),
+    };
+    OBSOLETE_TABLES.iter().try_for_each(|table| delete_table(transaction, table))?;
+    UNCHANGED_TABLES.iter().try_for_each(|table| BACKUP_CATALOG.put(transaction, &table.to_string(), &()))?;
     contacts::write_identities(transaction)?;
     let targets = contacts::write_contacts(router, transaction, released)?;
     history::write_history(router, transaction, released, &targets)?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ClientError;
 use crate::store::{Store, StoreError, Table, Transaction};
 
-pub(crate) const OPTIONS: Table<(), ClientOptions> = Table::new("connection_options");
+pub(crate) const OPTIONS: Table<(), ClientOptions> = Table::backed_up("connection_options");
 
 /// The connection settings. Those that an identity is created or restored with apply whenever it is opened. Those
 /// that it is opened with can replace the proxy or forbid UDP for that client, but never allow a direct connection.

@@ -142,6 +142,7 @@ impl<'a> ContactWriter<'a> {
         (record.voucher, record.is_published) = (contact.link.voucher, contact.link.voucher.is_some());
         record.reported_route =
             Some(contact.last_reported_link.map_or(route, |link| SignedRoute::from_mailbox(&link.keys)));
+        record.is_added_by_link = !contact.is_stranger;
         record.claims = self.list_claims(contact);
         for &id in contact.former_mailboxes.iter().filter(|id| **id != contact.get_mailbox_id()) {
             let end = self.released.departures.get(&id);

@@ -1,19 +1,23 @@
 //! Writes the numberings as the streams [`StreamId::LEGACY`], with the state of each sent message and the outbox.
 
 use gullwing_protocol::message::{MessageId, StreamId};
+use gullwing_protocol::time::Timestamp;
 
 use super::contacts::{Target, Targets};
 use super::released::{self, Log, LogId, OutgoingState, ReleasedStore};
 use crate::conversations::{Confirmation, ConversationLog, Position, Save, SentLog, SentMessage, StreamKey};
 use crate::messaging::lifecycle::record_peer_change;
-use crate::messaging::outbox::{ClockReadings, ControlPurpose, OutboxRecord, Payload, queue_control};
+use crate::messaging::outbox::{ClockReadings, ControlPurpose, OutboxRecord, Payload, SealRecord, queue_control};
+use crate::messaging::reports::set_unsearched_epoch;
 use crate::messaging::submission::index_submissions;
 use crate::model::ids::{ConversationId, MailboxId};
 use crate::model::message::MessageDirection;
 use crate::model::peer_state::PeerVersion;
 use crate::model::stream::{Absence, ReceivedRange, ReceivedStream, SentEntry, SentStream, StreamUpdate};
 use crate::routing::Router;
-use crate::store::{StoreError, Transaction};
+use crate::store::{StoreError, Table, Transaction};
+
+const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::local("last_complete_poll");
 
 /// Earlier releases repeated a message at most this often, and never after its confirmation.
 const MAX_AUTOMATIC_RESEND_COUNT: u8 = 3;
@@ -53,6 +57,9 @@ pub(super) fn write_streams(
         if let Some(conversation_id) = targets.get(&log_id.contact_id).and_then(|target| target.find_by_log(log_id)) {
             write_outbox_record(router, transaction, released, conversation_id, record)?;
         }
+    }
+    if let Some(time) = LAST_COMPLETE_POLL.get(transaction, &())? {
+        set_unsearched_epoch(transaction, router.genesis().parameters.calendar.get_epoch(time))?;
     }
     index_submissions(transaction)
 }
@@ -118,6 +125,9 @@ fn add_received_ranges(stream: &mut ReceivedStream, log: &Log) {
     stream.apply_update(&StreamUpdate::Withdrawn(1..=log.untracked_sequence));
     for &&released::ReceivedRange { first_sequence, last_message, id_checksum, previous, is_withdrawal, .. } in &ranges
     {
+        // A restored sender has skipped the numbers between a message and its predecessor.
+        let skipped_sequence = previous.map_or(0, |previous| previous.sequence).saturating_add(1);
+        stream.apply_update(&StreamUpdate::Withdrawn(skipped_sequence..=first_sequence.saturating_sub(1)));
         match is_withdrawal {
             true => stream.apply_update(&StreamUpdate::Withdrawn(first_sequence..=last_message.sequence)),
             false => stream.insert_range(ReceivedRange { first_sequence, last_message, previous, id_checksum }),
@@ -207,5 +217,7 @@ fn write_outbox_record(
         _ => return Ok(()),
     };
     let pending_reason = released.pending_reasons.get(&id).cloned();
-    OutboxRecord { due_at, pending_reason, ..OutboxRecord::new(seed, conversation_id, payload) }.save(transaction)
+    // An earlier release may have sealed it, so its number is never used again.
+    let seal = Some(SealRecord { payload, route_hash: None });
+    OutboxRecord { due_at, pending_reason, seal, ..OutboxRecord::new(seed, conversation_id, payload) }.save(transaction)
 }
