@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use gullwing_protocol::genesis::{NetworkId, Parameters};
 use gullwing_protocol::mailbox::MailboxSecret;
-use gullwing_protocol::time::Epoch;
 use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -16,6 +15,7 @@ use crate::migration::prepare_store;
 use crate::messaging::active_sends::ActiveSends;
 use crate::messaging::delivery_queue::DeliveryQueue;
 use crate::messaging::events::{append_events, log_deliveries};
+use crate::migration::is_migrated;
 use crate::receive::ReceiveState;
 use crate::routing::{Environment, Router};
 use crate::send::Sender;
@@ -125,7 +125,11 @@ impl Client {
     }
 
     /// Logs the durable ones of `events`, and returns all, for the caller to emit after the commit.
-    pub(crate) fn log_events(&self, transaction: &mut dyn Transaction, events: Vec<Event>) -> Result<Vec<Event>, StoreError> {
+    pub(crate) fn log_events(
+        &self,
+        transaction: &mut dyn Transaction,
+        events: Vec<Event>,
+    ) -> Result<Vec<Event>, StoreError> {
         let is_retaining = self.0.is_retaining_events.load(Ordering::Relaxed);
         append_events(self.router(), transaction, &events, is_retaining).map(|()| events)
     }
@@ -140,10 +144,6 @@ impl Client {
             self.log_events(transaction, events).map_err(ClientError::from)
         })?);
         Ok(())
-    }
-
-    pub(crate) fn emit_event(&self, build_event: impl FnOnce() -> Event) {
-        self.emit_events([build_event()]);
     }
 
     pub(crate) fn emit_events(&self, events: impl IntoIterator<Item = Event>) {
@@ -162,13 +162,14 @@ impl Client {
         }
     }
 
-    pub(crate) fn is_retaining_events(&self) -> &AtomicBool {
-        &self.0.is_retaining_events
+    /// Logs every committed delivery that this client does not withhold.
+    pub(crate) fn log_released_deliveries(&self) -> Result<(), StoreError> {
+        let withheld_ids = self.delivery_queue().list_withheld_ids();
+        log_deliveries(self.store(), |id| !withheld_ids.contains(id))
     }
 
-    /// Returns the oldest epoch that the relays retain, by the corrected clock.
-    pub(crate) fn get_oldest_retained_epoch(&self) -> Epoch {
-        self.parameters().calendar.get_oldest_retained_epoch(self.router().now())
+    pub(crate) fn is_retaining_events(&self) -> &AtomicBool {
+        &self.0.is_retaining_events
     }
 
     /// Returns the device's clock, which is not corrected.

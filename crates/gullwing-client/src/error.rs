@@ -4,9 +4,7 @@ use gullwing_protocol::directory::AddressError;
 use gullwing_protocol::genesis::GenesisError;
 use gullwing_protocol::message::{MessageId, MessageTooLong};
 
-use crate::lists::MAX_MEMBER_COUNT;
-use crate::names::MAX_NAME_LENGTH;
-use crate::outbox::MAX_IDEMPOTENCY_KEY_LENGTH;
+use crate::limits::{MAX_IDEMPOTENCY_KEY_LENGTH, MAX_MEMBER_COUNT, MAX_NAME_LENGTH};
 use crate::routing::RoutingError;
 use crate::send::SendError;
 use crate::store::StoreError;
@@ -68,9 +66,7 @@ pub enum ClientError {
     #[error("mailbox {0:?} is the only one in use: create another before retiring it")]
     LastMailbox(String),
     /// Writing from another mailbox would reveal that mailbox to the contact, so the caller must choose one.
-    #[error(
-        "the mailbox of contact {0:?} is retired: move the contact to another mailbox"
-    )]
+    #[error("the mailbox of contact {0:?} is retired: move the contact to another mailbox")]
     ContactWithoutMailbox(String),
     /// No envelope of the contact has had room for its route.
     #[error("the link of contact {0:?} is not known: wait for its next message, or add its link")]

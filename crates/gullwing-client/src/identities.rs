@@ -29,7 +29,7 @@ pub(crate) struct IdentityRecord {
     /// The generation 0 that endorses each later one.
     pub predecessor: Option<Credentials>,
     /// The highest revision of any route, which is 0 until the first move or restore.
-    last_revision: u32,
+    pub last_revision: u32,
 }
 
 impl IdentityRecord {
@@ -60,7 +60,10 @@ impl IdentityRecord {
 }
 
 /// Returns the identity `id`, which a mailbox or a conversation names.
-pub(crate) fn get_identity(transaction: &mut dyn Transaction, id: LocalIdentityId) -> Result<IdentityRecord, StoreError> {
+pub(crate) fn get_identity(
+    transaction: &mut dyn Transaction,
+    id: LocalIdentityId,
+) -> Result<IdentityRecord, StoreError> {
     IDENTITIES.get(transaction, &id)?.ok_or_else(|| StoreError::Corrupt("an identity's record is missing".into()))
 }
 
@@ -90,7 +93,7 @@ pub(crate) fn delete_unused_identities(
     has_conversation: impl Fn(LocalIdentityId) -> bool,
 ) -> Result<(), StoreError> {
     let bindings = list_bindings(transaction)?;
-    let is_bound = |id| bindings.iter().any(|(_, binding)| binding.identity_ids.contains(id));
+    let is_bound = |id: &LocalIdentityId| bindings.iter().any(|(_, binding)| binding.identity_ids.contains(id));
     IDENTITIES.delete_matching(transaction, |id, _| !is_bound(id) && !has_conversation(*id)).map(drop)
 }
 

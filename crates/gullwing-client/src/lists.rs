@@ -9,11 +9,11 @@ use crate::store::{StoreError, Table, Transaction};
 
 const LISTS: Table<String, Vec<ContactId>> = Table::backed_up("lists");
 
-/// The most members of a list. A send opens one circuit for each of them at once.
-pub(crate) const MAX_MEMBER_COUNT: usize = 256;
-
 /// Returns the stored name and the members of the list `name`.
-pub(crate) fn find_list(transaction: &mut dyn Transaction, name: &str) -> Result<(String, Vec<ContactId>), ClientError> {
+pub(crate) fn find_list(
+    transaction: &mut dyn Transaction,
+    name: &str,
+) -> Result<(String, Vec<ContactId>), ClientError> {
     let list =
         find_by_name(name, |name| Ok::<_, StoreError>(LISTS.get(transaction, name)?.map(|ids| (name.clone(), ids))))?;
     list.ok_or_else(|| ClientError::UnknownList(normalize_name(name)))
@@ -40,7 +40,11 @@ pub(crate) fn get_list(transaction: &mut dyn Transaction, name: &String) -> Resu
     LISTS.get(transaction, name)
 }
 
-pub(crate) fn save_list(transaction: &mut dyn Transaction, name: &String, ids: Vec<ContactId>) -> Result<(), StoreError> {
+pub(crate) fn save_list(
+    transaction: &mut dyn Transaction,
+    name: &String,
+    ids: Vec<ContactId>,
+) -> Result<(), StoreError> {
     LISTS.put(transaction, name, &ids.into_iter().unique().collect())
 }
 

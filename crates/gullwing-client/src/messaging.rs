@@ -1,24 +1,24 @@
 //! The transactions of sending and receiving. Each loads records, applies [`crate::model`], and stores the results.
 
 pub(crate) mod accept;
+pub(crate) mod active_sends;
+pub(crate) mod announcements;
 mod attribution;
+pub(crate) mod compose;
 pub(crate) mod contact_changes;
+pub(crate) mod delivery_queue;
 pub(crate) mod events;
+pub(crate) mod headers;
+pub(crate) mod lifecycle;
 pub(crate) mod links;
 pub(crate) mod messages;
 pub(crate) mod moves;
+pub(crate) mod outbox;
 pub(crate) mod reassembly;
+pub(crate) mod recipients;
 pub(crate) mod recovery;
+pub(crate) mod reports;
 pub(crate) mod revocations;
 pub(crate) mod routes;
-pub(crate) mod active_sends;
-pub(crate) mod announcements;
-pub(crate) mod compose;
-pub(crate) mod delivery_queue;
-pub(crate) mod headers;
-pub(crate) mod lifecycle;
-pub(crate) mod outbox;
-pub(crate) mod reports;
 pub(crate) mod sent_messages;
 pub(crate) mod submission;
-pub(crate) mod recipients;

@@ -6,5 +6,5 @@ pub(crate) mod ids;
 pub(crate) mod message;
 pub(crate) mod order;
 pub(crate) mod peer_state;
-pub(crate) mod stream;
 pub(crate) mod send_report;
+pub(crate) mod stream;

@@ -11,10 +11,8 @@ use itertools::Itertools as _;
 use unicode_normalization::UnicodeNormalization as _;
 
 use crate::ClientError;
+use crate::limits::MAX_NAME_LENGTH;
 use crate::store::{StoreError, Table, Transaction};
-
-/// The longest name, in characters.
-pub(crate) const MAX_NAME_LENGTH: usize = 64;
 
 /// The names by their skeleton. Several share one only if an earlier release stored them.
 const NAME_SKELETONS: Table<(Namespace, String), Vec<String>> = Table::backed_up("name_skeletons");

@@ -9,10 +9,10 @@ mod poll_report;
 mod reports;
 mod retry;
 
-pub(crate) use self::reports::get_last_complete_poll;
 pub(crate) use self::attempt::read_clocks;
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;
 pub(crate) use self::poll::run_poll;
 pub use self::poll_report::PollReport;
+pub(crate) use self::reports::get_last_complete_poll;
 pub(crate) use self::retry::{RetryPolicy, attempt_messages, build_pending_report, run_attempts};

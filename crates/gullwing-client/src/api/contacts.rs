@@ -47,8 +47,8 @@ pub(crate) fn build_contacts(
         for conversation in &record.conversations {
             let may_be_in_use = conversation.id == reply_conversation.id || (conversation.is_used && !is_link_known);
             let mailbox = identities::get_mailbox(transaction, conversation.mailbox_id)?;
-            has_unacknowledged_move |=
-                conversation.is_moved() || (may_be_in_use && mailbox.is_none_or(|mailbox| mailbox.last_epoch.is_some()));
+            has_unacknowledged_move |= conversation.is_moved()
+                || (may_be_in_use && mailbox.is_none_or(|mailbox| mailbox.last_epoch.is_some()));
         }
         let mailbox = identities::get_mailbox(transaction, reply_conversation.mailbox_id)?;
         Ok(Contact {

@@ -3,10 +3,11 @@
 use gullwing_protocol::message::MessageId;
 
 use crate::contacts::find_contact;
+use crate::conversations::ConversationLog;
 use crate::history::{self, HistoryKey};
 use crate::messaging::messages::build_message;
 use crate::messaging::reassembly::{delete_contact_parts, delete_message_parts};
-use crate::messaging::reports::{describe_sent_message, is_after_stream_end};
+use crate::messaging::sent_messages::describe_sent_message;
 use crate::messaging::submission::delete_sent_messages;
 use crate::model::ids::ContactId;
 use crate::model::message::{Message, MessageDirection};
@@ -86,8 +87,8 @@ pub(super) fn load_message(
     match record.origin {
         Some(origin) => {
             let order = origin.order;
-            message.may_be_forged |=
-                is_after_stream_end(transaction, origin.conversation_id, order.stream_id, order.sequence)?;
+            message.may_be_forged |= ConversationLog::load(transaction, origin.conversation_id)?
+                .is_after_stream_end(order.stream_id, order.sequence);
         }
         None => describe_sent_message(router, transaction, &mut message)?,
     }

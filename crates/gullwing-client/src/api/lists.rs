@@ -4,7 +4,8 @@ use itertools::Itertools as _;
 
 use super::contacts::build_contacts;
 use crate::contacts::find_contact;
-use crate::lists::{self, MAX_MEMBER_COUNT, find_list};
+use crate::limits::MAX_MEMBER_COUNT;
+use crate::lists::{self, find_list};
 use crate::messaging::recipients::{find_recipients, load_members, reserve_name};
 use crate::model::ids::ContactId;
 use crate::names::{Namespace, release_name};

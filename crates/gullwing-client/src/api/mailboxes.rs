@@ -105,7 +105,8 @@ impl Client {
         }
         self.store().write(|transaction| {
             let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
-            let successor = successor.map(|name| identities::find_mailbox_in_use(transaction, Some(name))).transpose()?;
+            let successor =
+                successor.map(|name| identities::find_mailbox_in_use(transaction, Some(name))).transpose()?;
             moves::retire_mailbox(self.router(), transaction, mailbox, successor, retirement)
         })
     }

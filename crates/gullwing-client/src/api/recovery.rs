@@ -141,7 +141,11 @@ impl Client {
     }
 
     /// Continues the recovery whose [`RecoveryPlan::is_resumed`] is set, which needs no code.
-    pub async fn resume_recovery(&self, options: &RecoveryOptions, timeout: Duration) -> Result<RecoveryReport, ClientError> {
+    pub async fn resume_recovery(
+        &self,
+        options: &RecoveryOptions,
+        timeout: Duration,
+    ) -> Result<RecoveryReport, ClientError> {
         self.run_recovery(async { Ok(()) }, options, timeout).await
     }
 
@@ -159,7 +163,9 @@ impl Client {
         };
         let pending_reason = match timeout_at(deadline, Box::pin(run_recovery)).await {
             Ok(Ok(())) => None,
-            Ok(Err(error)) if matches!(error.kind(), ErrorKind::Network | ErrorKind::VoucherRequired) => Some(error.to_string()),
+            Ok(Err(error)) if matches!(error.kind(), ErrorKind::Network | ErrorKind::VoucherRequired) => {
+                Some(error.to_string())
+            }
             Ok(Err(error)) => return Err(error),
             Err(_) => Some(format!("the revocation was not certified within timeout={timeout:?}")),
         };
@@ -216,7 +222,9 @@ impl Client {
         self.store().erase(|transaction| {
             // Another process may have run the same recovery meanwhile, and one generation must have only one key.
             let list_certificates = |identities: &[identities::IdentityRecord]| {
-                Vec::from_iter(identities.iter().take(stored_identities.len()).map(|other| *other.credentials.certificate()))
+                Vec::from_iter(
+                    identities.iter().take(stored_identities.len()).map(|other| *other.credentials.certificate()),
+                )
             };
             if list_certificates(&identities::list_identities(transaction)?) != list_certificates(&stored_identities) {
                 return Err(ClientError::ConcurrentRecovery);

@@ -170,7 +170,8 @@ impl ContactRecord {
     /// Returns the keys of the envelopes that are delivered under this contact's name.
     pub(crate) fn list_senders(&self) -> impl Iterator<Item = SenderKey> + use<> {
         let predecessor = self.predecessor.filter(|_| matches!(self.sender, SenderKey::Identity(_)));
-        std::iter::once(self.sender).chain(predecessor.map(|certificate| SenderKey::Identity(certificate.identity_id())))
+        std::iter::once(self.sender)
+            .chain(predecessor.map(|certificate| SenderKey::Identity(certificate.identity_id())))
     }
 
     /// Returns the entries of the revocation log that concern this contact.
@@ -226,7 +227,9 @@ impl ContactRecord {
     pub(crate) fn merge_peer_state(&mut self, index: usize, state: PeerState) {
         self.conversations[index].peer = self.conversations[index].peer.merge(state);
         let shared_state = self.conversations[index].peer.without_route();
-        self.conversations.iter_mut().for_each(|conversation| conversation.peer = conversation.peer.merge(shared_state));
+        self.conversations
+            .iter_mut()
+            .for_each(|conversation| conversation.peer = conversation.peer.merge(shared_state));
     }
 
     /// Merges the `route` of a link that the user has added into the conversation with `index`. It decides any conflict

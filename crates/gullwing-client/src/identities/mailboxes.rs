@@ -60,7 +60,13 @@ pub(crate) struct Binding {
 
 impl Binding {
     pub(crate) fn new(identity_id: LocalIdentityId) -> Self {
-        Self { identity_ids: vec![identity_id], revision: 0, is_pseudonym: false, is_restored: false, is_revoked: false }
+        Self {
+            identity_ids: vec![identity_id],
+            revision: 0,
+            is_pseudonym: false,
+            is_restored: false,
+            is_revoked: false,
+        }
     }
 
     /// Returns the identity of the current link.
@@ -97,7 +103,10 @@ pub(crate) fn list_mailboxes(transaction: &mut dyn Transaction) -> Result<Vec<Ma
     MAILBOXES.list_values(transaction)
 }
 
-pub(crate) fn get_mailbox(transaction: &mut dyn Transaction, id: MailboxId) -> Result<Option<MailboxRecord>, StoreError> {
+pub(crate) fn get_mailbox(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Option<MailboxRecord>, StoreError> {
     MAILBOXES.get(transaction, &id)
 }
 
@@ -105,7 +114,10 @@ pub(crate) fn save_mailbox(transaction: &mut dyn Transaction, mailbox: &MailboxR
     MAILBOXES.put(transaction, &mailbox.id, mailbox)
 }
 
-pub(crate) fn get_secrets(transaction: &mut dyn Transaction, id: MailboxId) -> Result<Option<MailboxSecrets>, StoreError> {
+pub(crate) fn get_secrets(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Option<MailboxSecrets>, StoreError> {
     MAILBOX_SECRETS.get(transaction, &id)
 }
 
@@ -118,7 +130,11 @@ pub(crate) fn list_bindings(transaction: &mut dyn Transaction) -> Result<Vec<(Ma
     BINDINGS.list(transaction)
 }
 
-pub(crate) fn save_binding(transaction: &mut dyn Transaction, id: MailboxId, binding: &Binding) -> Result<(), StoreError> {
+pub(crate) fn save_binding(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+    binding: &Binding,
+) -> Result<(), StoreError> {
     BINDINGS.put(transaction, &id, binding)
 }
 
@@ -133,7 +149,8 @@ pub(crate) fn insert_mailbox(
     let calendar = &router.genesis().parameters.calendar;
     let first_epoch = calendar.get_epoch(router.get_directory().timestamp() - calendar.grace());
     let (id, created_at) = (secret.keys().into(), router.now());
-    let mailbox = MailboxRecord { id, name, created_at, first_epoch, last_epoch: None, is_published: false, voucher: None };
+    let mailbox =
+        MailboxRecord { id, name, created_at, first_epoch, last_epoch: None, is_published: false, voucher: None };
     let key_chain = KeyChain::generate(first_epoch, &mut router.fork_rng());
     MAILBOX_SECRETS.put(transaction, &id, &MailboxSecrets { secret, key_chain })?;
     save_mailbox(transaction, &mailbox).map(|()| mailbox)
@@ -188,7 +205,8 @@ pub(crate) fn find_default_mailbox(transaction: &mut dyn Transaction) -> Result<
     let (successor_id, bindings) = (DEFAULT_MAILBOX.get(transaction, &())?, list_bindings(transaction)?);
     let is_pseudonym = |id| bindings.iter().any(|(other_id, binding)| *other_id == id && binding.is_pseudonym);
     let mailboxes = list_mailboxes(transaction)?.into_iter().filter(|mailbox| mailbox.last_epoch.is_none());
-    Ok(mailboxes.min_by_key(|mailbox| (is_pseudonym(mailbox.id), mailbox.is_published, Some(mailbox.id) != successor_id)))
+    Ok(mailboxes
+        .min_by_key(|mailbox| (is_pseudonym(mailbox.id), mailbox.is_published, Some(mailbox.id) != successor_id)))
 }
 
 pub(crate) fn set_default_mailbox(transaction: &mut dyn Transaction, id: MailboxId) -> Result<(), StoreError> {
@@ -226,7 +244,11 @@ pub(crate) fn build_link(transaction: &mut dyn Transaction, name: Option<&str>) 
     let mailbox = *get_secrets(transaction, id)?.ok_or(ClientError::UnknownMailbox(name))?.secret.keys();
     let binding = get_binding(transaction, id)?;
     let credentials = get_identity(transaction, binding.get_identity_id())?.credentials;
-    Ok(ContactLink { route: credentials.sign_route(Route { revision: binding.revision, mailbox }), voucher, is_published })
+    Ok(ContactLink {
+        route: credentials.sign_route(Route { revision: binding.revision, mailbox }),
+        voucher,
+        is_published,
+    })
 }
 
 pub(crate) fn get_successor(transaction: &mut dyn Transaction, id: MailboxId) -> Result<Option<MailboxId>, StoreError> {
@@ -266,7 +288,8 @@ pub(crate) fn complete_retirement(
 ) -> Result<(), StoreError> {
     PENDING_RETIREMENTS.delete(transaction, &id)?;
     let mailbox = get_mailbox(transaction, id)?;
-    mailbox.map_or(Ok(()), |mailbox| save_mailbox(transaction, &MailboxRecord { last_epoch: Some(last_epoch), ..mailbox }))
+    mailbox
+        .map_or(Ok(()), |mailbox| save_mailbox(transaction, &MailboxRecord { last_epoch: Some(last_epoch), ..mailbox }))
 }
 
 /// Erases `mailbox` with its secret. Its identities stay.

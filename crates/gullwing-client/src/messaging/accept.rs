@@ -69,8 +69,12 @@ pub(crate) fn accept_envelope(
     }
     if let (Some(id), Some((contact, index)), Some((envelope_ids, body))) = (delivered_id, &contact, message) {
         let (contact_id, conversation_id, mailbox) = (contact.id, contact.conversations[*index].id, mailbox.name);
-        let message = CompletedMessage { id, contact_id, conversation_id, mailbox, received: attributed, is_forked, body };
-        events.push(Event::Delivered(Delivery { envelope_ids, ..insert_received_message(router, transaction, message)? }));
+        let message =
+            CompletedMessage { id, contact_id, conversation_id, mailbox, received: attributed, is_forked, body };
+        events.push(Event::Delivered(Delivery {
+            envelope_ids,
+            ..insert_received_message(router, transaction, message)?
+        }));
     }
     // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
     let conversation = conversation.filter(|conversation| {
@@ -79,7 +83,9 @@ pub(crate) fn accept_envelope(
     Ok(Acceptance {
         has_delivered: delivered_id.is_some(),
         is_complete: !is_content || received_ids::is_message_delivered(transaction, id)?,
-        related_mailbox_ids: conversation.map(|conversation| conversation.former_mailbox_ids.clone()).unwrap_or_default(),
+        related_mailbox_ids: conversation
+            .map(|conversation| conversation.former_mailbox_ids.clone())
+            .unwrap_or_default(),
     })
 }
 
@@ -105,7 +111,8 @@ fn update_contact(
     let mut contact = match contact {
         Some(contact) => contact,
         None if is_visible || is_claim => {
-            let conversation = routes::create_conversation(router, transaction, (key, state), (identity_id, mailbox_id))?;
+            let conversation =
+                routes::create_conversation(router, transaction, (key, state), (identity_id, mailbox_id))?;
             let mut stranger = contacts::create_stranger(transaction, key, conversation)?;
             // The link of a revoked generation 0 must not lead to a successor that its thief may have endorsed.
             let is_pinned = matches!(relation, Relation::Same)
@@ -121,7 +128,9 @@ fn update_contact(
         }
     };
     match (&relation, envelope.route) {
-        (Relation::Successor, _) => (contact.sender, contact.predecessor, contact.is_added_by_link) = (key, predecessor, false),
+        (Relation::Successor, _) => {
+            (contact.sender, contact.predecessor, contact.is_added_by_link) = (key, predecessor, false)
+        }
         (Relation::LegacyPredecessor, _) => state = contact.get_shared_state(),
         (Relation::LegacySuccessor(former_mailboxes), Some(route)) => {
             contact.former_mailboxes.retain(|former| former.id != (&route.route().mailbox).into());
@@ -137,7 +146,12 @@ fn update_contact(
         Some(index) => index,
         None => {
             let peer = (key, contact.get_shared_state());
-            contact.conversations.push(routes::create_conversation(router, transaction, peer, (identity_id, mailbox_id))?);
+            contact.conversations.push(routes::create_conversation(
+                router,
+                transaction,
+                peer,
+                (identity_id, mailbox_id),
+            )?);
             contact.conversations.len() - 1
         }
     };
@@ -167,7 +181,9 @@ fn record_envelope(
     let conversation = &mut contact.conversations[index];
     // A key chain belongs to one mailbox, so the key counts only if the envelope is from the current route's.
     if let Some(route) = conversation.peer.get_current_route().map(|route| *route.route())
-        && envelope.route.map_or(envelope.route_revision == route.revision, |other| other.route().mailbox == route.mailbox)
+        && envelope
+            .route
+            .map_or(envelope.route_revision == route.revision, |other| other.route().mailbox == route.mailbox)
         && let Some(key) = envelope.advertised_key.filter(|key| key.is_valid_in(epoch))
     {
         let peer_mailbox_id = MailboxId::from(&route.mailbox);

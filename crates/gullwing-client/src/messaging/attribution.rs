@@ -45,7 +45,10 @@ pub(super) fn get_legacy_mailbox(envelope: &OpenedEnvelope) -> Option<MailboxId>
     envelope.route.filter(|_| envelope.part.format == PartFormat::Legacy).map(|route| (&route.route().mailbox).into())
 }
 
-fn find_owner(transaction: &mut dyn Transaction, certificate: &Certificate) -> Result<Option<ContactRecord>, StoreError> {
+fn find_owner(
+    transaction: &mut dyn Transaction,
+    certificate: &Certificate,
+) -> Result<Option<ContactRecord>, StoreError> {
     contacts::find_by_sender(transaction, SenderKey::Identity(certificate.identity_id()))
 }
 
@@ -61,7 +64,9 @@ pub(super) fn identify_sender(
     let is_device_revoked = is_device_revoked(transaction, certificate, owner.as_ref())?;
     let (owner, relation) = match get_legacy_mailbox(envelope) {
         _ if is_device_revoked || owner.as_ref().is_some_and(|owner| !owner.is_stranger) => (owner, Relation::Same),
-        Some(sender_id) => relate_legacy_mailbox(transaction, (mailbox_id, &binding), epoch, envelope, sender_id, owner)?,
+        Some(sender_id) => {
+            relate_legacy_mailbox(transaction, (mailbox_id, &binding), epoch, envelope, sender_id, owner)?
+        }
         None => relate_endorsement(transaction, envelope, owner)?,
     };
     let recipient_id = find_recipient(transaction, (mailbox_id, &binding), envelope.recipient_id, owner.as_ref())?;
@@ -77,7 +82,8 @@ pub(super) fn identify_sender(
         (None, _) => {
             let predecessor = envelope.endorsement.map(|endorsement| endorsement.predecessor().identity_id());
             contacts::is_sender_blocked(transaction, identity_key)?
-                || predecessor.map_or(Ok(false), |id| contacts::is_sender_blocked(transaction, SenderKey::Identity(id)))?
+                || predecessor
+                    .map_or(Ok(false), |id| contacts::is_sender_blocked(transaction, SenderKey::Identity(id)))?
         }
     };
     let identity_id = recipient_id.unwrap_or(binding.get_identity_id());
@@ -172,9 +178,13 @@ fn relate_legacy_mailbox(
     let last_sequence = header.previous.map_or(0, |previous| previous.sequence);
     let former_owner = contacts::find_by_former_mailbox(transaction, sender_id)?;
     let precedes_move = |former: &FormerMailbox| {
-        former.id == sender_id && epoch <= former.last_epoch && header.sequence.max(last_sequence) <= former.last_sequence
+        former.id == sender_id
+            && epoch <= former.last_epoch
+            && header.sequence.max(last_sequence) <= former.last_sequence
     };
-    if let Some(contact) = former_owner.filter(|owner| owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move)) {
+    if let Some(contact) =
+        former_owner.filter(|owner| owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move))
+    {
         return Ok((Some(contact), Relation::LegacyPredecessor));
     }
     let mut former_mailboxes = Vec::new();

@@ -47,7 +47,10 @@ pub(super) fn describe_change(
     ContactChange { name: contact.name.clone(), reason, link, other_link, claimant: None, is_recovery }
 }
 
-fn take_changes(transaction: &mut dyn Transaction, contact: &mut ContactRecord) -> Result<Vec<ContactChange>, StoreError> {
+fn take_changes(
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+) -> Result<Vec<ContactChange>, StoreError> {
     let mut changes = Vec::new();
     let get_keys = |route: &SignedRoute| (*route.certificate(), route.route().mailbox);
     if let Some(&route) = contact.get_reply_conversation().peer.get_current_route()
@@ -101,7 +104,8 @@ pub(super) fn merge_stranger(
         target.revision = identities::update_identity(transaction, target.identity_id, |identity| {
             identity.get_initial_revision(router.now())
         })?;
-        target.route_status = if target.mailbox_id == source.mailbox_id { source.route_status } else { RouteStatus::Unacknowledged };
+        target.route_status =
+            if target.mailbox_id == source.mailbox_id { source.route_status } else { RouteStatus::Unacknowledged };
         target.advertised_key = source.advertised_key;
         target.is_accepted |= source.is_accepted;
         target.is_used |= source.is_used;

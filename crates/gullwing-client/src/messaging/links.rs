@@ -28,7 +28,10 @@ pub(crate) fn add_contact(
     let sender = SenderKey::Identity(route.certificate().identity_id());
     let named_contact = contacts::find_by_name(transaction, name)?;
     let owner = find_owner(transaction, link)?;
-    let mut mailbox_id = mailbox.map(|name| identities::find_mailbox_in_use(transaction, Some(name))).transpose()?.map(|mailbox| mailbox.id);
+    let mut mailbox_id = mailbox
+        .map(|name| identities::find_mailbox_in_use(transaction, Some(name)))
+        .transpose()?
+        .map(|mailbox| mailbox.id);
     if mailbox_id.is_none() && owner.is_none() && link.is_published {
         mailbox_id = Some(create_pseudonym(router, transaction)?);
     }
@@ -46,10 +49,14 @@ pub(crate) fn add_contact(
         }
         (None, Some(stranger)) => ContactRecord { reported_route: Some(route), ..stranger },
         (None, None) => {
-            let mailbox_id = mailbox_id.map_or_else(|| identities::find_mailbox_in_use(transaction, None).map(|mailbox| mailbox.id), Ok)?;
+            let mailbox_id = mailbox_id
+                .map_or_else(|| identities::find_mailbox_in_use(transaction, None).map(|mailbox| mailbox.id), Ok)?;
             let local_end = (identities::get_binding(transaction, mailbox_id)?.get_identity_id(), mailbox_id);
             let conversation = routes::create_conversation(router, transaction, (sender, route.into()), local_end)?;
-            ContactRecord { reported_route: Some(route), ..contacts::create_stranger(transaction, sender, conversation)? }
+            ContactRecord {
+                reported_route: Some(route),
+                ..contacts::create_stranger(transaction, sender, conversation)?
+            }
         }
     };
     // The link of a generation 0 does not vouch for the successor that the contact already has.
@@ -100,7 +107,8 @@ fn replace_link(
 ) -> Result<(), StoreError> {
     let previous_link = contact.get_link().unwrap_or(*link);
     contact.replace_identity(link.route);
-    (contact.reported_route, contact.voucher, contact.is_published) = (Some(link.route), link.voucher, link.is_published);
+    (contact.reported_route, contact.voucher, contact.is_published) =
+        (Some(link.route), link.voucher, link.is_published);
     contact.former_mailboxes.clear();
     let change = describe_change(contact, ContactChangeReason::Replaced, link.route, previous_link.route);
     events.push(Event::ContactChanged(crate::ContactChange { other_link: previous_link, ..change }.into()));

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use gullwing_protocol::time::Epoch;
 
 use super::{announcements, routes};
+use crate::ClientError;
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
 use crate::identities::{self, MailboxRecord, PendingRetirement, Retirement};
 use crate::model::ids::{ConversationId, MailboxId};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::ClientError;
 
 /// Gives `conversation` a route to `mailbox_id` that replaces its last one. Returns false if it already has one.
 pub(super) fn change_route(
@@ -58,13 +58,17 @@ pub(super) fn gets_announcements(
     index: usize,
 ) -> Result<bool, StoreError> {
     let conversation = &contact.conversations[index];
-    let is_private = identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some_and(|mailbox| !mailbox.is_published);
+    let is_private =
+        identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some_and(|mailbox| !mailbox.is_published);
     Ok(!contact.is_stranger
         && (conversation.is_accepted || index == contact.get_reply_index() || (conversation.is_used && is_private)))
 }
 
 /// Selects the conversations of `contact` that [`move_to_successors`] moves. The caller saves the contact.
-pub(super) fn await_successors(transaction: &mut dyn Transaction, contact: &mut ContactRecord) -> Result<(), StoreError> {
+pub(super) fn await_successors(
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+) -> Result<(), StoreError> {
     for index in 0..contact.conversations.len() {
         contact.conversations[index].awaits_successor =
             identities::get_successor(transaction, contact.conversations[index].mailbox_id)?.is_some()
@@ -115,7 +119,9 @@ pub(crate) fn retire_mailbox(
         identities::set_successor(transaction, mailbox.id, successor.id)?;
         for mut contact in contacts::list_contacts(transaction)? {
             for index in 0..contact.conversations.len() {
-                if contact.conversations[index].mailbox_id != mailbox.id || !gets_announcements(transaction, &contact, index)? {
+                if contact.conversations[index].mailbox_id != mailbox.id
+                    || !gets_announcements(transaction, &contact, index)?
+                {
                     continue;
                 }
                 if contact.is_blocked {

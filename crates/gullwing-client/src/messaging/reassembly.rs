@@ -51,7 +51,7 @@ pub(crate) struct PartialMessage {
 impl PartialMessage {
     /// Returns the envelopes and the body, if all `part_count` parts are present.
     pub(super) fn join_parts(&self, part_count: u16) -> Option<(Vec<EnvelopeId>, Vec<u8>)> {
-        (self.parts.len() == part_count.into()).then(|| {
+        (self.parts.len() == usize::from(part_count)).then(|| {
             let (envelope_ids, bodies): (Vec<_>, Vec<_>) = self.parts.values().cloned().unzip();
             (envelope_ids, bodies.concat())
         })
@@ -101,7 +101,8 @@ pub(super) fn collect_parts(
     received: &ReceivedEnvelope<'_>,
 ) -> Result<PartialMessage, StoreError> {
     let (part, key) = (&received.content.part, build_key(mailbox_id, received.content));
-    let mut partial = take_parts(transaction, part.seed.derive_id(), |other, _| *other == key)?.pop().unwrap_or_default();
+    let mut partial =
+        take_parts(transaction, part.seed.derive_id(), |other, _| *other == key)?.pop().unwrap_or_default();
     partial.newest_epoch = partial.newest_epoch.max(received.epoch);
     partial.parts.insert(part.part_index, (received.id, part.body.clone()));
     Ok(partial)

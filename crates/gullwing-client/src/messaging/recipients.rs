@@ -17,7 +17,10 @@ pub(crate) fn reserve_name(transaction: &mut dyn Transaction, name: &str) -> Res
     if lists::get_list(transaction, &name)?.is_some() { Err(ClientError::DuplicateList(name)) } else { Ok(name) }
 }
 
-pub(crate) fn load_members(transaction: &mut dyn Transaction, ids: &[ContactId]) -> Result<Vec<ContactRecord>, StoreError> {
+pub(crate) fn load_members(
+    transaction: &mut dyn Transaction,
+    ids: &[ContactId],
+) -> Result<Vec<ContactRecord>, StoreError> {
     ids.iter().map(|id| contacts::get_contact(transaction, *id)).flatten_ok().collect()
 }
 
@@ -29,9 +32,7 @@ pub(crate) fn find_recipients(
     // One search covers both tables, so that a contact's exact spelling precedes a list's cleaned one.
     let find_recipient = |name: &String| {
         let ids = lists::get_list(transaction, name)?;
-        Ok::<_, StoreError>(
-            (ids.is_some() || contacts::has_name(transaction, name)?).then(|| (name.clone(), ids)),
-        )
+        Ok::<_, StoreError>((ids.is_some() || contacts::has_name(transaction, name)?).then(|| (name.clone(), ids)))
     };
     let Some((name, Some(ids))) = find_by_name(name, find_recipient)? else {
         return Ok((vec![find_contact(transaction, name)?], None));
@@ -44,4 +45,3 @@ pub(crate) fn find_recipients(
         Ok((members, Some(name)))
     }
 }
-

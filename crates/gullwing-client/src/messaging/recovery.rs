@@ -10,13 +10,13 @@ use gullwing_protocol::identity::{Credentials, RecoveryCode, Revocation};
 use gullwing_protocol::mailbox::MailboxSecret;
 
 use super::{announcements, lifecycle, moves, revocations, routes};
+use crate::ClientError;
 use crate::contacts::{self, ContactRecord, RouteStatus};
 use crate::identities::{self, Binding, IdentityRecord, MailboxRecord, Retirement};
 use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::ClientError;
 
 /// The prefixes of the names of a replaced mailbox, and of one for an identity that only a link names.
 const REVOKED_PREFIX: &str = "revoked";
@@ -81,10 +81,12 @@ pub(crate) fn announce_certificates(
     for mut contact in contacts::list_contacts(transaction)? {
         let mut announced_ids = Vec::new();
         for index in 0..contact.conversations.len() {
-            let (identity_id, mailbox_id) = (contact.conversations[index].identity_id, contact.conversations[index].mailbox_id);
+            let (identity_id, mailbox_id) =
+                (contact.conversations[index].identity_id, contact.conversations[index].mailbox_id);
             if is_selected(identity_id) {
                 let is_announced = moves::gets_announcements(transaction, &contact, index)?
-                    && identities::get_mailbox(transaction, mailbox_id)?.is_some_and(|mailbox| mailbox.last_epoch.is_none());
+                    && identities::get_mailbox(transaction, mailbox_id)?
+                        .is_some_and(|mailbox| mailbox.last_epoch.is_none());
                 let conversation = &mut contact.conversations[index];
                 conversation.route_status =
                     if is_announced { RouteStatus::Moved(router.now()) } else { RouteStatus::Unacknowledged };
@@ -171,7 +173,8 @@ pub(crate) fn is_recipient(
     let mut is_recipient = false;
     for (index, conversation) in contact.conversations.iter().enumerate().filter(|_| !contact.is_blocked) {
         is_recipient |= scope.identity_ids.contains(&conversation.identity_id)
-            && identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some_and(|mailbox| mailbox.last_epoch.is_none())
+            && identities::get_mailbox(transaction, conversation.mailbox_id)?
+                .is_some_and(|mailbox| mailbox.last_epoch.is_none())
             && moves::gets_announcements(transaction, contact, index)?;
     }
     Ok(is_recipient)
@@ -236,7 +239,11 @@ pub(crate) fn replace_keys(
     Ok(announce_certificates(router, transaction, |id| scope.identity_ids.contains(&id), false)?)
 }
 
-fn insert_mailbox(router: &Router, transaction: &mut dyn Transaction, name: &str) -> Result<MailboxRecord, ClientError> {
+fn insert_mailbox(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    name: &str,
+) -> Result<MailboxRecord, ClientError> {
     let name = names::reserve_name(transaction, Namespace::Mailbox, name)?;
     Ok(identities::insert_mailbox(router, transaction, name, MailboxSecret::generate(&mut router.fork_rng()))?)
 }
@@ -249,9 +256,11 @@ fn replace_mailbox(
     binding: Binding,
 ) -> Result<MailboxRecord, ClientError> {
     let revoked_name = identities::find_unused_name(transaction, REVOKED_PREFIX)?;
-    let name = std::mem::replace(&mut mailbox.name, names::reserve_name(transaction, Namespace::Mailbox, &revoked_name)?);
+    let name =
+        std::mem::replace(&mut mailbox.name, names::reserve_name(transaction, Namespace::Mailbox, &revoked_name)?);
     identities::save_mailbox(transaction, mailbox)?;
-    let successor = identities::insert_mailbox(router, transaction, name, MailboxSecret::generate(&mut router.fork_rng()))?;
+    let successor =
+        identities::insert_mailbox(router, transaction, name, MailboxSecret::generate(&mut router.fork_rng()))?;
     let successor = MailboxRecord { is_published: mailbox.is_published, voucher: mailbox.voucher, ..successor };
     identities::save_mailbox(transaction, &successor)?;
     identities::save_binding(transaction, successor.id, &Binding { is_restored: false, ..binding })?;

@@ -21,7 +21,9 @@ pub(crate) async fn prepare_poll(router: &Router, store: &dyn Store) -> Result<(
     let unknown_ids = store.read(|transaction| {
         let mut ids = Vec::new();
         for id in list_unknown_revocations(transaction)? {
-            ids.extend(contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id));
+            ids.extend(
+                contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id),
+            );
         }
         Ok::<_, StoreError>(ids)
     })?;
@@ -37,7 +39,9 @@ pub(crate) async fn prepare_poll(router: &Router, store: &dyn Store) -> Result<(
 /// Reports the messages that were saved for the devices which the log has revoked since the last call.
 pub(crate) fn apply_new_revocations(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for id in take_new_revocations(transaction)? {
-        for conversation in contacts::find_by_revocation(transaction, id)?.iter().flat_map(|contact| &contact.conversations) {
+        for conversation in
+            contacts::find_by_revocation(transaction, id)?.iter().flat_map(|contact| &contact.conversations)
+        {
             lifecycle::record_peer_change(transaction, conversation.id)?;
         }
     }
@@ -92,9 +96,16 @@ pub(crate) async fn submit_revocations(
     wallet: &TokenWallet,
 ) -> Result<(), ClientError> {
     let submit_revocation = async |(id, revocation)| {
-        router.submit_revocation(&revocation, async |token_count| Ok::<_, ClientError>(wallet.take_tokens(token_count).await?)).await?;
+        router
+            .submit_revocation(&revocation, async |token_count| {
+                Ok::<_, ClientError>(wallet.take_tokens(token_count).await?)
+            })
+            .await?;
         Ok::<_, ClientError>(store.write(|transaction| PENDING_REVOCATIONS.delete(transaction, &id))?)
     };
     let revocations = store.read(|transaction| PENDING_REVOCATIONS.list(transaction))?;
-    futures::future::join_all(revocations.into_iter().map(submit_revocation)).await.into_iter().try_for_each(|result| result.map(drop))
+    futures::future::join_all(revocations.into_iter().map(submit_revocation))
+        .await
+        .into_iter()
+        .try_for_each(|result| result.map(drop))
 }

@@ -58,7 +58,10 @@ pub(crate) fn is_revoked(transaction: &mut dyn Transaction, certificate: &Certif
 }
 
 /// Returns whether the device that `contact` stands for is revoked, and no later one is known.
-pub(crate) fn is_contact_revoked(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<bool, StoreError> {
+pub(crate) fn is_contact_revoked(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<bool, StoreError> {
     Ok(matches!(contact.sender, SenderKey::RevokedDevice(_))
         || contact.get_reply_conversation().peer.select_route(|certificate| is_revoked(transaction, certificate))?
             == Err(RouteError::Revoked))
@@ -105,7 +108,8 @@ pub(crate) fn resolve_destination(
     let credentials = identities::get_identity(transaction, conversation.identity_id)?.credentials;
     let (recipient, version) = (route.route().mailbox, PeerVersion::from(route));
     Ok(Ok(Destination {
-        sender_route: credentials.sign_route(Route { revision: conversation.revision, mailbox: *secrets.secret.keys() }),
+        sender_route: credentials
+            .sign_route(Route { revision: conversation.revision, mailbox: *secrets.secret.keys() }),
         credentials,
         is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,
         is_moved: conversation.is_moved(),
@@ -132,9 +136,8 @@ pub(crate) fn get_peer_version(
 /// Returns whether the conversation `id` gets automatic messages: its contact is named, unblocked and accepted in it.
 pub(crate) fn is_accepted(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
     let conversation = find_conversation(transaction, id)?;
-    Ok(conversation.is_some_and(|(contact, conversation)| {
-        conversation.is_accepted && !contact.is_stranger && !contact.is_blocked
-    }))
+    Ok(conversation
+        .is_some_and(|(contact, conversation)| conversation.is_accepted && !contact.is_stranger && !contact.is_blocked))
 }
 
 pub(crate) fn get_local_identity(
@@ -145,7 +148,10 @@ pub(crate) fn get_local_identity(
 }
 
 /// Returns the local mailboxes at which the envelopes of the conversation `id` may arrive.
-pub(crate) fn list_mailbox_ids(transaction: &mut dyn Transaction, id: ConversationId) -> Result<Vec<MailboxId>, StoreError> {
+pub(crate) fn list_mailbox_ids(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Vec<MailboxId>, StoreError> {
     let Some((_, conversation)) = find_conversation(transaction, id)? else { return Ok(Vec::new()) };
     Ok([conversation.former_mailbox_ids, vec![conversation.mailbox_id]].concat())
 }
@@ -187,16 +193,6 @@ pub(crate) fn check_conversation(
         contacts::save_contact(transaction, &contact)?;
     }
     Ok(())
-}
-
-/// Returns the conversation of the user's next message to `contact`, after [`check_conversation`].
-pub(crate) fn select_conversation(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    contact: &ContactRecord,
-) -> Result<ConversationId, ClientError> {
-    let id = contact.get_reply_conversation().id;
-    check_conversation(router, transaction, id).map(|()| id)
 }
 
 /// Returns a new conversation with `sender`, in which `identity_id` receives at `mailbox_id`.

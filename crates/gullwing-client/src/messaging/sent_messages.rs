@@ -5,10 +5,10 @@ use gullwing_protocol::message::MessageId;
 use super::messages::find_message;
 use super::outbox::{OutboxRecord, get_oldest_retained_epoch};
 use super::routes::get_peer_version;
-use crate::model::send_report::SendReport;
 use crate::conversations::{Confirmation, SentMessage};
 use crate::model::event::Event;
 use crate::model::message::{DeliveryState, Message, MessageDirection};
+use crate::model::send_report::SendReport;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 

@@ -8,12 +8,13 @@ use rand::RngExt as _;
 
 use super::lifecycle::confirm_conversation;
 use super::outbox::{ClockReadings, OutboxRecord, Payload, open_stream, withdraw_message};
+use super::recipients::find_recipients;
 use super::routes::{check_conversation, get_mailbox_name};
 use crate::contacts::{self, ContactRecord};
 use crate::conversations::{Confirmation, ConversationLog, SentMessage};
 use crate::error::ClientError;
 use crate::history::{self, HistoryRecord};
-use super::recipients::find_recipients;
+use crate::limits::MAX_IDEMPOTENCY_KEY_LENGTH;
 use crate::names::normalize_name;
 use crate::routing::Router;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
@@ -23,9 +24,6 @@ const SUBMISSIONS: Table<String, Submission> = Table::backed_up("idempotency_key
 const KEYS_BY_ID: Table<MessageId, String> = Table::backed_up("idempotency_keys_by_id");
 /// Each key, with an epoch until whose expiry it is kept at least.
 const KEYS_BY_EPOCH: Index<(), (Epoch, String)> = Index::backed_up("idempotency_keys_by_epoch");
-
-/// The longest idempotency key, in bytes.
-pub(crate) const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 256;
 
 /// Replaces the hash of a deleted text, against which a guess could be tested.
 const ERASED_REQUEST_HASH: [u8; 32] = [0; 32];

@@ -88,7 +88,8 @@ impl Activity {
         } else if low.revision < high.revision {
             Self { last_replaced_epoch: last_replaced_epoch.max(Some(low.last_epoch)), ..high }
         } else {
-            let (first_epoch, last_epoch) = (low.first_epoch.min(high.first_epoch), low.last_epoch.max(high.last_epoch));
+            let (first_epoch, last_epoch) =
+                (low.first_epoch.min(high.first_epoch), low.last_epoch.max(high.last_epoch));
             Self { first_epoch, last_epoch, last_replaced_epoch, ..high }
         }
     }

@@ -13,7 +13,6 @@ use gullwing_protocol::token::SpendableToken;
 use itertools::Itertools as _;
 
 use super::future_epochs::{record_save_epoch, verify_epoch_opening};
-use super::reports::log_events;
 use crate::conversations::SentMessage;
 use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
 use crate::messaging::lifecycle::is_unchecked;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::future_epochs::repeat_future_saves;
 use super::poll_report::PollReport;
-use super::reports::{log_events, record_answered_poll, report_lost_envelopes};
+use super::reports::{record_answered_poll, record_complete_visit, record_connection_state, report_lost_envelopes};
 use crate::conversations::{erase_expired_seeds, list_due_searches};
 use crate::identities::{self, MailboxRecord};
 use crate::messaging::accept::accept_envelope;
@@ -111,11 +111,11 @@ impl Inbox for ClientInbox<'_> {
             ReceiveEvent::Pending(message) => client.emit_events([Event::Pending(message)]),
             ReceiveEvent::Waiting(wait) => client.emit_events([Event::Waiting(wait)]),
             ReceiveEvent::ClockCorrected => repeat_future_saves(client)?,
-            ReceiveEvent::ConnectionTested { is_connected } => super::reports::record_connection_state(client, is_connected),
+            ReceiveEvent::ConnectionTested { is_connected } => record_connection_state(client, is_connected),
             ReceiveEvent::RoundAnswered => record_answered_poll(client, None)?,
             ReceiveEvent::MailboxesListed { is_directory_overdue, is_current } => {
                 if !is_directory_overdue {
-                    super::reports::record_complete_visit(client)?;
+                    record_complete_visit(client)?;
                 }
                 if is_current {
                     record_answered_poll(client, Some(client.router().now() - MAX_ROUND_AGE))?;

@@ -114,7 +114,8 @@ fn every_order_of_envelopes_and_log_entries_selects_the_owner_and_never_a_revoke
 fn a_generation_without_a_route_holds_messages_unless_it_is_the_same_device() {
     let (devices, log) = (Devices::generate(&mut StdRng::seed_from_u64(0)), BTreeSet::new());
     let route = devices.sign_route(0, 0, 3);
-    let merge_generation = |index: usize| PeerState::from(route).merge((*devices.generations[index].certificate()).into());
+    let merge_generation =
+        |index: usize| PeerState::from(route).merge((*devices.generations[index].certificate()).into());
     assert_eq!(select_route(&merge_generation(1), &log), Ok(route));
     assert_eq!(select_route(&merge_generation(2), &log), Err(RouteError::NoRoute));
     for device in &devices.generations[..2] {
@@ -126,7 +127,8 @@ fn a_generation_without_a_route_holds_messages_unless_it_is_the_same_device() {
 #[test]
 fn a_conflict_lasts_until_a_higher_generation_or_an_added_link() {
     let (devices, log) = (Devices::generate(&mut StdRng::seed_from_u64(0)), BTreeSet::new());
-    let build_state = |revision, epoch| PeerState::from(devices.sign_route(2, revision, 0)).with_activity(revision, Epoch(epoch));
+    let build_state =
+        |revision, epoch| PeerState::from(devices.sign_route(2, revision, 0)).with_activity(revision, Epoch(epoch));
     assert!(!build_state(1, 5).merge(build_state(0, 6)).has_conflict());
     for other in [build_state(0, 7), (*devices.second_key.certificate()).into()] {
         let state = build_state(1, 5).merge(other);
