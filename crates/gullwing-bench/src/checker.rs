@@ -130,11 +130,17 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
-                // A rollback can discard unsent tombstones. The recipient signs them again only if it can rebuild the
-                // envelope.
+                // A rollback can discard unsent tombstones. The recipient signs them again only if it can rebuild every
+                // envelope of the seal, because it withholds those of an incomplete message until the epoch closes.
+                let is_seal_recoverable = |id: &Digest| match delivery.envelopes.contains(id) {
+                    true => delivery.envelopes.iter().all(is_recoverable),
+                    false => {
+                        message.save.iter().flat_map(|save| &save.envelopes).all(|other| is_recoverable(&other.id))
+                    }
+                };
+                let is_due = |id: &Digest| !rolled_back_ids.contains(&delivery.id) || is_seal_recoverable(id);
                 let envelopes = list_delivered_envelopes(message, poll, delivery);
-                delivered_envelopes
-                    .extend(envelopes.filter(|(id, _)| !rolled_back_ids.contains(&delivery.id) || is_recoverable(id)));
+                delivered_envelopes.extend(envelopes.filter(|(id, _)| is_due(id)));
             }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;

@@ -41,6 +41,7 @@ pub(super) enum Operation {
     Poll(PollMode),
     Follow(Duration),
     Suspend,
+    RetryOutbox,
 }
 
 /// Everything that happens in one run.

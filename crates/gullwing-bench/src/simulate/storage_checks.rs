@@ -93,7 +93,8 @@ pub(super) fn check_repairs(
         let members = relays
             .iter()
             .filter(|(_, relay)| relay.phase == envelope.epoch.phase() && !relay.is_retired)
-            .filter(|(_, relay)| !other_holders.contains(&Some(relay.operator)))
+            // A Byzantine member can claim an index whatever it stores.
+            .filter(|(machine, relay)| is_byzantine(machine) || !other_holders.contains(&Some(relay.operator)))
             .unique_by(|(_, relay)| relay.operator)
             .map(|(machine, _)| *machine);
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
