@@ -4,6 +4,7 @@
 //! reveals nothing about a mailbox and survives restarts. Guards are also listed explicitly, so that a relay that
 //! joins later cannot displace one. A relay that drops traffic moves the client only within a sample.
 
+use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -132,7 +133,20 @@ impl Samples {
             guards.extend(self.get_sample_members(directory, opposite_set).into_iter().take(missing_count));
             guards.sort_by_key(|&guard| !directory.is_relay_active(guard));
         }
-        guards
+        if guards.is_empty() { self.list_inactive_guards(directory, set) } else { guards }
+    }
+
+    /// Returns the inactive relays of the class of `set` that left last. A directory from a partition of the validators
+    /// can list no active one, and only a guard announces the next version. They do not become members of the sample.
+    fn list_inactive_guards(&self, directory: &DirectoryView, set: GuardSet) -> Vec<RelayIndex> {
+        let relays = directory.directory().relays.iter();
+        let relays = relays.filter(|relay| relay.class == set.class && !relay.has_handed_over());
+        let get_rank = |relay: &&RelayEntry| {
+            let hash: [u8; 32] = compute_hash("gullwing/v3/inactive-guard-rank", &(self.secret, relay.index));
+            (Reverse(relay.activity_changes.last().copied()), hash)
+        };
+        let relays = relays.sorted_by_cached_key(get_rank).unique_by(|relay| relay.operator);
+        relays.take(SAMPLE_LENGTH).map(|relay| relay.index).collect()
     }
 
     /// Returns the sample of `set` in order of preference, after replacing the members that `directory` lists as

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::device::{Device, find_route};
 use crate::network::TestNetwork;
-use crate::user::User;
+use crate::user::{User, create_conversation};
 
 #[tokio::test(start_paused = true)]
 async fn sends_after_any_relays_of_one_operator_have_left_and_returned() {
@@ -76,4 +76,18 @@ async fn a_send_completes_although_each_connection_takes_eleven_seconds() {
         failure_count += 1;
         assert!(failure_count < 10, "no slow connection was completed: {error}");
     }
+}
+
+/// Simulator seed 6082. The first poll spends the dial budget, so no directory recovery can run for 8 minutes.
+#[tokio::test(start_paused = true)]
+async fn receives_after_an_outage_whose_directory_lists_no_active_guard() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
+    bob.import_directory(&network.publish_directory(&relays).encode_file()).unwrap();
+    network.lock().faults.is_device_offline = true;
+    bob.run_poll(PollMode::Routine).await;
+    network.lock().faults.is_device_offline = false;
+    network.publish_directory(&relays);
+    assert_eq!(bob.receive_texts(PollMode::Routine).await, ["hello"]);
 }
