@@ -16,6 +16,7 @@ use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
 use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
 use gullwing_bench::settlement::{SettlementOptions, run_settlement};
+use gullwing_bench::simulate::completeness::{CompletenessOptions, measure_completeness};
 use gullwing_bench::simulate::durability::{DurabilityOptions, measure_durability};
 use gullwing_bench::simulate::{SimulateOptions, run_seeds};
 use gullwing_bench::store::comparison::{ComparisonOptions, compare_stores};
@@ -34,6 +35,8 @@ enum Command {
     Simulate(SimulateOptions),
     /// Simulate a week of permanent departures, with and without repair, and count the surviving messages.
     Durability(DurabilityOptions),
+    /// Simulate a week of permanent departures, and count the incomplete polls and those of closed epochs.
+    Completeness(CompletenessOptions),
     /// Measure what one operator can link, with each privacy rule in place and removed.
     Linkability(LinkabilityOptions),
     /// Measure how often a trained guard pairs two correspondents, with and without the defences.
@@ -90,6 +93,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         },
         Command::Durability(options) => {
             let report = measure_durability(options)?;
+            print_report(&report, report.count_violations())
+        }
+        Command::Completeness(options) => {
+            let report = measure_completeness(options)?;
             print_report(&report, report.count_violations())
         }
         Command::Linkability(options) => {

@@ -3,6 +3,8 @@
 //! A [`world::World`] runs them on in-memory disks and the network and clocks of [`gullwing_testnet`]. A seed
 //! determines a scenario of messages and faults, and the checker of the load generator judges its history.
 
+mod churn;
+pub mod completeness;
 pub mod credentials;
 pub mod durability;
 mod evaluation;

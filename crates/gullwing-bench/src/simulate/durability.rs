@@ -15,16 +15,13 @@ use gullwing_protocol::time::Calendar;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::link::LinkProtocol;
-use rand::RngExt as _;
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until};
 
+use super::churn::replace_relays;
 use super::scenario::ORIGIN;
 use super::storage_checks::count_recoverable_envelopes;
 use super::world::{World, WorldPlan, run_simulation};
-use crate::random::{Stream, derive_rng, draw_exponential};
 
-const DEPARTURES_PER_RELAY_HOUR: f64 = 0.05;
 const REQUIRED_SURVIVAL: f64 = 0.999;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -115,7 +112,7 @@ async fn run_week(options: DurabilityOptions, has_repair: bool) -> anyhow::Resul
             counter.fetch_add(frame.len() as u64 * u64::from(has_repair), Ordering::Relaxed);
         }
     });
-    let departures = replace_relays(&mut world, &options, hour).await;
+    let departures = replace_relays(&mut world, options.seed, hour, options.offline_hours).await;
     let relay_hours = u64::from(options.relay_count) * u64::from(options.offline_hours);
     Ok(DurabilityOutcome {
         departures,
@@ -144,25 +141,6 @@ async fn send_messages(world: &mut World, options: &DurabilityOptions) -> anyhow
     }
     (0..=options.recipient_count).for_each(|device| world.crash_machine(Machine::Client(device)));
     Ok(())
-}
-
-/// Destroys random relays without notice until the offline period ends, and returns their number.
-async fn replace_relays(world: &mut World, options: &DurabilityOptions, hour: Duration) -> u32 {
-    let (mut rng, end) = (derive_rng(options.seed, Stream::Churn, 0), Instant::now() + hour * options.offline_hours);
-    let mean_gap_s = hour.as_secs_f64() / (DEPARTURES_PER_RELAY_HOUR * f64::from(options.relay_count));
-    let mut departure_count = 0;
-    loop {
-        sleep_until(end.min(Instant::now() + draw_exponential(&mut rng, mean_gap_s))).await;
-        if Instant::now() >= end {
-            return departure_count;
-        }
-        let index = rng.random_range(0..options.relay_count);
-        world.crash_machine(Machine::Relay(index));
-        world.replace_relay(index);
-        world.start_machine(Machine::Relay(index));
-        departure_count += 1;
-        tracing::debug!(index, recoverable = ?count_recoverable_envelopes(world.genesis.parameters.coding, &world.disks), "a relay left");
-    }
 }
 
 /// Returns the number of distinct intact messages that the recipients receive. Every relay that a recipient knew
