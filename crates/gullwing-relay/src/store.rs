@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decorator::StoreDecorator;
 pub use self::inspection::{list_stored_manifests, list_stored_receipts, list_stored_tokens};
-pub use self::inventory::{Digest, EnvelopeTag, GroupId, Inventory, KeyRange, TokenPrefix};
+pub use self::inventory::{Digest, EnvelopeKey, EnvelopeTag, GroupId, Inventory, KeyRange, TokenPrefix};
 pub use self::replica::{Grant, HeldFragment, InventoryEntry, MAX_GRANT_COUNT, Replica};
 pub use self::slot_store::SlotStore;
 
@@ -67,10 +67,10 @@ pub enum StoreError {
     /// The store has accepted another manifest with the same token.
     #[error("the token was already used with another manifest")]
     TokenReused,
-    /// The store has as many indexes of the token as it accepts.
-    #[error("the store already has {max_count} fragments of the token")]
+    /// The store has as many indexes of the envelope as it accepts.
+    #[error("the store already has {max_count} fragments of the envelope")]
     TooManyFragments {
-        /// The most fragments of one token.
+        /// The most fragments of one envelope.
         max_count: usize,
     },
     /// The store has never had a fragment of the receipt's envelope.
@@ -196,7 +196,7 @@ pub struct StoreStatistics {
 /// after the next successful [`Store::commit`].
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
-    /// Stores a fragment that the caller has verified.
+    /// Stores a sender's fragment that the caller has verified.
     fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError>;
 
     /// Returns up to `limit` fragments of a mailbox, from the token `start` on.
@@ -208,7 +208,7 @@ pub trait Store: Send + Sync + 'static {
         limit: usize,
     ) -> Result<Page, StoreError>;
 
-    /// Returns the stored fragments of one envelope.
+    /// Returns the stored fragments of one token.
     fn read_fragments(&self, token_id: &TokenId) -> Result<Vec<Fragment>, StoreError>;
 
     /// Erases an envelope's fragments, and returns their manifest if there were any. Otherwise the tombstone

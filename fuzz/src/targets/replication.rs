@@ -22,7 +22,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         Request::SplitRange(Inventory::Tombstones, KeyRange::ALL),
         Request::FindTombstones(vec![prefix]),
         Request::GetTerm(TermRequest {
-            prefix,
+            key: (&manifest).into(),
             missing_index: 4,
             helpers: vec![(RelayIndex(1), 2)],
             nonce: [0; 16],

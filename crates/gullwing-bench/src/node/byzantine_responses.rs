@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_relay::replication::wire::{EnvelopeTag, MAX_LISTED_FRAGMENTS, Request, Response};
+use gullwing_relay::replication::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
 use gullwing_relay::store::{Digest, InventoryEntry};
 
 /// How a relay selects its fault.
@@ -51,7 +51,7 @@ impl ByzantineStrategy {
 
     fn select_fault(self, survey: &Survey) -> ResponseFault {
         match self {
-            Self::BlockRepair if matches!(survey.request, Request::ProbeToken(_)) => ResponseFault::Complement,
+            Self::BlockRepair if matches!(survey.request, Request::ProbeEnvelope(_)) => ResponseFault::Complement,
             Self::BlockRepair => ResponseFault::None,
             Self::Seeded(seed) => {
                 let request_kind = gullwing_protocol::hash::encode_value(&survey.request)[0];
@@ -85,9 +85,9 @@ fn get_digest(response: &Response, part_index: usize) -> Option<Digest> {
     }
 }
 
-fn build_claim((index, envelope): (u8, EnvelopeTag)) -> Response {
+fn build_claim(index: u8) -> Response {
     let (grants, tentative_grants) = Default::default();
-    Response::Holding { envelope, index, index_mask: 1 << index, grants, tentative_grants, reserved_mask: 0 }
+    Response::Holding { index, index_mask: 1 << index, grants, tentative_grants, reserved_mask: 0 }
 }
 
 impl Survey {
@@ -120,24 +120,17 @@ impl Survey {
         let mut held_indexes: BTreeMap<_, Vec<u8>> = BTreeMap::new();
         for response in self.responses.values() {
             let Response::Fragments(entries) = response else { continue };
-            entries
-                .iter()
-                .for_each(|entry| held_indexes.entry((entry.prefix, entry.envelope)).or_default().push(entry.index));
+            entries.iter().for_each(|entry| held_indexes.entry(entry.key).or_default().push(entry.index));
         }
-        let build_entry = |((prefix, envelope), indexes): (_, Vec<u8>)| {
-            Some(InventoryEntry { prefix, envelope, index: self.find_missing_index(&indexes)?, age_s: u8::MAX })
+        let build_entry = |(key, indexes): (_, Vec<u8>)| {
+            Some(InventoryEntry { key, index: self.find_missing_index(&indexes)?, age_s: u8::MAX })
         };
         held_indexes.into_iter().filter_map(build_entry).take(MAX_LISTED_FRAGMENTS).collect()
     }
 
     fn build_complement(&self, mut response: Response) -> Response {
-        if matches!(self.request, Request::ProbeToken(_)) {
-            let get_envelope =
-                |other: &_| if let Response::Holding { envelope, .. } = other { Some(*envelope) } else { None };
-            return self
-                .find_repaired_index()
-                .zip(self.responses.values().find_map(get_envelope))
-                .map_or(response, build_claim);
+        if matches!(self.request, Request::ProbeEnvelope(_)) {
+            return self.find_repaired_index().map_or(response, build_claim);
         }
         let cancel_part = |index| cancel_digests(self.responses.values().filter_map(|other| get_digest(other, index)));
         match &mut response {

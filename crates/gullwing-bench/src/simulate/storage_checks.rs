@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Phase;
-use gullwing_protocol::token::TokenId;
 use gullwing_relay::store::{StoreError, list_stored_manifests};
 use gullwing_testnet::network::Machine;
 use itertools::Itertools as _;
@@ -83,18 +82,10 @@ pub(super) fn check_repairs(
     let is_retired = |machine: &Machine| relays.get(machine).is_some_and(|relay| relay.is_retired);
     let envelopes = list_stored_envelopes(disks)?;
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
-        let stored = envelopes.get(&envelope.id)?;
-        let holders = &stored.holders;
-        // A relay stores one envelope of a reused token.
-        let other_envelopes =
-            envelopes.iter().filter(|(id, other)| other.token_id == stored.token_id && **id != envelope.id);
-        let other_holders: BTreeSet<_> =
-            other_envelopes.flat_map(|(_, other)| &other.holders).map(|(machine, _)| get_operator(machine)).collect();
+        let holders = envelopes.get(&envelope.id)?;
         let members = relays
             .iter()
             .filter(|(_, relay)| relay.phase == envelope.epoch.phase() && !relay.is_retired)
-            // A Byzantine member can claim an index whatever it stores.
-            .filter(|(machine, relay)| is_byzantine(machine) || !other_holders.contains(&Some(relay.operator)))
             .unique_by(|(_, relay)| relay.operator)
             .map(|(machine, _)| *machine);
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
@@ -120,8 +111,7 @@ pub(super) fn check_stored_messages(
 ) -> Result<Vec<String>, StoreError> {
     let envelopes = list_stored_envelopes(disks)?;
     let is_recoverable = |envelope: &SavedEnvelope| {
-        let stored = envelopes.get(&envelope.id);
-        stored.is_some_and(|stored| count_indexes(stored.holders.iter()) >= coding.required_count.into())
+        envelopes.get(&envelope.id).is_some_and(|holders| count_indexes(holders.iter()) >= coding.required_count.into())
     };
     let is_hidden = |save: &Save| {
         save.time < saved_before && !is_delivered(history, save) && save.envelopes.iter().all(is_recoverable)
@@ -130,18 +120,14 @@ pub(super) fn check_stored_messages(
     Ok(messages.map(|message| format!("hidden: {message:?}")).collect())
 }
 
-struct StoredEnvelope {
-    token_id: TokenId,
-    /// The machine and the index of each fragment.
-    holders: Vec<(Machine, u8)>,
-}
+/// The machine and the index of each fragment of an envelope.
+type Holders = Vec<(Machine, u8)>;
 
-fn list_stored_envelopes(disks: &Disks) -> Result<BTreeMap<Digest, StoredEnvelope>, StoreError> {
-    let mut envelopes = BTreeMap::new();
+fn list_stored_envelopes(disks: &Disks) -> Result<BTreeMap<Digest, Holders>, StoreError> {
+    let mut envelopes = BTreeMap::<_, Holders>::new();
     for (machine, disk) in &*disks.lock() {
         for (manifest, index) in list_stored_manifests(disk)? {
-            let envelope = StoredEnvelope { token_id: manifest.token.compute_id(), holders: Vec::new() };
-            envelopes.entry(Digest::from(&manifest)).or_insert(envelope).holders.push((*machine, index));
+            envelopes.entry(Digest::from(&manifest)).or_default().push((*machine, index));
         }
     }
     Ok(envelopes)
@@ -155,6 +141,6 @@ fn count_indexes<'a>(holders: impl Iterator<Item = &'a (Machine, u8)>) -> usize 
 pub(super) fn count_recoverable_envelopes(coding: Coding, disks: &Disks) -> Result<usize, StoreError> {
     Ok(list_stored_envelopes(disks)?
         .values()
-        .filter(|envelope| count_indexes(envelope.holders.iter()) >= coding.required_count.into())
+        .filter(|holders| count_indexes(holders.iter()) >= coding.required_count.into())
         .count())
 }

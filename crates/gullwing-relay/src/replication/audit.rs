@@ -78,12 +78,16 @@ pub(super) fn list_suspected_peers(group_view: &GroupView<'_>) -> BTreeSet<Relay
     relays
 }
 
-/// Audits the other holders of a token that this relay stores, `suspected_peers` first, until a set of them fails.
-pub(super) async fn audit_token(group_view: &GroupView<'_>, mut probe: Probe, suspected_peers: &BTreeSet<RelayIndex>) {
+/// Audits the other holders of an envelope that this relay stores, `suspected_peers` first, until a set of them fails.
+pub(super) async fn audit_envelope(
+    group_view: &GroupView<'_>,
+    mut probe: Probe,
+    suspected_peers: &BTreeSet<RelayIndex>,
+) {
     let GroupView { node, group, .. } = *group_view;
-    let prefix = probe.prefix;
-    let Ok(Some(HeldFragment { fragment, .. })) = node.replica().read_held_fragment(group, prefix) else { return };
-    // The helpers would refuse, since the token is complete without this relay.
+    let key = probe.key;
+    let Ok(Some(HeldFragment { fragment, .. })) = node.replica().read_held_fragment(group, key) else { return };
+    // The helpers would refuse, since the envelope is complete without this relay.
     if (0..node.fragment_count()).all(|index| probe.is_index_held(index, None)) {
         return;
     }
@@ -91,7 +95,7 @@ pub(super) async fn audit_token(group_view: &GroupView<'_>, mut probe: Probe, su
     probe.holders.shuffle(&mut *node.rng.lock());
     probe.holders.sort_by_key(|holder| !suspected_peers.contains(&holder.relay));
     let test_helpers = async |helpers: &[&Holder]| {
-        let result = request_shard(node, group, prefix, fragment.index, helpers, true, false).await;
+        let result = request_shard(node, group, key, fragment.index, helpers, true, false).await;
         let is_correct = result.is_ok_and(|shard| shard == fragment.data);
         for holder in helpers.iter().filter(|_| is_correct) {
             node.suspicions.lock().failure_counts.remove(&(group, holder.relay));

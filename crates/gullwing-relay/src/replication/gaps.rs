@@ -15,9 +15,9 @@ use tokio::time::Instant;
 
 use super::group_view::GroupView;
 use super::node::Timers;
-use super::probe::{Probe, find_corroborated, probe_token};
+use super::probe::{Probe, find_corroborated, probe_envelope};
 use super::wire::Gap;
-use crate::store::{GroupId, TokenPrefix};
+use crate::store::{EnvelopeKey, GroupId};
 
 /// The most gaps that a relay reports from its probes, and that it checks from one member's summary.
 const MAX_GAP_COUNT: usize = 2;
@@ -59,10 +59,10 @@ impl Gaps {
         self.0.get(&group).is_some_and(|gaps| !gaps.claim_times.is_empty())
     }
 
-    /// Records that a counted `relay` says, in a listing or a probe, that it has `index` of a token. The index of an
+    /// Records that a counted `relay` says, in a listing or a probe, that it has `index` of an envelope. The index of an
     /// uncounted one is rightly a gap.
-    pub(crate) fn record_claim(&mut self, group: GroupId, relay: RelayIndex, prefix: TokenPrefix, index: u8) {
-        if let Some(times) = self.0.get_mut(&group).and_then(|gaps| gaps.claim_times.get_mut(&Gap { prefix, index })) {
+    pub(crate) fn record_claim(&mut self, group: GroupId, relay: RelayIndex, key: EnvelopeKey, index: u8) {
+        if let Some(times) = self.0.get_mut(&group).and_then(|gaps| gaps.claim_times.get_mut(&Gap { key, index })) {
             times.entry(relay).or_insert_with(Instant::now);
         }
     }
@@ -99,18 +99,18 @@ impl Gaps {
     }
 }
 
-/// Publishes `overdue_gap`, which this relay's scan found, and the gaps that its own probes find in `incomplete_token`
-/// and in the tokens that any member reports. Checking the others' tokens makes the holders agree on one sample.
+/// Publishes `overdue_gap`, which this relay's scan found, and the gaps that its own probes find in `incomplete_envelope`
+/// and in the envelopes that any member reports. Checking the others' envelopes makes the holders agree on one sample.
 pub(super) async fn report_gaps(
     group_view: &GroupView<'_>,
     overdue_gap: Option<Gap>,
-    incomplete_token: Option<TokenPrefix>,
+    incomplete_envelope: Option<EnvelopeKey>,
 ) {
     let GroupView { node, group, .. } = *group_view;
     let reported = group_view.members.iter().flat_map(|member| member.summary.gaps.iter().take(MAX_GAP_COUNT));
-    let mut prefixes: BTreeSet<_> = reported.map(|gap| gap.prefix).chain(incomplete_token).collect();
-    prefixes.retain(|&prefix| node.has_fragment(group, prefix));
-    let probes = join_all(prefixes.into_iter().map(|prefix| probe_token(node, group, prefix))).await;
+    let mut keys: BTreeSet<_> = reported.map(|gap| gap.key).chain(incomplete_envelope).collect();
+    keys.retain(|&key| node.has_fragment(group, key));
+    let probes = join_all(keys.into_iter().map(|key| probe_envelope(node, group, key))).await;
     let gaps = probes
         .iter()
         .filter(|probe| probe.count_indexes() >= node.required_count())

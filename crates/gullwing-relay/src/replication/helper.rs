@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::node::Node;
-use super::probe::{Probe, probe_token};
+use super::probe::{Probe, probe_envelope};
 use super::reservations::{RESERVATION_DURATION, Reservations};
 use super::wire::TermRequest;
-use crate::store::{Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, StoreError, TokenPrefix};
+use crate::store::{EnvelopeKey, Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, StoreError};
 
 /// The number of cached pairwise keys, of 64 bytes each, at which the cache is emptied.
 const MAX_CACHED_KEY_COUNT: usize = 8192;
@@ -23,7 +23,7 @@ pub(super) struct HelperState {
     identity: SigningKey,
     pairwise_keys: Mutex<HashMap<NodeId, PairwiseKey>>,
     /// One grant for each request whose probe is in progress.
-    tentative_grants: Mutex<HashMap<TokenPrefix, Vec<Grant>>>,
+    tentative_grants: Mutex<HashMap<EnvelopeKey, Vec<Grant>>>,
     reservations: Mutex<Reservations>,
 }
 
@@ -37,18 +37,15 @@ impl HelperState {
         }
     }
 
-    pub(crate) fn list_tentative_grants(&self, prefix: TokenPrefix) -> impl Iterator<Item = Grant> + use<> {
-        let grants: BTreeSet<_> = self.tentative_grants.lock().get(&prefix).into_iter().flatten().copied().collect();
+    pub(crate) fn list_tentative_grants(&self, key: EnvelopeKey) -> impl Iterator<Item = Grant> + use<> {
+        let grants: BTreeSet<_> = self.tentative_grants.lock().get(&key).into_iter().flatten().copied().collect();
         grants.into_iter().take(MAX_GRANT_COUNT)
     }
 
-    /// Returns a mask of the reserved ones of a token's `fragment_count` indexes.
-    pub(crate) fn get_reserved_mask(&self, prefix: TokenPrefix, fragment_count: u8) -> u16 {
+    /// Returns a mask of the reserved ones of an envelope's `fragment_count` indexes.
+    pub(crate) fn get_reserved_mask(&self, key: EnvelopeKey, fragment_count: u8) -> u16 {
         let reservations = self.reservations.lock();
-        (0..fragment_count)
-            .filter(|&index| reservations.get_grant(prefix, index).is_some())
-            .map(|index| 1 << index)
-            .sum()
+        (0..fragment_count).filter(|&index| reservations.get_grant(key, index).is_some()).map(|index| 1 << index).sum()
     }
 
     fn get_pairwise_key(&self, peer: &NodeId) -> Result<PairwiseKey, RepairError> {
@@ -63,24 +60,24 @@ impl HelperState {
     }
 }
 
-/// Probes a token while other relays' probes see `grant`. If a requester asks two disjoint sets of helpers for
+/// Probes an envelope while other relays' probes see `grant`. If a requester asks two disjoint sets of helpers for
 /// different indexes at once, the helper that starts last therefore sees the other set's grants, and refuses.
-async fn probe_with_tentative_grant(node: &Node, group: GroupId, prefix: TokenPrefix, grant: Grant) -> Probe {
-    node.helper.tentative_grants.lock().entry(prefix).or_default().push(grant);
-    let probe = probe_token(node, group, prefix).await;
+async fn probe_with_tentative_grant(node: &Node, group: GroupId, key: EnvelopeKey, grant: Grant) -> Probe {
+    node.helper.tentative_grants.lock().entry(key).or_default().push(grant);
+    let probe = probe_envelope(node, group, key).await;
     let mut tentative_grants = node.helper.tentative_grants.lock();
-    let grants = tentative_grants.entry(prefix).or_default();
+    let grants = tentative_grants.entry(key).or_default();
     let position = grants.iter().position(|other| *other == grant);
     grants.swap_remove(position.expect("each call removes the grant that it added"));
     if grants.is_empty() {
-        tentative_grants.remove(&prefix);
+        tentative_grants.remove(&key);
     }
     probe
 }
 
 /// Returns this relay's masked term, or `None` if `requester` may not have it.
 ///
-/// The requester's word counts for nothing: this relay's own probe must show that the token lacks an index, that
+/// The requester's word counts for nothing: this relay's own probe must show that the envelope lacks an index, that
 /// the other helpers have theirs, and that none of their operators has had a different one.
 pub(super) async fn compute_term(
     node: &Node,
@@ -88,7 +85,7 @@ pub(super) async fn compute_term(
     group: GroupId,
     request: &TermRequest,
 ) -> Option<Vec<u8>> {
-    let TermRequest { prefix, missing_index, nonce, .. } = *request;
+    let TermRequest { key, missing_index, nonce, .. } = *request;
     let directory = node.get_directory();
     let requester = directory.get_relay(requester).filter(|relay| relay.is_active())?;
     let helpers: Vec<_> = request
@@ -101,16 +98,15 @@ pub(super) async fn compute_term(
     if helpers.len() != node.required_count()
         || operator_count != helpers.len() + 1
         || missing_index >= node.fragment_count()
-        || !node.has_fragment(group, prefix)
+        || !node.has_fragment(group, key)
     {
         return None;
     }
 
-    let grant = Grant::new(prefix, &requester.operator, missing_index);
-    let probe = probe_with_tentative_grant(node, group, prefix, grant).await;
+    let grant = Grant::new(key.prefix, &requester.operator, missing_index);
+    let probe = probe_with_tentative_grant(node, group, key, grant).await;
     // Nothing is awaited from the end of the probe until the grant is stored, so no other request can interleave.
-    let HeldFragment { fragment, grants: stored_grants, .. } =
-        node.replica().read_held_fragment(group, prefix).ok()??;
+    let HeldFragment { fragment, grants: stored_grants, .. } = node.replica().read_held_fragment(group, key).ok()??;
     let is_new_grant = !stored_grants.contains(&grant);
     let grants = probe.merge_grants(stored_grants.iter().copied().chain(is_new_grant.then_some(grant)).collect())?;
     let are_helpers_confirmed =
@@ -124,14 +120,14 @@ pub(super) async fn compute_term(
     if !are_helpers_confirmed
         || !is_needed
         || (is_new_grant && probe.is_in_minority)
-        || node.helper.reservations.lock().get_grant(prefix, missing_index).is_some_and(|other| other != grant)
+        || node.helper.reservations.lock().get_grant(key, missing_index).is_some_and(|other| other != grant)
         || !participants().all(|(relay, index)| probe.is_allowed(&grants, &relay.operator, index))
     {
         return None;
     }
     if request.is_dry_run {
         // Rewriting the unchanged grants tests the disk as a new grant would.
-        node.replica().set_grants(group, prefix, &stored_grants).ok()?;
+        node.replica().set_grants(group, key, &stored_grants).ok()?;
         return node.commit_in_group().await.ok().map(|()| vec![0; fragment.data.len()]);
     }
 
@@ -141,34 +137,37 @@ pub(super) async fn compute_term(
     let compute = if is_hand_over { compute_hand_over_term } else { compute_masked_term };
     let term = compute(&session, node.parameters.coding, &node.id, &fragment, get_key).ok()?;
     if grants != stored_grants {
-        node.replica().set_grants(group, prefix, &grants).ok()?;
+        node.replica().set_grants(group, key, &grants).ok()?;
     }
-    commit_grant(node, prefix, grant, is_new_grant).await.ok().map(|()| term)
+    commit_grant(node, key, grant, is_new_grant).await.ok().map(|()| term)
 }
 
 /// Commits under a reservation. A retry gets one only if the commit stalls, or one requester could block the index.
-async fn commit_grant(node: &Node, prefix: TokenPrefix, grant: Grant, is_new: bool) -> Result<(), StoreError> {
+async fn commit_grant(node: &Node, key: EnvelopeKey, grant: Grant, is_new: bool) -> Result<(), StoreError> {
     let (started_at, mut commit) = (Instant::now(), pin!(node.commit_in_group()));
     if !is_new && let Ok(result) = timeout(RESERVATION_DURATION, &mut commit).await {
         return result;
     }
-    let is_reserved = node.helper.reservations.lock().start_commit(prefix, grant);
+    let is_reserved = node.helper.reservations.lock().start_commit(key, grant);
     let result = commit.await;
     if is_reserved {
-        node.helper.reservations.lock().finish_commit(prefix, grant.index, started_at.elapsed());
+        node.helper.reservations.lock().finish_commit(key, grant.index, started_at.elapsed());
     }
     result
 }
 
-/// Returns a token's manifest if the operator of `requester` has a grant for it. The manifest has the address, which
+/// Returns an envelope's manifest if the operator of `requester` has a grant for it. The manifest has the address, which
 /// a member that is no holder must not relate to the token.
 pub(super) fn read_granted_manifest(
     node: &Node,
     requester: RelayIndex,
     group: GroupId,
-    prefix: TokenPrefix,
+    key: EnvelopeKey,
 ) -> Option<Box<Manifest>> {
     let operator = node.get_directory().get_relay(requester)?.operator;
-    let HeldFragment { fragment, grants, .. } = node.replica().read_held_fragment(group, prefix).ok()??;
-    grants.iter().any(|grant| *grant == Grant::new(prefix, &operator, grant.index)).then(|| Box::new(fragment.manifest))
+    let HeldFragment { fragment, grants, .. } = node.replica().read_held_fragment(group, key).ok()??;
+    grants
+        .iter()
+        .any(|grant| *grant == Grant::new(key.prefix, &operator, grant.index))
+        .then(|| Box::new(fragment.manifest))
 }

@@ -121,7 +121,7 @@ fn list_mailboxes(node: &Node, group: GroupId, max_age: Duration) -> Option<Vec<
     }
     let mut tags = Vec::new();
     for entry in entries {
-        let held = node.replica().read_held_fragment(group, entry.prefix).ok()?;
+        let held = node.replica().read_held_fragment(group, entry.key).ok()?;
         tags.extend(held.map(|held| AddressTag::from(&held.fragment.manifest.private.address)));
     }
     tags.sort_unstable();

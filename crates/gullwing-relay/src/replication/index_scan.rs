@@ -1,4 +1,4 @@
-//! The search for the tokens of a group that lack an index.
+//! The search for the envelopes of a group that lack an index.
 //!
 //! The members' fragment digests of a range sum to zero if each envelope in it has each index exactly once. So only
 //! ranges with a nonzero sum are split and listed. A duplicate or unrecoverable fragment would keep its range nonzero,
@@ -13,22 +13,22 @@ use parking_lot::Mutex;
 
 use super::group_view::GroupView;
 use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
-use crate::store::{Digest, Inventory, InventoryEntry, KeyRange, TokenPrefix};
+use crate::store::{Digest, EnvelopeKey, Inventory, InventoryEntry, KeyRange};
 
 const CONCURRENT_RANGE_COUNT: usize = 16;
 /// The most ranges that one round visits.
 const MAX_RANGE_COUNT: usize = 8192;
-/// The number of defects, of 24 bytes each, at which a scan stops. The next one starts with the remaining ranges.
+/// The number of defects, of 32 bytes each, at which a scan stops. The next one starts with the remaining ranges.
 pub(super) const MAX_DEFECT_COUNT: usize = 16_384;
-/// A range is not split for a minority's large counts once the majority has at most this many tokens in it.
+/// A range is not split for a minority's large counts once the majority has at most this many envelopes in it.
 const MIN_SPLIT_COUNT: u32 = 4;
 
-/// A token that lacks an index and can be repaired.
+/// An envelope that lacks an index and can be repaired.
 pub(super) struct Defect {
-    pub prefix: TokenPrefix,
-    /// The sum over the token's repairable envelopes.
+    pub key: EnvelopeKey,
+    /// The number of indexes that no counted member has.
     pub missing_count: usize,
-    /// The first index that none of the token's envelopes has.
+    /// The first of them.
     pub first_missing_index: Option<u8>,
     /// The number of better-ranked candidates without a fragment, if this relay is a candidate without one.
     pub candidate_position: Option<u8>,
@@ -38,15 +38,15 @@ pub(super) struct Defect {
 pub(super) struct IndexScan {
     /// Fewest survivors first.
     pub defects: Vec<Defect>,
-    /// This relay's tokens that lack an index, perhaps because they were deleted elsewhere.
-    pub incomplete_prefixes: Vec<TokenPrefix>,
+    /// This relay's envelopes that lack an index, perhaps because they were deleted elsewhere.
+    pub incomplete_keys: Vec<EnvelopeKey>,
     /// Those of them that would lack k indexes even if each member that gave no listing had one.
-    pub unrecoverable_prefixes: Vec<TokenPrefix>,
-    /// The incomplete tokens that lack k indexes, and did not at the last scan that saw them, each with its age.
-    pub newly_spare_tokens: Vec<(TokenPrefix, u8)>,
+    pub unrecoverable_keys: Vec<EnvelopeKey>,
+    /// The incomplete envelopes that lack k indexes, and did not at the last scan that saw them, each with its age.
+    pub newly_spare_envelopes: Vec<(EnvelopeKey, u8)>,
     /// The member indexes of the candidates that could repair a defect.
     pub candidate_positions: BTreeSet<usize>,
-    /// Whether a token that may be recoverable would lose an index with this relay, or the scan could not tell.
+    /// Whether an envelope that may be recoverable would lose an index with this relay, or the scan could not tell.
     pub has_sole_copy: bool,
     /// The members that gave a summary, and then failed a request.
     pub failed_members: BTreeSet<RelayIndex>,
@@ -60,8 +60,8 @@ type RangeDigests = (KeyRange, Vec<Digest>);
 /// A member index, and that member's entry.
 type Holder = (usize, InventoryEntry);
 
-/// The holders of each token, in rank order.
-type Holders = BTreeMap<TokenPrefix, Vec<Holder>>;
+/// The holders of each envelope, in rank order.
+type Holders = BTreeMap<EnvelopeKey, Vec<Holder>>;
 
 struct Search<'a> {
     group_view: &'a GroupView<'a>,
@@ -112,7 +112,7 @@ fn count_indexes<'a>(holders: impl Iterator<Item = &'a Holder>) -> usize {
 }
 
 impl Search<'_> {
-    /// A retiring relay repairs nothing, and must see every token before it can leave.
+    /// A retiring relay repairs nothing, and must see every envelope before it can leave.
     fn is_full(&self) -> bool {
         let mut scan = self.scan.lock();
         if self.group_view.node.retirement.is_cancelled() && !scan.has_sole_copy {
@@ -122,8 +122,8 @@ impl Search<'_> {
         scan.defects.len() >= MAX_DEFECT_COUNT
     }
 
-    /// Returns a token count that fewer than k lying members cannot inflate: this relay's, or the k-th largest.
-    fn estimate_token_count(&self, digests: &[Digest]) -> u32 {
+    /// Returns an envelope count that fewer than k lying members cannot inflate: this relay's, or the k-th largest.
+    fn estimate_envelope_count(&self, digests: &[Digest]) -> u32 {
         let local_count = self
             .group_view
             .members
@@ -139,7 +139,7 @@ impl Search<'_> {
     fn needs_visit(&self, digests: &[Digest]) -> bool {
         let counted_digests = self.group_view.members.iter().zip(digests).filter(|(member, _)| member.is_counted);
         let sum = counted_digests.map(|(_, digest)| digest.sum).fold(0, u64::wrapping_add);
-        (self.is_exhaustive || sum != 0) && self.estimate_token_count(digests) > 0
+        (self.is_exhaustive || sum != 0) && self.estimate_envelope_count(digests) > 0
     }
 
     /// Sends `request` to the members that have anything in its range, and returns the results by member index.
@@ -166,10 +166,10 @@ impl Search<'_> {
     /// Lists `range`, or returns those of its parts that need a visit.
     async fn visit_range(&self, range: KeyRange, digests: &[Digest]) -> Vec<RangeDigests> {
         let is_large = digests.iter().any(|digest| digest.count as usize > MAX_LISTED_FRAGMENTS);
-        let Some(parts) = range.split().filter(|_| is_large && self.estimate_token_count(digests) > MIN_SPLIT_COUNT)
+        let Some(parts) = range.split().filter(|_| is_large && self.estimate_envelope_count(digests) > MIN_SPLIT_COUNT)
         else {
-            for (prefix, holders) in self.list_holders(range, digests).await {
-                self.classify_token(prefix, &holders);
+            for (key, holders) in self.list_holders(range, digests).await {
+                self.classify_envelope(key, &holders);
             }
             return Vec::new();
         };
@@ -190,62 +190,56 @@ impl Search<'_> {
         let parse_response = |response| if let Response::Fragments(entries) = response { Some(entries) } else { None };
         let results = self.query_members(digests, Request::ListFragments(range), parse_response).await;
         let is_valid = |entry: &InventoryEntry| {
-            entry.index < self.group_view.node.fragment_count() && (range.first..=range.last).contains(&entry.prefix.0)
+            entry.index < self.group_view.node.fragment_count()
+                && (range.first..=range.last).contains(&entry.key.prefix.0)
         };
-        let mut tokens = Holders::new();
+        let mut envelopes = Holders::new();
         for (position, entries) in results.into_iter().enumerate() {
             for entry in entries.into_iter().flatten().filter(is_valid) {
-                let holders = tokens.entry(entry.prefix).or_default();
-                // A relay counts for one index of a token, however many it lists.
+                let holders = envelopes.entry(entry.key).or_default();
+                // A relay counts for one index of an envelope, however many it lists.
                 if holders.last().is_none_or(|&(last_position, _)| last_position != position) {
                     holders.push((position, entry));
                 }
             }
         }
-        tokens
+        envelopes
     }
 
-    fn classify_token(&self, prefix: TokenPrefix, holders: &[Holder]) {
+    fn classify_envelope(&self, key: EnvelopeKey, holders: &[Holder]) {
         let GroupView { node, group, ref members, .. } = *self.group_view;
-        // An operator counts for one index of a token, however many of its relays are members.
+        // An operator counts for one index of an envelope, however many of its relays are members.
         let counted_holders: Vec<_> = holders
             .iter()
             .filter(|(position, _)| members[*position].is_counted)
             .unique_by(|(position, _)| members[*position].operator)
+            .copied()
             .collect();
-        let counted_holders = || counted_holders.iter().copied();
-        for (position, entry) in counted_holders().filter(|(position, _)| !members[*position].is_local) {
-            node.gaps.lock().record_claim(group, members[*position].index, prefix, entry.index);
+        for (position, entry) in counted_holders.iter().filter(|(position, _)| !members[*position].is_local) {
+            node.gaps.lock().record_claim(group, members[*position].index, key, entry.index);
         }
-        let envelopes: BTreeSet<_> = holders.iter().map(|(_, entry)| entry.envelope).collect();
-        let classify_envelope = |envelope| {
-            let is_of_envelope = |holder: &&Holder| holder.1.envelope == envelope;
-            let envelope_holders: Vec<_> = holders.iter().filter(is_of_envelope).copied().collect();
-            let counted_holders: Vec<_> = counted_holders().filter(is_of_envelope).copied().collect();
-            self.classify_envelope(prefix, &envelope_holders, &counted_holders)
-        };
-        let missing_count = envelopes.into_iter().map(classify_envelope).sum();
+        let missing_count = self.examine_indexes(key, holders, &counted_holders);
         if missing_count > 0 {
-            let is_missing = |index: &u8| counted_holders().all(|(_, entry)| entry.index != *index);
+            let is_missing = |index: &u8| counted_holders.iter().all(|(_, entry)| entry.index != *index);
             let first_missing_index = (0..node.fragment_count()).find(is_missing);
             let is_free = |position: &usize| {
                 let member = &members[*position];
                 // A relay may succeed its operator's uncounted relay, at the same index.
                 member.may_repair()
                     && holders.iter().all(|(holder, _)| holder != position)
-                    && counted_holders().all(|(holder, _)| members[*holder].operator != member.operator)
+                    && counted_holders.iter().all(|(holder, _)| members[*holder].operator != member.operator)
             };
             let candidates = (0..members.len()).filter(is_free);
             let candidate_position =
                 candidates.clone().position(|position| members[position].is_local).map(|position| position as u8);
             let mut scan = self.scan.lock();
             scan.candidate_positions.extend(candidates);
-            scan.defects.push(Defect { prefix, missing_count, first_missing_index, candidate_position });
+            scan.defects.push(Defect { key, missing_count, first_missing_index, candidate_position });
         }
     }
 
     /// Records the state of this relay's fragment of one envelope, and returns the number of indexes to repair.
-    fn classify_envelope(&self, prefix: TokenPrefix, holders: &[Holder], counted_holders: &[Holder]) -> usize {
+    fn examine_indexes(&self, key: EnvelopeKey, holders: &[Holder], counted_holders: &[Holder]) -> usize {
         let GroupView { node, group, ref members, .. } = *self.group_view;
         let has_repair_age = |entry: &InventoryEntry| entry.age_s >= node.timers.min_repair_age_s;
         let missing_count = usize::from(node.fragment_count()) - count_indexes(counted_holders.iter());
@@ -255,7 +249,7 @@ impl Search<'_> {
             let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
             let is_changed = node.replica().set_spare(
                 group,
-                prefix,
+                key,
                 is_duplicate || (!is_recoverable_with(0) && has_repair_age(local_entry)),
             );
             let mut scan = self.scan.lock();
@@ -267,20 +261,20 @@ impl Search<'_> {
                 })
                 .count();
             let absent_count = self.group_view.count_missing_members() + unreadable_count;
-            // The inventory omits a token's second fragment, which may be the one that its sender has counted.
-            let local_mask = node.replica().get_index_mask(prefix) | 1 << local_entry.index;
+            // The inventory omits an envelope's second fragment, which may be the one that its sender has counted.
+            let local_mask = node.replica().get_index_mask(key) | 1 << local_entry.index;
             let count_sole_indexes = |holders: &[Holder]| {
                 holders.iter().fold(local_mask, |mask, (_, entry)| mask & !(1 << entry.index)).count_ones() as usize
             };
             scan.has_sole_copy |= count_sole_indexes(counted_holders) > 0
                 && is_recoverable_with(absent_count + count_sole_indexes(holders));
-            if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_prefixes.len() < MAX_DEFECT_COUNT {
-                scan.incomplete_prefixes.push(prefix);
+            if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_keys.len() < MAX_DEFECT_COUNT {
+                scan.incomplete_keys.push(key);
                 if is_changed && !is_recoverable_with(0) {
-                    scan.newly_spare_tokens.push((prefix, local_entry.age_s));
+                    scan.newly_spare_envelopes.push((key, local_entry.age_s));
                 }
                 if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {
-                    scan.unrecoverable_prefixes.push(prefix);
+                    scan.unrecoverable_keys.push(key);
                 }
             }
         }

@@ -1,6 +1,6 @@
-//! Which of a token's missing indexes a candidate rebuilds.
+//! Which of an envelope's missing indexes a candidate rebuilds.
 //!
-//! A relay can only ever have one index of a token, and a silent holder may return with its own. So the choice must
+//! A relay can only ever have one index of an envelope, and a silent holder may return with its own. So the choice must
 //! leave, as far as it can be known, an eligible candidate for each index that is really lost.
 
 use gullwing_protocol::time::Timestamp;
@@ -10,7 +10,7 @@ use super::group_view::{GroupView, Member};
 use super::probe::Probe;
 use crate::store::Grant;
 
-/// Returns the index for this relay, given the token's known `grants`. Candidates with equal probes choose different
+/// Returns the index for this relay, given the envelope's known `grants`. Candidates with equal probes choose different
 /// indexes, as long as there are enough.
 pub(super) fn select_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant]) -> Option<u8> {
     let mut indexes: Vec<_> =
@@ -49,7 +49,7 @@ fn find_last_grantee_activity(
     grants.iter().find(|grant| grant.index == index)?;
     let directory = group_view.node.get_directory();
     let members = group_view.placement.members.iter().filter_map(|&member| directory.get_relay(member));
-    let grantees = members.filter(|relay| grants.contains(&Grant::new(probe.prefix, &relay.operator, index)));
+    let grantees = members.filter(|relay| grants.contains(&Grant::new(probe.key.prefix, &relay.operator, index)));
     let times = grantees.filter_map(|relay| match relay.is_active() {
         true => Some(Timestamp(u64::MAX)),
         false => relay.activity_changes.last().copied(),
@@ -65,13 +65,13 @@ pub(super) fn is_repair_in_progress(group_view: &GroupView<'_>, probe: &Probe, g
 
 /// Returns whether another candidate has a grant of `index` but no fragment, and this relay has no such grant.
 pub(super) fn is_takeover(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], index: u8) -> bool {
-    let has_grant = |member: &&Member| grants.contains(&Grant::new(probe.prefix, &member.operator, index));
+    let has_grant = |member: &&Member| grants.contains(&Grant::new(probe.key.prefix, &member.operator, index));
     let grantees: Vec<_> = list_candidates(group_view, probe).filter(has_grant).collect();
     !grantees.is_empty() && grantees.iter().all(|member| !member.is_local)
 }
 
 fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl Iterator<Item = &'a Member> {
-    group_view.members.iter().filter(|member| member.may_repair() && !probe.has_token(member.index))
+    group_view.members.iter().filter(|member| member.may_repair() && probe.get_index(member.index).is_none())
 }
 
 /// Returns whether `member` has probably had `index` before, and lost it with its disk.
@@ -79,7 +79,7 @@ fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl 
 /// No grant records a put. But senders assign the indexes in rank order, so the adjacent members' indexes imply it.
 fn is_own_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], member: &Member, index: u8) -> bool {
     if grants.iter().any(|grant| grant.index == index) {
-        return grants.contains(&Grant::new(probe.prefix, &member.operator, index));
+        return grants.contains(&Grant::new(probe.key.prefix, &member.operator, index));
     }
     !probe.is_index_served(index)
         && group_view.placement.members.iter().tuple_windows().any(|(&previous, &next)| {

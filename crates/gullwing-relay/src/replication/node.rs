@@ -25,7 +25,7 @@ use super::repair::RepairLimiter;
 use super::rpc::Rpc;
 use super::wire::{Header, Summary};
 use super::{ReplicationContext, ReplicationMetrics};
-use crate::store::{GroupId, Inventory, KeyRange, Replica, Store, StoreError, TokenPrefix};
+use crate::store::{EnvelopeKey, GroupId, Inventory, KeyRange, Replica, Store, StoreError};
 
 /// The most large groups whose defects, of up to 1.5 MB per group, are in memory at once.
 const MAX_CONCURRENT_LARGE_SCANS: usize = 24;
@@ -129,8 +129,8 @@ impl Node {
         self.store.replica()
     }
 
-    pub(crate) fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
-        self.replica().has_fragment(group, prefix)
+    pub(crate) fn has_fragment(&self, group: GroupId, key: EnvelopeKey) -> bool {
+        self.replica().has_fragment(group, key)
     }
 
     /// Returns k.

@@ -1,18 +1,16 @@
-//! The query of what each member of a group has of one token, and the grants that follow from the responses.
+//! The query of what each member of a group has of one envelope, and the grants that follow from the responses.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
 use gullwing_protocol::signature::AccountId;
-use itertools::Itertools as _;
-use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
 use super::node::Node;
 use super::tombstones::apply_tombstones;
-use super::wire::{EnvelopeTag, Gap, Request, Response};
-use crate::store::{Grant, GroupId, MAX_GRANT_COUNT, TokenPrefix};
+use super::wire::{Gap, Request, Response};
+use crate::store::{EnvelopeKey, Grant, GroupId, MAX_GRANT_COUNT};
 
 /// The number of operators that must report a grant or a suspect before a relay believes it. One is too few, because
 /// a single dishonest member could then bar every honest relay from repairs.
@@ -43,7 +41,7 @@ pub(super) struct Holder {
 }
 
 pub(super) struct Probe {
-    pub prefix: TokenPrefix,
+    pub key: EnvelopeKey,
     /// In rank order.
     pub holders: Vec<Holder>,
     /// Whether this relay may be cut off from a larger side of the group, whose grants it cannot see.
@@ -52,16 +50,14 @@ pub(super) struct Probe {
     /// The index of this relay's own fragment.
     local_index: Option<u8>,
     reserved_mask: u16,
-    /// The peers that say that they have another envelope of the token, each with its index.
-    other_holders: Vec<(RelayIndex, u8)>,
     member_operators: Vec<AccountId>,
     /// The grants that several holders have recorded or are considering. They cause refusals, but are not stored,
     /// because that would bind a refused requester to an index that it never received.
     possible_grants: Vec<Grant>,
 }
 
-/// Asks the other members of `group` about a token, and stores the tombstones that they return.
-pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix) -> Probe {
+/// Asks the other members of `group` about an envelope, and stores the tombstones that they return.
+pub(super) async fn probe_envelope(node: &Node, group: GroupId, key: EnvelopeKey) -> Probe {
     let directory = node.get_directory();
     let mut peers = node.list_members(&directory, group);
     let member_operators = peers.iter().map(|relay| relay.operator).collect();
@@ -71,7 +67,7 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let active_peer_count = peers.iter().filter(|relay| relay.is_active()).count();
     let mut absent_peers: Vec<_> = peers.extract_if(.., |relay| get_silence_start(relay).is_some()).collect();
     let responses =
-        join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeToken(prefix)))).await;
+        join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeEnvelope(key)))).await;
     let erased_count = node.metrics.erased_stale_fragments.get();
     for (peer, response) in std::iter::zip(&peers, &responses) {
         apply_tombstones(node, group, peer.index, response.as_ref());
@@ -79,24 +75,18 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     if node.metrics.erased_stale_fragments.get() != erased_count {
         node.maintenance_requested.notify_one();
     }
-    let local_fragment = node.replica().read_held_fragment(group, prefix).ok().flatten().map(|held| held.fragment);
-    // Fragments of a token's other envelopes cannot help to repair this one, and do not make up for its missing
-    // indexes.
-    let selected_envelope = match &local_fragment {
-        Some(fragment) => Some((&fragment.manifest).into()),
-        None => draw_envelope(node, group, &peers, &responses),
-    };
-    let (mut holders, mut reports, mut reserved_mask, mut other_holders) = (Vec::new(), Vec::new(), 0, Vec::new());
+    let local_fragment = node.replica().read_held_fragment(group, key).ok().flatten().map(|held| held.fragment);
+    let (mut holders, mut reports, mut reserved_mask) = (Vec::new(), Vec::new(), 0);
     let mut counted_operators = BTreeSet::new();
     for (peer, response) in peers.into_iter().zip(responses) {
         match response {
-            Some(Response::Holding { envelope, index, index_mask, grants, tentative_grants, reserved_mask: mask })
-                if index < node.fragment_count() && Some(envelope) == selected_envelope =>
+            Some(Response::Holding { index, index_mask, grants, tentative_grants, reserved_mask: mask })
+                if index < node.fragment_count() =>
             {
                 reserved_mask |= mask;
                 let is_counted = node.is_counted(group, peer) && counted_operators.insert(peer.operator);
                 if is_counted {
-                    node.gaps.lock().record_claim(group, peer.index, prefix, index);
+                    node.gaps.lock().record_claim(group, peer.index, key, index);
                 }
                 reports.push((peer.operator, [grants.as_slice(), &tentative_grants].concat()));
                 holders.push(Holder {
@@ -108,7 +98,6 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
                     grants,
                 });
             }
-            Some(Response::Holding { index, .. }) => other_holders.push((peer.index, index)),
             Some(_) => {}
             None => absent_peers.push(peer),
         }
@@ -120,39 +109,15 @@ pub(super) async fn probe_token(node: &Node, group: GroupId, prefix: TokenPrefix
     let is_in_minority = is_minority_side(node, active_peer_count, silence_starts);
     let fragment_count = node.fragment_count();
     Probe {
-        prefix,
+        key,
         holders,
         is_in_minority,
         fragment_count,
         local_index: local_fragment.map(|fragment| fragment.index),
         reserved_mask,
-        other_holders,
         member_operators,
         possible_grants,
     }
-}
-
-/// Returns a random one of the envelopes that k operators hold, preferring those that lack an index. A fixed choice
-/// could stay with one that cannot be repaired.
-fn draw_envelope(
-    node: &Node,
-    group: GroupId,
-    peers: &[&RelayEntry],
-    responses: &[Option<Response>],
-) -> Option<EnvelopeTag> {
-    let mut claims: BTreeMap<_, (BTreeSet<_>, BTreeSet<_>)> = BTreeMap::new();
-    for (peer, response) in std::iter::zip(peers, responses) {
-        if let Some(Response::Holding { envelope, index, .. }) = *response {
-            let (operators, counted_indexes) = claims.entry(envelope).or_default();
-            operators.insert(peer.operator);
-            counted_indexes.extend(node.is_counted(group, peer).then_some(index));
-        }
-    }
-    let envelopes = claims
-        .into_iter()
-        .filter(|(_, (operators, _))| operators.len() >= node.required_count())
-        .min_set_by_key(|(_, (_, counted_indexes))| counted_indexes.len() >= node.fragment_count().into());
-    envelopes.choose(&mut *node.rng.lock()).map(|(envelope, _)| *envelope)
 }
 
 /// Returns whether at least k peers fell silent together, and are as many as the members that remain besides a
@@ -172,11 +137,6 @@ impl Probe {
     /// Returns the index that `relay` says that it has.
     pub(crate) fn get_index(&self, relay: RelayIndex) -> Option<u8> {
         self.holders.iter().find(|holder| holder.relay == relay).map(|holder| holder.index)
-    }
-
-    /// Returns whether `relay` says that it has any envelope of the token, and so can take no fragment.
-    pub(crate) fn has_token(&self, relay: RelayIndex) -> bool {
-        self.get_index(relay).is_some() || self.other_holders.iter().any(|&(other, _)| other == relay)
     }
 
     /// Returns whether a holder says that it stores `index`, even if that fragment does not count.
@@ -200,11 +160,9 @@ impl Probe {
             .filter(move |&index| Some(index) != self.local_index && !self.is_index_held(index, requester))
     }
 
-    /// Returns the missing indexes that no honest member lists. A gap does not name a token's envelope.
+    /// Returns the missing indexes.
     pub(crate) fn list_gaps(&self) -> impl Iterator<Item = Gap> {
-        let indexes =
-            self.list_missing_indexes(None).filter(|index| self.other_holders.iter().all(|(_, other)| other != index));
-        indexes.map(|index| Gap { prefix: self.prefix, index })
+        self.list_missing_indexes(None).map(|index| Gap { key: self.key, index })
     }
 
     /// Returns the number of distinct indexes at this relay and at its peers, counted or not.
@@ -216,7 +174,7 @@ impl Probe {
     /// outlives the helpers that made it. Returns `None` if those of current members alone do not fit a slot.
     pub(crate) fn merge_grants(&self, mut grants: Vec<Grant>) -> Option<Vec<Grant>> {
         let reported = find_corroborated(self.holders.iter().map(|holder| (holder.operator, holder.grants.as_slice())));
-        let observed = self.holders.iter().map(|holder| Grant::new(self.prefix, &holder.operator, holder.index));
+        let observed = self.holders.iter().map(|holder| Grant::new(self.key.prefix, &holder.operator, holder.index));
         for grant in reported.chain(observed) {
             // Two indexes already bar an operator from every index.
             if !grants.contains(&grant) && grants.iter().filter(|other| other.conflicts_with(&grant)).count() < 2 {
@@ -224,7 +182,7 @@ impl Probe {
             }
         }
         let is_of_member = |grant: &Grant| {
-            self.member_operators.iter().any(|operator| Grant::new(self.prefix, operator, grant.index) == *grant)
+            self.member_operators.iter().any(|operator| Grant::new(self.key.prefix, operator, grant.index) == *grant)
         };
         while grants.len() > MAX_GRANT_COUNT {
             grants.remove(grants.iter().position(|grant| !is_of_member(grant))?);
@@ -234,7 +192,7 @@ impl Probe {
 
     /// Returns whether `grants`, and those that the holders are considering, let `operator` have `index`.
     pub(crate) fn is_allowed(&self, grants: &[Grant], operator: &AccountId, index: u8) -> bool {
-        let grant = Grant::new(self.prefix, operator, index);
+        let grant = Grant::new(self.key.prefix, operator, index);
         !grants.iter().chain(&self.possible_grants).any(|other| other.conflicts_with(&grant))
     }
 }

@@ -18,23 +18,23 @@ use super::group_view::GroupView;
 use super::index_scan::Defect;
 use super::index_selection::{is_repair_in_progress, is_takeover, select_index};
 use super::node::Node;
-use super::probe::{Holder, Probe, probe_token};
+use super::probe::{Holder, Probe, probe_envelope};
 use super::wire::{Request, Response, TermRequest};
-use crate::store::{GroupId, PutOutcome, StoreError, TokenPrefix};
+use crate::store::{EnvelopeKey, GroupId, PutOutcome, StoreError};
 
 /// The mean time between the starts of two repairs: 1,000 fragments per second.
 const REPAIR_SPACING: Duration = Duration::from_millis(1);
 /// How early a repair may start. Repairs that start together share their packets.
 const REPAIR_BURST: Duration = Duration::from_millis(128);
 const MAX_CONCURRENT_REPAIRS: usize = 128;
-/// The most sets of helpers that are tried for one token in one round.
+/// The most sets of helpers that are tried for one envelope in one round.
 const MAX_ATTEMPT_COUNT: usize = 10;
 /// The round intervals for which a takeover waits for a repair whose helpers have stalled. One of them may be lying.
 const MAX_DEFERRAL_ROUNDS: u32 = 3;
 /// The retry intervals after which a candidate overrides other members' claims to its index. Until then a refusal more
 /// likely means that the helpers reach a holder which the candidate does not.
 const CLAIM_OVERRIDE_RETRIES: u32 = 2;
-/// The most subsets of a token's holders that are examined for distinct indexes and operators.
+/// The most subsets of an envelope's holders that are examined for distinct indexes and operators.
 const MAX_SUBSET_COUNT: usize = 512;
 
 /// Bounds the rate and the concurrency of a relay's repairs, over all groups.
@@ -72,7 +72,7 @@ pub(super) fn list_helper_sets(holders: &[Holder], size: usize) -> Vec<Vec<&Hold
 pub(super) async fn request_shard(
     node: &Node,
     group: GroupId,
-    prefix: TokenPrefix,
+    key: EnvelopeKey,
     missing_index: u8,
     helpers: &[&Holder],
     overrides_claims: bool,
@@ -80,7 +80,7 @@ pub(super) async fn request_shard(
 ) -> Result<Vec<u8>, Vec<RelayIndex>> {
     let nonce = node.rng.lock().random();
     let request = TermRequest {
-        prefix,
+        key,
         missing_index,
         helpers: helpers.iter().map(|holder| (holder.relay, holder.index)).collect(),
         nonce,
@@ -98,20 +98,20 @@ pub(super) async fn request_shard(
 }
 
 /// When this relay first saw each defect for which it is a candidate.
-pub(super) type DefectTimes = BTreeMap<TokenPrefix, Instant>;
+pub(super) type DefectTimes = BTreeMap<EnvelopeKey, Instant>;
 
 /// Rebuilds the `defects` for which it is this relay's turn. With m indexes missing, the first m candidates start at
 /// once, and each further m one takeover timeout later.
 pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect], first_seen_times: &mut DefectTimes) {
     let previous_times = std::mem::take(first_seen_times);
-    let (timers, mut due_prefixes) = (group_view.node.timers, Vec::new());
+    let (timers, mut due_keys) = (group_view.node.timers, Vec::new());
     for defect in defects {
         let Some(position) = defect.candidate_position else { continue };
         let turn = (usize::from(position) / defect.missing_count) as u32;
-        let first_seen_at = previous_times.get(&defect.prefix).copied().unwrap_or_else(Instant::now);
-        first_seen_times.insert(defect.prefix, first_seen_at);
+        let first_seen_at = previous_times.get(&defect.key).copied().unwrap_or_else(Instant::now);
+        first_seen_times.insert(defect.key, first_seen_at);
         if let Some(delay) = first_seen_at.elapsed().checked_sub(timers.takeover_timeout * turn) {
-            due_prefixes.push((defect.prefix, delay));
+            due_keys.push((defect.key, delay));
         }
     }
     let batch = &RepairBatch {
@@ -119,12 +119,12 @@ pub(super) async fn repair_defects(group_view: &GroupView<'_>, defects: &[Defect
         successful_helpers: Mutex::default(),
         deadline: Mutex::new(Instant::now() + group_view.node.timers.round_interval),
     };
-    futures::stream::iter(due_prefixes)
+    futures::stream::iter(due_keys)
         .take_while(|_| std::future::ready(Instant::now() < *batch.deadline.lock()))
-        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |(prefix, delay)| async move {
+        .for_each_concurrent(MAX_CONCURRENT_REPAIRS, |(key, delay)| async move {
             let _permit = group_view.node.repair_limiter.acquire_permit().await;
             // Boxed, so that a repair that waits for a permit takes little memory.
-            let result = Box::pin(batch.repair_token(prefix, delay)).await;
+            let result = Box::pin(batch.repair_envelope(key, delay)).await;
             if result.is_err_and(|error| !matches!(error, StoreError::ShareUsed)) {
                 *batch.deadline.lock() = Instant::now();
             }
@@ -142,15 +142,14 @@ struct RepairBatch<'a> {
 
 impl RepairBatch<'_> {
     /// `delay` is the time since this relay's turn began.
-    async fn repair_token(&self, prefix: TokenPrefix, delay: Duration) -> Result<(), StoreError> {
+    async fn repair_envelope(&self, key: EnvelopeKey, delay: Duration) -> Result<(), StoreError> {
         let GroupView { node, group, .. } = *self.group_view;
         let may_wait = delay < node.timers.round_interval * MAX_DEFERRAL_ROUNDS;
         let overrides_claims = delay >= node.timers.retry_interval * CLAIM_OVERRIDE_RETRIES;
-        let mut probe = probe_token(node, group, prefix).await;
+        let mut probe = probe_envelope(node, group, key).await;
         let Some(grants) = probe.merge_grants(Vec::new()) else { return Ok(()) };
         let Some(index) = select_index(self.group_view, &probe, &grants) else { return Ok(()) };
-        if node.has_fragment(group, prefix)
-            || (may_wait && is_repair_in_progress(self.group_view, &probe, &grants, index))
+        if node.has_fragment(group, key) || (may_wait && is_repair_in_progress(self.group_view, &probe, &grants, index))
         {
             return Ok(());
         }
@@ -170,11 +169,11 @@ impl RepairBatch<'_> {
             (holder.index == index, !successful_helpers.contains(&holder.relay), !holder.is_counted)
         });
         // With a grant of one index and a fragment of another, this relay could never be a helper.
-        node.replica().reserve_index(group, prefix, index).await;
+        node.replica().reserve_index(group, key.prefix, index).await;
         if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims, needs_dry_run).await
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {
-            node.replica().set_grants(group, prefix, &grants)?;
+            node.replica().set_grants(group, key, &grants)?;
             node.commit_in_group().await?;
             node.metrics.repaired_fragments.inc();
         }
@@ -198,21 +197,21 @@ impl RepairBatch<'_> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let helpers =
                 helper_sets.find(|set| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay)))?;
-            let manifest_source = helpers[probe.prefix.0 as usize % helpers.len()].relay;
+            let manifest_source = helpers[probe.key.prefix.0 as usize % helpers.len()].relay;
             let send_requests =
-                |is_dry_run| request_shard(node, group, probe.prefix, index, &helpers, overrides_claims, is_dry_run);
+                |is_dry_run| request_shard(node, group, probe.key, index, &helpers, overrides_claims, is_dry_run);
             let mut shard = send_requests(needs_dry_run).await;
             if needs_dry_run && shard.is_ok() {
                 shard = send_requests(false).await;
             }
             let manifest = match shard {
-                Ok(_) => node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.prefix)).await,
+                Ok(_) => node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.key)).await,
                 Err(_) => None,
             };
             match (manifest, shard) {
                 (Some(Response::Manifest(manifest)), Ok(data)) => {
                     let fragment = Fragment { manifest: *manifest, index, data };
-                    if self.is_valid_fragment(&fragment, probe.prefix) {
+                    if self.is_valid_fragment(&fragment, probe.key) {
                         *self.successful_helpers.lock() = helpers.iter().map(|holder| holder.relay).collect();
                         return Some(fragment);
                     }
@@ -226,12 +225,12 @@ impl RepairBatch<'_> {
     }
 
     /// Applies every check of a put, so that colluding holders cannot use repair for unpaid storage.
-    fn is_valid_fragment(&self, fragment: &Fragment, prefix: TokenPrefix) -> bool {
+    fn is_valid_fragment(&self, fragment: &Fragment, key: EnvelopeKey) -> bool {
         let GroupView { node, group, .. } = *self.group_view;
         let manifest = &fragment.manifest.public;
         let directory = node.get_directory();
         GroupId::from(manifest) == group
-            && TokenPrefix::from(&manifest.token.compute_id()) == prefix
+            && EnvelopeKey::from(&fragment.manifest) == key
             && node.get_live_epochs().contains(&group.epoch.0)
             && directory
                 .get_issuer_key(&manifest.token.issuer_key_id)

@@ -8,24 +8,24 @@ use rand::RngExt as _;
 use rand::seq::IndexedRandom as _;
 use tokio::time::Instant;
 
-use super::audit::{audit_token, list_suspected_peers};
+use super::audit::{audit_envelope, list_suspected_peers};
 use super::gaps::report_gaps;
 use super::group_view::{GroupView, has_departed};
 use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
-use super::probe::probe_token;
+use super::probe::probe_envelope;
 use super::repair::{DefectTimes, repair_defects};
 use super::repair_time::{confirm_repairs, find_confirmable_time, inherit_repair_time, list_lagging_successors};
 use super::stranding::StrandedTokens;
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::wire::{Gap, Request};
-use crate::store::{GroupId, KeyRange, TokenPrefix};
+use crate::store::{EnvelopeKey, GroupId, KeyRange};
 
-/// One in this many rounds audits a random token.
+/// One in this many rounds audits a random envelope.
 const AUDIT_PERIOD: u32 = 64;
 /// The most rounds between two audits, which bounds the time for which a holder can claim fragments that it lacks.
 const MAX_AUDIT_INTERVAL_ROUNDS: u32 = 48;
-/// One in this many rounds lists every token.
+/// One in this many rounds lists every envelope.
 const EXHAUSTIVE_PERIOD: u32 = 512;
 /// The round intervals after which an exclusion, or one member's failure during a scan, can delay a repair again.
 const DELAY_COOLDOWN_ROUNDS: u32 = 10;
@@ -52,7 +52,7 @@ pub(super) struct GroupHistory {
     /// See [`IndexScan::next_start_key`].
     scan_start_key: Option<u64>,
     last_scan_started_at: Option<Instant>,
-    stranded_tokens: StrandedTokens,
+    stranded_envelopes: StrandedTokens,
     rounds_since_audit: u32,
     fetched_digests: FetchedDigests,
     defect_times: DefectTimes,
@@ -175,7 +175,7 @@ impl GroupHistory {
         is_deferred
     }
 
-    /// Returns the number of undecided members that may hold fragments. Each explains one missing index of a token.
+    /// Returns the number of undecided members that may hold fragments. Each explains one missing index of an envelope.
     fn count_undecided_holders(&self, group_view: &GroupView<'_>) -> usize {
         group_view.undecided_members.iter().filter(|relay| self.may_hold_fragments(relay)).count()
     }
@@ -203,7 +203,7 @@ impl GroupHistory {
     }
 
     /// Returns whether an uncounted member with fragments has appeared since the last scan. It changes no sum of digests,
-    /// but can make a token recoverable whose other fragments are spare.
+    /// but can make an envelope recoverable whose other fragments are spare.
     fn update_uncounted_holders(&mut self, group_view: &GroupView<'_>) -> bool {
         let holders = group_view.list_peers().filter(|peer| !peer.is_counted && peer.summary.fragments.count > 0);
         let previous_holders = std::mem::replace(&mut self.uncounted_holders, holders.map(|peer| peer.index).collect());
@@ -257,14 +257,13 @@ async fn restore_redundancy(
     undecided_holder_count += history.record_scan_failures(node, &scan);
     let is_overdue = history.unfinished_round_count >= MAX_WAIT_ROUND_COUNT;
     look_up_tombstones(group_view, &list_possibly_deleted(&scan, is_overdue)).await;
-    for &prefix in &scan.unrecoverable_prefixes {
-        node.metrics.erased_stale_fragments.inc_by(node.replica().apply_version_1_tombstone(group, prefix).into());
+    for &key in &scan.unrecoverable_keys {
+        node.metrics.erased_stale_fragments.inc_by(node.replica().apply_version_1_tombstone(group, key).into());
     }
-    let stranded_prefixes = list_stranded_tokens(node, &scan, previous_scan_started_at);
-    history.stranded_tokens.update_tokens(group_view, &stranded_prefixes).await;
-    let erased_prefixes: BTreeSet<_> =
-        scan.incomplete_prefixes.extract_if(.., |prefix| !node.has_fragment(group, *prefix)).collect();
-    scan.defects.retain(|defect| !erased_prefixes.contains(&defect.prefix));
+    let stranded_keys = list_stranded_envelopes(node, &scan, previous_scan_started_at);
+    history.stranded_envelopes.update_envelopes(group_view, &stranded_keys).await;
+    let erased_keys: BTreeSet<_> = scan.incomplete_keys.extract_if(.., |key| !node.has_fragment(group, *key)).collect();
+    scan.defects.retain(|defect| !erased_keys.contains(&defect.key));
     if is_exhaustive || is_confirming {
         confirm_repairs(group_view, &scan);
     }
@@ -281,69 +280,71 @@ async fn restore_redundancy(
     history.defect_times.extend(suspended_times.into_iter().flatten());
     history.is_exhaustive = is_exhaustive && (!scan.defects.is_empty() || undecided_holder_count > 0);
     if is_retiring {
-        // A token that looks unrecoverable may have holders that did not answer.
-        let may_abandon_tokens = scan.incomplete_prefixes.is_empty() || (is_overdue && group_view.absent_count == 0);
+        // An envelope that looks unrecoverable may have holders that did not answer.
+        let may_abandon_envelopes = scan.incomplete_keys.is_empty() || (is_overdue && group_view.absent_count == 0);
         return group_view.has_majority()
             && node.is_recent_at_retirement(group_view.directory.timestamp())
             && !scan.has_sole_copy
-            && may_abandon_tokens
+            && may_abandon_envelopes
             && (is_replicated || is_overdue);
     }
-    let incomplete_token = run_due_audit(group_view, history, &scan, is_overdue).await;
+    let incomplete_envelope = run_due_audit(group_view, history, &scan, is_overdue).await;
     let overdue_gap = is_overdue.then(|| find_first_gap(group_view, &scan)).flatten();
-    report_gaps(group_view, overdue_gap, incomplete_token.filter(|_| undecided_holder_count == 0)).await;
+    report_gaps(group_view, overdue_gap, incomplete_envelope.filter(|_| undecided_holder_count == 0)).await;
     // Digests that hide a corroborated gap are forged.
     history.is_exhaustive |= scan.defects.is_empty() && node.gaps.lock().has_corroborated_gap(group);
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
     scan.defects.is_empty() && undecided_holder_count == 0
 }
 
-/// Returns the tokens that have lost their k-th index since the previous scan. One that was too young for that scan
+/// Returns the envelopes that have lost their k-th index since the previous scan. One that was too young for that scan
 /// is more likely an abandoned seal.
-fn list_stranded_tokens(node: &Node, scan: &IndexScan, previous_scan_started_at: Option<Instant>) -> Vec<TokenPrefix> {
+fn list_stranded_envelopes(
+    node: &Node,
+    scan: &IndexScan,
+    previous_scan_started_at: Option<Instant>,
+) -> Vec<EnvelopeKey> {
     let Some(started_at) = previous_scan_started_at else { return Vec::new() };
     // Ages and the elapsed time are rounded down, and ages saturate.
     let min_age_s = (started_at.elapsed().as_secs() + u64::from(node.timers.min_repair_age_s) + 2).min(u8::MAX.into());
-    let tokens = scan.newly_spare_tokens.iter().filter(|&&(_, age_s)| u64::from(age_s) >= min_age_s);
-    tokens.map(|&(prefix, _)| prefix).collect()
+    let envelopes = scan.newly_spare_envelopes.iter().filter(|&&(_, age_s)| u64::from(age_s) >= min_age_s);
+    envelopes.map(|&(key, _)| key).collect()
 }
 
 /// Returns a missing index of the first defect of which this relay has a fragment.
 fn find_first_gap(group_view: &GroupView<'_>, scan: &IndexScan) -> Option<Gap> {
-    let mut gaps = scan
-        .defects
-        .iter()
-        .filter_map(|defect| Some(Gap { prefix: defect.prefix, index: defect.first_missing_index? }));
-    gaps.find(|gap| group_view.node.has_fragment(group_view.group, gap.prefix))
+    let mut gaps =
+        scan.defects.iter().filter_map(|defect| Some(Gap { key: defect.key, index: defect.first_missing_index? }));
+    gaps.find(|gap| group_view.node.has_fragment(group_view.group, gap.key))
 }
 
-/// Returns the audited token if it lacks an index.
+/// Returns the audited envelope if it lacks an index.
 async fn run_due_audit(
     group_view: &GroupView<'_>,
     history: &mut GroupHistory,
     scan: &IndexScan,
     is_overdue: bool,
-) -> Option<TokenPrefix> {
+) -> Option<EnvelopeKey> {
     let suspected_peers = list_suspected_peers(group_view);
     history.rounds_since_audit = history.rounds_since_audit.saturating_add(1);
     let is_audit_due = is_overdue
         || history.rounds_since_audit >= MAX_AUDIT_INTERVAL_ROUNDS
         || !suspected_peers.is_empty()
         || group_view.node.rng.lock().random_ratio(1, AUDIT_PERIOD);
-    let prefix = is_audit_due.then(|| select_audited_token(group_view, scan))??;
+    let key = is_audit_due.then(|| select_audited_envelope(group_view, scan))??;
     history.rounds_since_audit = 0;
-    let probe = probe_token(group_view.node, group_view.group, prefix).await;
+    let probe = probe_envelope(group_view.node, group_view.group, key).await;
     let is_incomplete = probe.list_missing_indexes(None).next().is_some();
-    audit_token(group_view, probe, &suspected_peers).await;
-    is_incomplete.then_some(prefix)
+    audit_envelope(group_view, probe, &suspected_peers).await;
+    is_incomplete.then_some(key)
 }
 
-/// Returns the incomplete tokens whose tombstones are worth asking for. Many defects at once mean a departure, and the
+/// Returns the incomplete envelopes whose tombstones are worth asking for. Many defects at once mean a departure, and the
 /// probe before each repair finds a tombstone too.
-fn list_possibly_deleted(scan: &IndexScan, is_overdue: bool) -> Vec<TokenPrefix> {
+fn list_possibly_deleted(scan: &IndexScan, is_overdue: bool) -> Vec<EnvelopeKey> {
     let is_departure = scan.defects.len() > MAX_DEFECT_LOOKUP_COUNT && !is_overdue;
-    let skipped: BTreeSet<_> = scan.defects.iter().filter(|_| is_departure).map(|defect| defect.prefix).collect();
-    scan.incomplete_prefixes.iter().copied().filter(|prefix| !skipped.contains(prefix)).collect()
+    let skipped: BTreeSet<_> = scan.defects.iter().filter(|_| is_departure).map(|defect| defect.key).collect();
+    scan.incomplete_keys.iter().copied().filter(|key| !skipped.contains(key)).collect()
 }
 
 /// Asks for a round at the peers that have something to rebuild or to fetch, since a relay without fragments of a group
@@ -387,14 +388,14 @@ async fn send_round_requests(group_view: &GroupView<'_>, requests: BTreeMap<Rela
     join_all(requests.into_iter().map(send_request)).await;
 }
 
-/// Returns a random stored token, preferring one whose repair a false claim may be blocking.
-fn select_audited_token(group_view: &GroupView<'_>, scan: &IndexScan) -> Option<TokenPrefix> {
+/// Returns a random stored envelope, preferring one whose repair a false claim may be blocking.
+fn select_audited_envelope(group_view: &GroupView<'_>, scan: &IndexScan) -> Option<EnvelopeKey> {
     let mut rng = group_view.node.rng.lock();
-    scan.incomplete_prefixes.choose(&mut *rng).copied().or_else(|| {
+    scan.incomplete_keys.choose(&mut *rng).copied().or_else(|| {
         let ranges = [KeyRange { first: rng.random(), last: u64::MAX }, KeyRange::ALL];
         let entry = ranges
             .into_iter()
             .find_map(|range| group_view.node.replica().list_fragments(group_view.group, range, 1).pop())?;
-        (entry.age_s >= group_view.node.timers.min_repair_age_s).then_some(entry.prefix)
+        (entry.age_s >= group_view.node.timers.min_repair_age_s).then_some(entry.key)
     })
 }

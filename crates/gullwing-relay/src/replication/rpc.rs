@@ -46,14 +46,14 @@ pub(super) enum TrafficClass {
 impl Request {
     pub(super) fn get_traffic_class(&self) -> TrafficClass {
         match self {
-            Self::ProbeToken(_) | Self::GetManifest(_) | Self::GetTerm(_) => TrafficClass::Repair,
+            Self::ProbeEnvelope(_) | Self::GetManifest(_) | Self::GetTerm(_) => TrafficClass::Repair,
             _ => TrafficClass::AntiEntropy,
         }
     }
 
     fn estimate_response_length(&self) -> u32 {
         match self {
-            Self::GetSummary | Self::StartRound { .. } | Self::ProbeToken(_) => 100,
+            Self::GetSummary | Self::StartRound { .. } | Self::ProbeEnvelope(_) => 100,
             Self::SplitRange(..) => 250,
             Self::GetTerm(_) => 500,
             Self::GetManifest(_) => 850,

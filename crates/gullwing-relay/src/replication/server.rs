@@ -108,9 +108,7 @@ impl Server<'_> {
             request => {
                 let response = match request {
                     _ if !is_member => None,
-                    Request::GetManifest(prefix) => {
-                        read_granted_manifest(node, peer, group, prefix).map(Response::Manifest)
-                    }
+                    Request::GetManifest(key) => read_granted_manifest(node, peer, group, key).map(Response::Manifest),
                     _ => answer_query(node, group, &request).ok(),
                 };
                 let response = response.unwrap_or(Response::Refused);
@@ -146,21 +144,13 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             Response::Tombstones(replica.list_tombstones(group, range, MAX_LISTED_TOMBSTONES)?)
         }
         Request::FindTombstones(ref prefixes) => find_tombstones(node, group, prefixes)?,
-        Request::ProbeToken(prefix) => match replica.read_held_fragment(group, prefix)? {
+        Request::ProbeEnvelope(key) => match replica.read_held_fragment(group, key)? {
             Some(HeldFragment { fragment, grants, index_mask }) => {
-                let tentative_grants = node.helper.list_tentative_grants(prefix).collect();
-                let reserved_mask = node.helper.get_reserved_mask(prefix, node.fragment_count());
-                let envelope = (&fragment.manifest).into();
-                Response::Holding {
-                    envelope,
-                    index: fragment.index,
-                    index_mask,
-                    grants,
-                    tentative_grants,
-                    reserved_mask,
-                }
+                let tentative_grants = node.helper.list_tentative_grants(key).collect();
+                let reserved_mask = node.helper.get_reserved_mask(key, node.fragment_count());
+                Response::Holding { index: fragment.index, index_mask, grants, tentative_grants, reserved_mask }
             }
-            None => find_tombstones(node, group, &[prefix])?,
+            None => find_tombstones(node, group, &[key.prefix])?,
         },
         Request::AddHint(ref mailboxes) => {
             node.hints.add_hint(group, mailboxes.as_deref());

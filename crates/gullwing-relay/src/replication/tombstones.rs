@@ -8,7 +8,7 @@ use gullwing_protocol::directory::RelayIndex;
 use super::group_view::{GroupView, Member};
 use super::node::Node;
 use super::wire::{MAX_LISTED_TOMBSTONES, Request, Response};
-use crate::store::{Digest, GroupId, Inventory, KeyRange, StoreError, TokenPrefix, TombstoneSource};
+use crate::store::{Digest, EnvelopeKey, GroupId, Inventory, KeyRange, StoreError, TombstoneSource};
 
 /// A relay with at most this many fragments of a group asks for their tombstones by token, unless it is one of the
 /// group's tombstone replicas.
@@ -46,11 +46,11 @@ fn find_operator_representative(node: &Node, group: GroupId, peer: RelayIndex) -
     placement.members.iter().copied().filter(|&member| get_operator(member) == get_operator(peer)).min().unwrap_or(peer)
 }
 
-/// Asks `peer` for the tombstones of those of `prefixes` that this relay still stores.
-async fn fetch_peer_tombstones(group_view: &GroupView<'_>, peer: &Member, prefixes: &[TokenPrefix]) {
+/// Asks `peer` for the tombstones of those of `keys` that this relay still stores.
+async fn fetch_peer_tombstones(group_view: &GroupView<'_>, peer: &Member, keys: &[EnvelopeKey]) {
     let GroupView { node, group, .. } = *group_view;
-    for batch in prefixes.chunks(MAX_LISTED_TOMBSTONES * CONCURRENT_REQUEST_COUNT) {
-        let batch: Vec<_> = batch.iter().copied().filter(|&prefix| node.has_fragment(group, prefix)).collect();
+    for batch in keys.chunks(MAX_LISTED_TOMBSTONES * CONCURRENT_REQUEST_COUNT) {
+        let batch: Vec<_> = batch.iter().filter(|&&key| node.has_fragment(group, key)).map(|key| key.prefix).collect();
         let requests = batch
             .chunks(MAX_LISTED_TOMBSTONES)
             .map(|chunk| group_view.query_member(peer, Request::FindTombstones(chunk.to_vec())));
@@ -62,9 +62,9 @@ async fn fetch_peer_tombstones(group_view: &GroupView<'_>, peer: &Member, prefix
     }
 }
 
-/// Erases those of the stored tokens `prefixes` for which any peer has a valid tombstone.
-pub(super) async fn look_up_tombstones(group_view: &GroupView<'_>, prefixes: &[TokenPrefix]) {
-    join_all(group_view.list_peers().map(|peer| fetch_peer_tombstones(group_view, peer, prefixes))).await;
+/// Erases those of the stored envelopes `keys` for which any peer has a valid tombstone.
+pub(super) async fn look_up_tombstones(group_view: &GroupView<'_>, keys: &[EnvelopeKey]) {
+    join_all(group_view.list_peers().map(|peer| fetch_peer_tombstones(group_view, peer, keys))).await;
 }
 
 /// Fetches what `peer` has in `range`, or narrows it down. Returns the parts that remain, or `None` on a failure.
@@ -117,9 +117,9 @@ pub(super) async fn fetch_tombstones(group_view: &GroupView<'_>, fetched_digests
     if !group_view.list_tombstone_replicas().any(|member| member.is_local) {
         let entries = group_view.node.replica().list_fragments(group_view.group, KeyRange::ALL, MAX_LOOKUP_COUNT + 1);
         if entries.len() <= MAX_LOOKUP_COUNT {
-            let prefixes: Vec<_> = entries.iter().map(|entry| entry.prefix).collect();
+            let keys: Vec<_> = entries.iter().map(|entry| entry.key).collect();
             let peers = group_view.list_peers().filter(|peer| peer.summary.tombstones.count > 0);
-            join_all(peers.map(|peer| fetch_peer_tombstones(group_view, peer, &prefixes))).await;
+            join_all(peers.map(|peer| fetch_peer_tombstones(group_view, peer, &keys))).await;
             return;
         }
     }

@@ -12,10 +12,9 @@ use gullwing_protocol::tombstone::Tombstone;
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 
 use super::hint_table::AddressTag;
-pub use crate::store::EnvelopeTag;
-use crate::store::{Digest, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
+use crate::store::{Digest, EnvelopeKey, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 /// The most entries in a [`Response::Fragments`].
 pub const MAX_LISTED_FRAGMENTS: usize = 94;
 /// The most entries in a [`Response::Tombstones`].
@@ -64,10 +63,11 @@ pub enum Request {
     ListTombstones(KeyRange),
     /// Answered by [`Response::Tombstones`], with uncorroborated tombstones too.
     FindTombstones(Vec<TokenPrefix>),
-    /// Answered by [`Response::Holding`] if the relay has a fragment of the token, else by [`Response::Tombstones`].
-    ProbeToken(TokenPrefix),
+    /// Answered by [`Response::Holding`] if the relay has a fragment of the envelope, else by the
+    /// [`Response::Tombstones`] of its token.
+    ProbeEnvelope(EnvelopeKey),
     /// Answered by [`Response::Manifest`].
-    GetManifest(TokenPrefix),
+    GetManifest(EnvelopeKey),
     /// Answered by [`Response::Term`].
     GetTerm(TermRequest),
     /// Asks for a round, because the receiver may have something to rebuild or fetch. Answered by
@@ -84,8 +84,8 @@ pub enum Request {
 /// The request for one helper's masked term.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TermRequest {
-    /// The token.
-    pub prefix: TokenPrefix,
+    /// The envelope.
+    pub key: EnvelopeKey,
     /// The index to rebuild.
     pub missing_index: u8,
     /// The k helpers, each with its fragment index.
@@ -100,11 +100,11 @@ pub struct TermRequest {
     pub is_dry_run: bool,
 }
 
-/// An index that a token has lacked for several rounds.
+/// An index that an envelope has lacked for several rounds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Gap {
-    /// The token.
-    pub prefix: TokenPrefix,
+    /// The envelope.
+    pub key: EnvelopeKey,
     /// The fragment index.
     pub index: u8,
 }
@@ -118,7 +118,7 @@ pub struct Summary {
     pub tombstones: Digest,
     /// The members that have repeatedly failed this relay's audits, or have claimed a gap.
     pub suspects: Vec<RelayIndex>,
-    /// A sample of the indexes that the relay's tokens lack.
+    /// A sample of the indexes that the relay's envelopes lack.
     pub gaps: Vec<Gap>,
     /// Whether the relay may have further fragments, which its disk cannot read now.
     pub has_unreadable_fragments: bool,
@@ -137,19 +137,17 @@ pub enum Response {
     Summary(Summary),
     /// One digest for each part of [`KeyRange::split`].
     Digests(Box<[Digest; KeyRange::FAN_OUT]>),
-    /// The first [`MAX_LISTED_FRAGMENTS`] tokens of the range.
+    /// The first [`MAX_LISTED_FRAGMENTS`] envelopes of the range.
     Fragments(Vec<InventoryEntry>),
     /// At most [`MAX_LISTED_TOMBSTONES`].
     Tombstones(Vec<Tombstone>),
-    /// The relay has a fragment of the token.
+    /// The relay has a fragment of the envelope.
     Holding {
-        /// The fragment's envelope. A sender that was restored from a backup can use one token for several.
-        envelope: EnvelopeTag,
         /// The index for which the relay counts.
         index: u8,
         /// Bit i is set if it stores index i.
         index_mask: u16,
-        /// The token's grants that the relay has recorded.
+        /// The envelope's grants that the relay has recorded.
         grants: Vec<Grant>,
         /// Those that it is considering, and may refuse.
         tentative_grants: Vec<Grant>,

@@ -100,13 +100,16 @@ impl State {
         source: TombstoneSource,
     ) -> Result<Option<PublicManifest>, StoreError> {
         let mut fragments = self.find_fragments(tombstone.target.token_prefix());
+        let is_target = |stored: &StoredFragment| tombstone.target == (&stored.fragment.manifest.public).into();
         if let TombstoneSource::Owner(address) = source {
-            if fragments.iter().any(|stored| stored.fragment.manifest.private.address != address) {
+            let is_foreign = |stored: &&StoredFragment| stored.fragment.manifest.private.address != address;
+            let owns_no_fragment = fragments.iter().all(|stored| is_foreign(&stored));
+            if fragments.iter().filter(is_foreign).any(|stored| owns_no_fragment || is_target(stored)) {
                 return Err(StoreError::ForeignTombstone);
             }
             self.erase_unreadable_fragments(&address, tombstone.target.into());
         }
-        fragments.retain(|stored| tombstone.target == (&stored.fragment.manifest.public).into());
+        fragments.retain(is_target);
         let Some(StoredFragment { slot_number, fragment, .. }) = fragments.pop() else {
             return match (self.add_unverified_tombstone(group, tombstone, source), source) {
                 // There is nothing to erase, and the relays that held the envelope keep its tombstone.
@@ -135,7 +138,7 @@ impl State {
         Ok(Some(public))
     }
 
-    /// Erases the fragments of the token in `slot_number` if their mailbox has signed a tombstone of version 1 for it.
+    /// Erases the envelope in `slot_number` if its mailbox has signed a tombstone of version 1 for its token.
     pub(crate) fn apply_version_1_tombstone(&mut self, slot_number: u32) -> Option<()> {
         let prefix = self.fragments.get_prefix(slot_number);
         let records: Vec<_> = self.tombstones.values().flat_map(|table| table.find_records(prefix)).collect();
@@ -145,7 +148,8 @@ impl State {
             .iter()
             .filter(|record| record.target == TombstoneTarget(token_id.0))
             .find_map(|record| verify_tombstone(record.to_tombstone()?, &fragment.manifest.private.address).ok())?;
-        for stored in self.find_fragments(token_id.into()) {
+        let fragments = self.find_fragments(token_id.into()).into_iter();
+        for stored in fragments.filter(|stored| stored.fragment.manifest == fragment.manifest) {
             self.unindex_fragment(stored.slot_number, &stored.fragment.manifest.public);
             self.slots.erase_slot(stored.slot_number);
         }

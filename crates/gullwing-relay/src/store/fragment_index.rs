@@ -13,14 +13,18 @@ use tokio::time::Instant;
 
 use super::InventoryEntry;
 use super::fragment_keys::{FragmentKeys, MailboxHasher};
-use super::inventory::{Digest, Element, EnvelopeTag, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets};
+use super::inventory::{
+    Digest, Element, EnvelopeKey, EnvelopeTag, GroupId, KeyRange, OrderedSet, TokenPrefix, prefetch_buckets,
+};
 
-/// The fragment has no weight in its group's digest.
+/// A scan found the fragment to be a duplicate or unrecoverable. It has no weight in its group's digest.
 const SPARE: u8 = 1 << 7;
 /// The fragment was stored before the store was opened.
 const RECOVERED: u8 = 1 << 6;
+/// The relay counts for another fragment of the envelope. This one has no weight either.
+const SECONDARY: u8 = 1 << 5;
 /// The bits of `Entry::flags` that hold the cyclic successor of the fragment's index.
-const NEXT_INDEX_MASK: u8 = RECOVERED - 1;
+const NEXT_INDEX_MASK: u8 = SECONDARY - 1;
 const LOAD_BATCH_LENGTH: usize = 256;
 
 #[derive(Clone, Copy, Default)]
@@ -38,6 +42,10 @@ impl Entry {
     fn mailbox_key(&self) -> (u32, TokenPrefix) {
         (self.mailbox_tag, self.prefix)
     }
+
+    fn get_envelope_key(&self) -> EnvelopeKey {
+        EnvelopeKey { prefix: self.prefix, tag: self.envelope }
+    }
 }
 
 impl Element for Entry {
@@ -50,7 +58,7 @@ impl Element for Entry {
         let hash_index = |index: u8| {
             SipHasher13::new_with_keys(self.prefix.0, u32::from_be_bytes(self.envelope.0).into()).hash(&[index])
         };
-        if self.flags & SPARE == 0 {
+        if self.flags & (SPARE | SECONDARY) == 0 {
             hash_index(self.index).wrapping_sub(hash_index(self.flags & NEXT_INDEX_MASK))
         } else {
             0
@@ -60,7 +68,8 @@ impl Element for Entry {
 
 #[derive(Default)]
 struct GroupIndex {
-    /// The committed fragments. Peers must not count one that a crash or a failing disk would lose.
+    /// The committed fragments. Peers must not count one that a crash or a failing disk would lose. The
+    /// slots of one envelope are adjacent, and the relay counts for the first.
     by_token: OrderedSet,
     /// Slot numbers, sorted by [`Entry::mailbox_key`].
     by_mailbox: Vec<u32>,
@@ -71,10 +80,10 @@ impl GroupIndex {
         self.by_mailbox.partition_point(|&slot| entries[slot as usize].mailbox_key() < key)
     }
 
-    /// Returns whether `is_spare` is a change for `entry`, which is in `by_token`.
-    fn set_spare(&mut self, entry: &mut Entry, is_spare: bool) -> bool {
+    /// Returns whether `is_set` is a change of `flag` for `entry`, which is in `by_token`.
+    fn set_flag(&mut self, entry: &mut Entry, flag: u8, is_set: bool) -> bool {
         let (old_weight, old_flags) = (entry.weight(), entry.flags);
-        entry.flags = if is_spare { entry.flags | SPARE } else { entry.flags & !SPARE };
+        entry.flags = if is_set { entry.flags | flag } else { entry.flags & !flag };
         self.by_token.replace_weight(old_weight, entry.weight());
         entry.flags != old_flags
     }
@@ -142,9 +151,7 @@ impl FragmentIndex {
 
     pub(crate) fn insert(&mut self, slot: u32, keys: &FragmentKeys) {
         let prefix = keys.prefix;
-        // A relay counts for one index of a token.
-        let flags = if self.list_token_slots(prefix).next().is_none() { 0 } else { SPARE };
-        self.write_entry(slot, keys, flags, self.get_uptime_s());
+        self.write_entry(slot, keys, 0, self.get_uptime_s());
         self.insert_token_entry(slot, self.hasher.hash_one(prefix));
         let group = self.groups.entry(keys.group).or_default();
         let position = group.find_mailbox_position(&self.entries, self.entries[slot as usize].mailbox_key());
@@ -164,13 +171,16 @@ impl FragmentIndex {
         tokens
     }
 
-    /// Sorts the committed slots of a token by `get_key`. The relay counts for the first.
+    /// Sorts the committed slots of a token by envelope and `get_key`. The relay counts for the first of each envelope.
     pub(crate) fn sort_token_slots<K: Ord>(&mut self, id: GroupId, prefix: TokenPrefix, get_key: impl Fn(u32) -> K) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         let slots = group.by_token.get_equal_range_mut(&self.entries, prefix.0);
-        slots.sort_by_cached_key(|&slot| get_key(slot));
-        for (position, slot) in Vec::from(slots).into_iter().enumerate() {
-            group.set_spare(&mut self.entries[slot as usize], position > 0);
+        slots.sort_by_cached_key(|&slot| (self.entries[slot as usize].envelope, get_key(slot)));
+        let mut previous_tag = None;
+        for slot in Vec::from(slots) {
+            let entry = &mut self.entries[slot as usize];
+            let is_secondary = previous_tag.replace(entry.envelope) == Some(entry.envelope);
+            group.set_flag(entry, SECONDARY, is_secondary);
         }
     }
 
@@ -250,10 +260,16 @@ impl FragmentIndex {
         candidates.filter(move |&slot| self.entries[slot as usize].prefix == prefix)
     }
 
-    /// Returns a mask of the stored indexes of the tokens with `prefix`.
-    pub(crate) fn get_index_mask(&self, prefix: TokenPrefix) -> u16 {
+    /// Returns whether any fragment has a token with `prefix`.
+    pub(crate) fn has_token(&self, prefix: TokenPrefix) -> bool {
+        self.list_token_slots(prefix).next().is_some()
+    }
+
+    /// Returns a mask of the stored indexes of the envelope `key`.
+    pub(crate) fn get_index_mask(&self, key: EnvelopeKey) -> u16 {
         let get_bit = |slot: u32| 1_u16.unbounded_shl(self.entries[slot as usize].index.into());
-        self.list_token_slots(prefix).fold(0, |mask, slot| mask | get_bit(slot))
+        let slots = self.list_token_slots(key.prefix).filter(|&slot| self.get_envelope_key(slot) == key);
+        slots.fold(0, |mask, slot| mask | get_bit(slot))
     }
 
     /// Returns the slots of the tokens with `prefix`, in ascending order.
@@ -278,24 +294,34 @@ impl FragmentIndex {
         self.entries[slot as usize].prefix
     }
 
+    pub(crate) fn get_envelope_key(&self, slot: u32) -> EnvelopeKey {
+        self.entries[slot as usize].get_envelope_key()
+    }
+
     pub(crate) fn get_mailbox_tag(&self, slot: u32) -> u32 {
         self.entries[slot as usize].mailbox_tag
     }
 
-    /// Returns the oldest slot of a token of the group `id` that awaits its first commit.
-    pub(crate) fn find_uncommitted_slot(&self, id: GroupId, prefix: TokenPrefix) -> Option<u32> {
+    /// Returns the oldest slot of an envelope of the group `id` that awaits its first commit.
+    pub(crate) fn find_uncommitted_slot(&self, id: GroupId, key: EnvelopeKey) -> Option<u32> {
         let mut slots = self.uncommitted_slots.iter();
-        slots.find(|&&(slot, other)| other == id && self.get_prefix(slot) == prefix).map(|&(slot, _)| slot)
+        slots.find(|&&(slot, other)| other == id && self.get_envelope_key(slot) == key).map(|&(slot, _)| slot)
     }
 
-    /// Returns, for each token in `range`, the slot and the description of the fragment for which the relay counts.
-    pub(crate) fn list_range(&self, id: GroupId, range: KeyRange) -> impl Iterator<Item = (u32, InventoryEntry)> {
+    /// Returns the committed slot of an envelope of the group `id` for which the relay counts.
+    pub(crate) fn find_counted_slot(&self, id: GroupId, key: EnvelopeKey) -> Option<u32> {
+        let slots = self.groups.get(&id)?.by_token.get_range(&self.entries, key.prefix.into());
+        slots.iter().copied().find(|&slot| self.get_envelope_key(slot) == key)
+    }
+
+    /// Describes, for each envelope of the tokens in `range`, the fragment for which the relay counts.
+    pub(crate) fn list_range(&self, id: GroupId, range: KeyRange) -> impl Iterator<Item = InventoryEntry> {
         let slots = self.groups.get(&id).map_or(&[][..], |group| group.by_token.get_range(&self.entries, range));
         let uptime_s = self.get_uptime_s();
-        slots.chunk_by(|&left, &right| self.get_prefix(left) == self.get_prefix(right)).map(move |token_slots| {
-            let Entry { prefix, envelope, index, flags, stored_at_s, .. } = self.entries[token_slots[0] as usize];
+        slots.chunk_by(|&left, &right| self.get_envelope_key(left) == self.get_envelope_key(right)).map(move |slots| {
+            let entry @ Entry { index, flags, stored_at_s, .. } = self.entries[slots[0] as usize];
             let age_s = u8::try_from(uptime_s.wrapping_sub(stored_at_s)).ok().filter(|_| flags & RECOVERED == 0);
-            (token_slots[0], InventoryEntry { prefix, envelope, index, age_s: age_s.unwrap_or(u8::MAX) })
+            InventoryEntry { key: entry.get_envelope_key(), index, age_s: age_s.unwrap_or(u8::MAX) }
         })
     }
 
@@ -303,9 +329,10 @@ impl FragmentIndex {
         self.groups.get(&id).map(|group| group.by_token.compute_digest(&self.entries, range)).unwrap_or_default()
     }
 
-    pub(crate) fn set_spare(&mut self, id: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool {
-        let Some(group) = self.groups.get_mut(&id) else { return false };
-        let Some(&slot) = group.by_token.get_range(&self.entries, prefix.into()).first() else { return false };
-        group.set_spare(&mut self.entries[slot as usize], is_spare)
+    pub(crate) fn set_spare(&mut self, id: GroupId, key: EnvelopeKey, is_spare: bool) -> bool {
+        let Some((slot, group)) = self.find_counted_slot(id, key).zip(self.groups.get_mut(&id)) else { return false };
+        // The envelope's first slot may have been damaged since the slots were sorted.
+        group.set_flag(&mut self.entries[slot as usize], SECONDARY, false);
+        group.set_flag(&mut self.entries[slot as usize], SPARE, is_spare)
     }
 }

@@ -13,7 +13,7 @@ use gullwing_protocol::token::{IssuerKeyId, MODULUS_LENGTH, TokenId, compute_tok
 use siphasher::sip::SipHasher13;
 
 use super::inventory::truncate_hash;
-use super::{EnvelopeTag, GroupId, TokenPrefix};
+use super::{EnvelopeKey, EnvelopeTag, GroupId, TokenPrefix};
 
 /// The secret key of a store's mailbox tags. Senders choose the addresses, and must not be able to make tags collide.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -53,6 +53,10 @@ impl FragmentKeys {
             mailbox_tag,
             index: fragment.index,
         }
+    }
+
+    pub(crate) fn get_envelope_key(&self) -> EnvelopeKey {
+        EnvelopeKey { prefix: self.prefix, tag: self.envelope }
     }
 
     /// Reads the keys of an encoded [`Fragment`], without copying or allocating its other fields.

@@ -47,12 +47,27 @@ impl std::fmt::Debug for TokenPrefix {
 }
 
 /// The start of an envelope's `private_hash`. It distinguishes the envelopes of a reused token.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct EnvelopeTag(pub(super) [u8; 4]);
 
 impl From<&Manifest> for EnvelopeTag {
     fn from(manifest: &Manifest) -> Self {
         Self(truncate_hash(manifest.public.private_hash))
+    }
+}
+
+/// The key of an envelope in the store and in repair. The envelopes of a reused token are independent of each other.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EnvelopeKey {
+    /// The token.
+    pub prefix: TokenPrefix,
+    /// The envelope among those of the token.
+    pub tag: EnvelopeTag,
+}
+
+impl From<&Manifest> for EnvelopeKey {
+    fn from(manifest: &Manifest) -> Self {
+        Self { prefix: (&manifest.public.token.compute_id()).into(), tag: manifest.into() }
     }
 }
 

@@ -125,15 +125,16 @@ impl State {
 
     fn restore_fragment(&mut self, slot_number: u32, fragment: &Fragment, was_indexed: bool) -> bool {
         let token_id = fragment.manifest.public.token.compute_id();
-        let others = self.find_fragments(token_id.into());
-        // The index has one manifest per token, and a replacement counts only once it is durable.
+        let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
+        let mut others = self.find_fragments(token_id.into());
+        others.retain(|other| self.fragments.get_envelope_key(other.slot_number) == keys.get_envelope_key());
+        // The index has one manifest per key, and a replacement counts only once it is durable.
         if others
             .iter()
             .any(|other| other.fragment.manifest != fragment.manifest || self.slots.has_write(other.slot_number))
         {
             return false;
         }
-        let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
         if !was_indexed {
             self.admission.add_fragment(&keys);
         }

@@ -184,7 +184,7 @@ impl State {
         let mut records = Vec::new();
         for (epoch, table) in &self.tombstones {
             table.scan_log(self.index_file.tombstone_counts.get(epoch).copied().unwrap_or(0), |record| {
-                if self.fragments.get_index_mask(record.target.into()) != 0 {
+                if self.fragments.has_token(record.target.into()) {
                     records.push(record);
                 }
             });

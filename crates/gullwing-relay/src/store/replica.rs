@@ -13,16 +13,16 @@ use gullwing_protocol::tombstone::Tombstone;
 
 use super::slot_file::SLOT_FILE_NAME;
 use super::slot_store::{ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT};
-use super::state::State;
+use super::state::{FragmentSource, State};
 use super::tombstone_table::{TombstoneRecord, TombstoneTable};
 use super::{
-    Digest, EnvelopeTag, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix,
+    Digest, EnvelopeKey, GroupId, Inventory, KeyRange, PutOutcome, SlotStore, Store as _, StoreError, TokenPrefix,
 };
 
 /// The most grants that a fragment's slot holds.
 pub const MAX_GRANT_COUNT: usize = 25;
 
-/// The record that an operator has held, or was helped to, one index of a token. It is helped to no other.
+/// The record that an operator has held, or was helped to, one index of an envelope. It is helped to no other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     /// A hash of the operator and the token. A collision causes a refusal or discloses a manifest, for one token.
@@ -43,13 +43,11 @@ impl Grant {
     }
 }
 
-/// The fragment for which a relay counts, of one token.
+/// The fragment for which a relay counts, of one envelope.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct InventoryEntry {
-    /// The token.
-    pub prefix: TokenPrefix,
-    /// The fragment's envelope.
-    pub envelope: EnvelopeTag,
+    /// The envelope.
+    pub key: EnvelopeKey,
     /// The fragment index.
     pub index: u8,
     /// The seconds since the relay stored it, saturating.
@@ -61,7 +59,7 @@ pub struct InventoryEntry {
 pub struct HeldFragment {
     /// The fragment.
     pub fragment: Fragment,
-    /// The grants of its token that this relay knows, oldest first.
+    /// The grants of its envelope that this relay knows, oldest first.
     pub grants: Vec<Grant>,
     /// Bit i is set if index i is stored. A sender that finds too few relays gives one of them a second fragment.
     pub index_mask: u16,
@@ -81,14 +79,14 @@ pub trait Replica: Send + Sync {
     /// Returns whether a fragment of `epoch` may be missing from the inventory only because its slot is unreadable.
     fn may_have_unreadable_fragments(&self, epoch: Epoch) -> bool;
 
-    /// Returns the first `limit` tokens in `range`.
+    /// Returns the first `limit` envelopes of the tokens in `range`.
     fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry>;
 
-    /// Returns whether the store has a fragment of the token, even an uncommitted one.
-    fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool;
+    /// Returns whether the store has a fragment of the envelope, even an uncommitted one.
+    fn has_fragment(&self, group: GroupId, key: EnvelopeKey) -> bool;
 
-    /// Returns a mask in which bit i is set if the store has index i of the token.
-    fn get_index_mask(&self, prefix: TokenPrefix) -> u16;
+    /// Returns a mask in which bit i is set if the store has index i of the envelope.
+    fn get_index_mask(&self, key: EnvelopeKey) -> u16;
 
     /// Erases the fragments of a group that other relays have taken over. It adds no tombstones.
     fn erase_fragments(&self, group: GroupId);
@@ -97,23 +95,23 @@ pub trait Replica: Send + Sync {
     fn list_faults(&self) -> Vec<String>;
 
     /// Sets whether a fragment is left out of its group's digest, until the next restart. Returns whether that is a change.
-    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool;
+    fn set_spare(&self, group: GroupId, key: EnvelopeKey, is_spare: bool) -> bool;
 
     /// Returns the fragment for which the relay counts.
-    fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError>;
+    fn read_held_fragment(&self, group: GroupId, key: EnvelopeKey) -> Result<Option<HeldFragment>, StoreError>;
 
     /// Replaces the grants of a held fragment by the first [`MAX_GRANT_COUNT`] of `grants`.
-    fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError>;
+    fn set_grants(&self, group: GroupId, key: EnvelopeKey, grants: &[Grant]) -> Result<(), StoreError>;
 
     /// Refuses senders' puts of the token's other indexes, until a repair of the token succeeds. That outlasts a restart,
     /// unless the disk fails: a full disk may still have a free slot for the repair.
     async fn reserve_index(&self, group: GroupId, prefix: TokenPrefix, index: u8);
 
-    /// Erases a token's fragments if the store has a valid tombstone of version 1 for it, and returns whether it did.
+    /// Erases an envelope if the store has a valid tombstone of version 1 for its token, and returns whether it did.
     /// Such a tombstone names no envelope, so the caller must know that the stored one is unrecoverable.
-    fn apply_version_1_tombstone(&self, group: GroupId, prefix: TokenPrefix) -> bool;
+    fn apply_version_1_tombstone(&self, group: GroupId, key: EnvelopeKey) -> bool;
 
-    /// Stores a verified fragment, also after the put cutoff, unless the store has any fragment of its token.
+    /// Stores a verified fragment, also after the put cutoff, unless the store has any fragment of its envelope.
     fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError>;
 
     /// Returns the first `limit` replicated tombstones with a fingerprint in `range`.
@@ -155,13 +153,9 @@ pub trait Replica: Send + Sync {
 }
 
 impl State {
-    fn find_counted_slot(&self, group: GroupId, prefix: TokenPrefix) -> Option<u32> {
-        self.fragments.list_range(group, prefix.into()).next().map(|(slot_number, _)| slot_number)
-    }
-
     /// Returns the slot for which the relay counts, or will count after the next commit.
-    fn find_first_slot(&self, group: GroupId, prefix: TokenPrefix) -> Option<u32> {
-        self.find_counted_slot(group, prefix).or_else(|| self.fragments.find_uncommitted_slot(group, prefix))
+    fn find_first_slot(&self, group: GroupId, key: EnvelopeKey) -> Option<u32> {
+        self.fragments.find_counted_slot(group, key).or_else(|| self.fragments.find_uncommitted_slot(group, key))
     }
 }
 
@@ -187,15 +181,15 @@ impl Replica for SlotStore {
     }
 
     fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry> {
-        self.state.lock().fragments.list_range(group, range).take(limit).map(|(_, entry)| entry).collect()
+        self.state.lock().fragments.list_range(group, range).take(limit).collect()
     }
 
-    fn has_fragment(&self, group: GroupId, prefix: TokenPrefix) -> bool {
-        self.state.lock().find_first_slot(group, prefix).is_some()
+    fn has_fragment(&self, group: GroupId, key: EnvelopeKey) -> bool {
+        self.state.lock().find_first_slot(group, key).is_some()
     }
 
-    fn get_index_mask(&self, prefix: TokenPrefix) -> u16 {
-        self.state.lock().fragments.get_index_mask(prefix)
+    fn get_index_mask(&self, key: EnvelopeKey) -> u16 {
+        self.state.lock().fragments.get_index_mask(key)
     }
 
     fn erase_fragments(&self, group: GroupId) {
@@ -216,28 +210,27 @@ impl Replica for SlotStore {
         slot_faults.chain(errors).collect()
     }
 
-    fn set_spare(&self, group: GroupId, prefix: TokenPrefix, is_spare: bool) -> bool {
-        self.state.lock().fragments.set_spare(group, prefix, is_spare)
+    fn set_spare(&self, group: GroupId, key: EnvelopeKey, is_spare: bool) -> bool {
+        self.state.lock().fragments.set_spare(group, key, is_spare)
     }
 
-    fn read_held_fragment(&self, group: GroupId, prefix: TokenPrefix) -> Result<Option<HeldFragment>, StoreError> {
+    fn read_held_fragment(&self, group: GroupId, key: EnvelopeKey) -> Result<Option<HeldFragment>, StoreError> {
         let mut state = self.state.lock();
         let Some(stored) =
-            state.find_counted_slot(group, prefix).and_then(|slot_number| state.read_fragment(slot_number))
+            state.fragments.find_counted_slot(group, key).and_then(|slot_number| state.read_fragment(slot_number))
         else {
             return Ok(None);
         };
         Ok(Some(HeldFragment {
             grants: state.slots.read_slot(stored.slot_number)?.get_grants(),
             fragment: stored.fragment,
-            index_mask: state.fragments.get_index_mask(prefix),
+            index_mask: state.fragments.get_index_mask(key),
         }))
     }
 
-    fn set_grants(&self, group: GroupId, prefix: TokenPrefix, grants: &[Grant]) -> Result<(), StoreError> {
+    fn set_grants(&self, group: GroupId, key: EnvelopeKey, grants: &[Grant]) -> Result<(), StoreError> {
         let mut state = self.state.lock();
-        if let Some(stored) =
-            state.find_first_slot(group, prefix).and_then(|slot_number| state.read_fragment(slot_number))
+        if let Some(stored) = state.find_first_slot(group, key).and_then(|slot_number| state.read_fragment(slot_number))
         {
             let mut slot = state.slots.read_slot(stored.slot_number)?;
             slot.set_grants(grants);
@@ -252,20 +245,18 @@ impl Replica for SlotStore {
         }
     }
 
-    fn apply_version_1_tombstone(&self, group: GroupId, prefix: TokenPrefix) -> bool {
+    fn apply_version_1_tombstone(&self, group: GroupId, key: EnvelopeKey) -> bool {
         let mut state = self.state.lock();
         state
-            .find_counted_slot(group, prefix)
+            .fragments
+            .find_counted_slot(group, key)
             .and_then(|slot_number| state.apply_version_1_tombstone(slot_number))
             .is_some()
     }
 
     fn put_repaired_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
         let (mut state, token_id) = (self.state.lock(), fragment.manifest.public.token.compute_id());
-        if !state.find_fragments(token_id.into()).is_empty() {
-            return Ok(PutOutcome::Duplicate);
-        }
-        let outcome = state.put_fragment(fragment, |state, fragment| state.check_capacity(&fragment.manifest))?;
+        let outcome = state.put_fragment(fragment, FragmentSource::Repair)?;
         state.reservations.indexes.remove(&(fragment.manifest.public.epoch, (&token_id).into()));
         Ok(outcome)
     }

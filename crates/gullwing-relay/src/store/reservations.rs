@@ -32,7 +32,7 @@ impl Reservations {
 impl State {
     /// Forgets the loaded reservations whose repair has succeeded.
     pub(crate) fn remove_fulfilled_reservations(&mut self) {
-        self.reservations.indexes.retain(|&(_, prefix), _| self.fragments.get_index_mask(prefix) == 0);
+        self.reservations.indexes.retain(|&(_, prefix), _| !self.fragments.has_token(prefix));
     }
 }
 

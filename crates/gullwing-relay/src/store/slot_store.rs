@@ -26,7 +26,7 @@ use super::record_log::{LogName, remove_log};
 use super::recovery::recover_state;
 use super::slot_file::{METADATA_SLOT_COUNT, Slot, SlotRecord};
 use super::slot_scan::REGION_LENGTH;
-use super::state::State;
+use super::state::{FragmentSource, State};
 use super::tombstone_table::TombstoneTable;
 use super::{GroupId, Page, PutOutcome, Replica, Store, StoreError, StoreLimits, StoreStatistics, TombstoneSource};
 
@@ -196,7 +196,7 @@ impl SlotStore {
 #[async_trait]
 impl Store for SlotStore {
     fn put_fragment(&self, fragment: &Fragment) -> Result<PutOutcome, StoreError> {
-        self.state.lock().put_fragment(fragment, State::check_new_put)
+        self.state.lock().put_fragment(fragment, FragmentSource::Sender)
     }
 
     fn read_page(

@@ -26,7 +26,15 @@ use super::tombstone_table::TombstoneTable;
 use super::{GroupId, Page, PutOutcome, StoreError, StoreStatistics, TokenPrefix};
 
 /// A token pays each relay for one fragment. A sender that reaches too few relays gives one of them a second.
-const MAX_TOKEN_FRAGMENT_COUNT: usize = 2;
+const MAX_ENVELOPE_FRAGMENT_COUNT: usize = 2;
+
+/// Who has supplied a fragment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FragmentSource {
+    Sender,
+    /// Other relays have accepted the envelope, so it only needs capacity.
+    Repair,
+}
 
 /// The receipts of one issuer key.
 pub(super) struct ReceiptTable {
@@ -116,7 +124,7 @@ impl State {
         None
     }
 
-    /// Returns the fragments of a token, which all have one manifest.
+    /// Returns the fragments of all envelopes of a token.
     pub(crate) fn find_fragments(&mut self, token: compact::TokenPrefix) -> Vec<StoredFragment> {
         let mut fragments = Vec::new();
         for slot_number in self.fragments.find_token_slots((&token.to_lower_bound()).into()) {
@@ -127,18 +135,28 @@ impl State {
         fragments
     }
 
-    /// Stores `fragment` if it is new, undeleted and accepted by `check_admission`.
+    /// Stores `fragment` if it is new, undeleted and admissible from `source`.
     pub(crate) fn put_fragment(
         &mut self,
         fragment: &Fragment,
-        check_admission: fn(&Self, &Fragment) -> Result<(), StoreError>,
+        source: FragmentSource,
     ) -> Result<PutOutcome, StoreError> {
         let token_id = fragment.manifest.public.token.compute_id();
-        let stored_fragments = self.find_fragments(token_id.into());
-        for stored in &stored_fragments {
-            if stored.fragment.manifest != fragment.manifest {
+        let (stored_fragments, other_fragments): (Vec<_>, Vec<_>) = self
+            .find_fragments(token_id.into())
+            .into_iter()
+            .partition(|stored| stored.fragment.manifest == fragment.manifest);
+        let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
+        match source {
+            FragmentSource::Sender if stored_fragments.is_empty() && !other_fragments.is_empty() => {
                 return Err(StoreError::TokenReused);
             }
+            FragmentSource::Repair if self.fragments.get_index_mask(keys.get_envelope_key()) != 0 => {
+                return Ok(PutOutcome::Duplicate);
+            }
+            _ => {}
+        }
+        for stored in &stored_fragments {
             if stored.fragment.index == fragment.index {
                 // After an earlier process's failed fsync, the slot may exist in the page cache only. Rewriting any
                 // other would make each retry to a slow disk wait for a further commit.
@@ -151,16 +169,18 @@ impl State {
         if self.check_deletion(&token_id, &fragment.manifest) {
             return Ok(PutOutcome::AlreadyDeleted);
         }
-        if stored_fragments.len() >= MAX_TOKEN_FRAGMENT_COUNT {
-            return Err(StoreError::TooManyFragments { max_count: MAX_TOKEN_FRAGMENT_COUNT });
+        if stored_fragments.len() >= MAX_ENVELOPE_FRAGMENT_COUNT {
+            return Err(StoreError::TooManyFragments { max_count: MAX_ENVELOPE_FRAGMENT_COUNT });
         }
-        check_admission(self, fragment)?;
+        if source == FragmentSource::Sender {
+            self.check_new_put(fragment)?;
+        }
+        self.check_capacity(&fragment.manifest)?;
         let mut slot = Slot::encode(&SlotRecord::Fragment(fragment))?;
         let last_number = stored_fragments.iter().map(|stored| stored.sequence_number).max();
         slot.set_sequence_number(last_number.map_or(0, |number| number.saturating_add(1)));
         let slot_number = self.slots.allocate_slot()?;
         self.slots.write_slot(slot_number, slot);
-        let keys = FragmentKeys::new(&token_id, fragment, self.fragments.mailbox_hasher);
         self.fragments.insert(slot_number, &keys);
         self.admission.add_fragment(&keys);
         Ok(PutOutcome::Stored)
@@ -172,8 +192,8 @@ impl State {
         self.select_counted_fragments(tokens);
     }
 
-    /// Makes the relay count for the fragment that it stored first, of each of `tokens`. Peers record that index in their
-    /// grants and bar a relay that shows another, so the choice depends only on the slots' contents.
+    /// Makes the relay count for the fragment that it stored first, of each envelope of `tokens`. Peers record that
+    /// index in their grants and bar a relay that shows another, so the choice depends only on the slots' contents.
     pub(crate) fn select_counted_fragments(&mut self, tokens: Vec<(GroupId, TokenPrefix)>) {
         for (group, prefix) in tokens {
             self.fragments.sort_token_slots(group, prefix, |slot_number| match self.slots.read_slot(slot_number) {
@@ -184,8 +204,8 @@ impl State {
         }
     }
 
-    /// The admission check of a sender's put. A repair only needs capacity: other relays have accepted its envelope.
-    pub(crate) fn check_new_put(&self, Fragment { manifest, index, .. }: &Fragment) -> Result<(), StoreError> {
+    /// The admission check of a sender's put, apart from the capacity.
+    fn check_new_put(&self, Fragment { manifest, index, .. }: &Fragment) -> Result<(), StoreError> {
         self.check_token_reuse(&manifest.public)?;
         if self.metadata.is_closed(manifest.public.epoch) {
             return Err(StoreError::EpochClosed(manifest.public.epoch));
@@ -197,7 +217,7 @@ impl State {
         {
             return Err(StoreError::IndexReserved { index: *reserved_index });
         }
-        self.check_capacity(manifest)
+        Ok(())
     }
 
     /// Returns the mailbox's fragments from `start` on, in order: all of them, or more than `limit` of at least two
@@ -229,8 +249,11 @@ impl State {
                 }
             }
         }
-        fragments.sort_by_key(|(token_id, fragment)| (*token_id, fragment.index));
-        fragments.dedup_by_key(|(token_id, fragment)| (*token_id, fragment.index));
+        let get_key = |(token_id, fragment): &(TokenId, Fragment)| {
+            (*token_id, fragment.manifest.public.private_hash, fragment.index)
+        };
+        fragments.sort_by_key(get_key);
+        fragments.dedup_by_key(|entry| get_key(entry));
         fragments
     }
 

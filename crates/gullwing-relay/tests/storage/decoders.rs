@@ -21,7 +21,7 @@ use crate::fixture::*;
 use crate::recovery::load_sample_disk;
 
 fn list_sample_messages(envelope: &Envelope) -> Vec<Message> {
-    let prefix = (&envelope.id).into();
+    let key = envelope.get_key();
     let helpers = (0..3).map(|index| (get_ranked_relay(index.into()), index)).collect();
     let requests = [
         Request::GetSummary,
@@ -30,11 +30,11 @@ fn list_sample_messages(envelope: &Envelope) -> Vec<Message> {
         Request::ListFragments(KeyRange { first: u64::MAX, last: 0 }),
         Request::ListTombstones(KeyRange::ALL),
         Request::FindTombstones(Vec::new()),
-        Request::FindTombstones(vec![prefix; 20]),
-        Request::ProbeToken(prefix),
-        Request::GetManifest(prefix),
+        Request::FindTombstones(vec![key.prefix; 20]),
+        Request::ProbeEnvelope(key),
+        Request::GetManifest(key),
         Request::GetTerm(TermRequest {
-            prefix,
+            key,
             missing_index: 4,
             helpers,
             nonce: [0; 16],
@@ -45,10 +45,7 @@ fn list_sample_messages(envelope: &Envelope) -> Vec<Message> {
     ];
     let responses = [
         Response::Digests(Box::default()),
-        Response::Fragments(vec![
-            InventoryEntry { prefix, envelope: Default::default(), index: 0, age_s: 0 };
-            MAX_LISTED_FRAGMENTS
-        ]),
+        Response::Fragments(vec![InventoryEntry { key, index: 0, age_s: 0 }; MAX_LISTED_FRAGMENTS]),
         Response::Tombstones(vec![envelope.tombstone.clone(); MAX_LISTED_TOMBSTONES]),
         Response::Manifest(envelope.fragments[0].manifest.clone().into()),
         Response::Term(envelope.fragments[0].data.clone()),

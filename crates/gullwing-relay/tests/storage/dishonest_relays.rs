@@ -6,7 +6,7 @@ use gullwing_protocol::repair::combine_terms;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_relay::replication::wire::{Header, Message, Request, Response, Summary, TermRequest};
-use gullwing_relay::store::{Digest, Grant, Inventory, KeyRange, TokenPrefix};
+use gullwing_relay::store::{Digest, Grant, Inventory, KeyRange};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -53,7 +53,7 @@ async fn obtain_shard(
         !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
     });
     let request = Request::GetTerm(TermRequest {
-        prefix: (&envelope.id).into(),
+        key: envelope.get_key(),
         missing_index,
         helpers: helpers.map(|(rank, index)| (get_ranked_relay(rank), index)).into(),
         nonce: [0; 16],
@@ -122,8 +122,7 @@ async fn obtain_manifest(cluster: &Cluster, rank: usize, holder_rank: usize, env
         *result.lock() |= matches!(message, Message::Response { id: REQUEST_ID, response: Response::Manifest(_) });
         !matches!(message, Message::Request { request: Request::GetTerm(_), .. })
     });
-    let message =
-        Message::Request { id: REQUEST_ID, group: GROUP, request: Request::GetManifest((&envelope.id).into()) };
+    let message = Message::Request { id: REQUEST_ID, group: GROUP, request: Request::GetManifest(envelope.get_key()) };
     cluster.inject_packet(rank, holder_rank, pack_messages(Header::default(), &[message]).remove(0)).await;
     sleep_seconds(1).await;
     *has_manifest.lock()
@@ -196,17 +195,14 @@ async fn repairs_although_a_member_claims_the_missing_index_when_probed() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(10).await;
     // If it could take over the repair, its claim would become true.
     cluster.relays[&9].disk.set_capacity(Some(0));
-    let tags: std::collections::BTreeMap<TokenPrefix, _> =
-        envelopes.iter().map(|envelope| ((&envelope.id).into(), (&envelope.fragments[0].manifest).into())).collect();
-    let mut probed_tags = std::collections::BTreeMap::new();
+    let mut probe_ids = std::collections::BTreeSet::new();
     cluster.set_filter(move |sender, receiver, message| {
-        if let (9, Message::Request { id, request: Request::ProbeToken(prefix), .. }) = (receiver, &*message) {
-            probed_tags.insert((sender, *id), tags[prefix]);
+        if let (9, Message::Request { id, request: Request::ProbeEnvelope(_), .. }) = (receiver, &*message) {
+            probe_ids.insert((sender, *id));
         } else if let (9, Message::Response { id, response }) = (sender, message)
-            && let Some(&envelope) = probed_tags.get(&(receiver, *id))
+            && probe_ids.contains(&(receiver, *id))
         {
             *response = Response::Holding {
-                envelope,
                 index: 0,
                 index_mask: 1,
                 grants: Vec::new(),

@@ -533,7 +533,7 @@ async fn assert_first_index_counts(disk: &FaultyDisk, store: &SlotStore, envelop
     let compute_digest = |store: &SlotStore| store.compute_digest(GROUP, Inventory::Fragments, KeyRange::ALL).sum;
     let expected_digest = compute_digest(&create_store(std::slice::from_ref(envelope)).await.1);
     for store in [store, &restarted_store] {
-        let held = store.read_held_fragment(GROUP, (&envelope.id).into()).unwrap().unwrap();
+        let held = store.read_held_fragment(GROUP, envelope.get_key()).unwrap().unwrap();
         assert_eq!((held.fragment.index, held.index_mask, held.grants.as_slice()), (0, 0b11, grants));
         assert_eq!(compute_digest(store), expected_digest);
     }
@@ -550,7 +550,7 @@ async fn the_first_of_two_indexes_counts_after_a_restart() {
 async fn the_index_with_grants_counts_in_slots_of_an_earlier_release() {
     let (envelope, grants) = (&seal_envelopes(1, 1)[0], [Grant { operator_tag: [1; 3], index: 4 }]);
     let (disk, store) = create_store_with_two_indexes(envelope).await;
-    store.set_grants(GROUP, (&envelope.id).into(), &grants).unwrap();
+    store.set_grants(GROUP, envelope.get_key(), &grants).unwrap();
     store.commit().await.unwrap();
     // Index 1 is in slot 16. Earlier releases wrote no sequence number.
     let offset = 64 + 16 * 1344 + 1244 + 1;
@@ -583,7 +583,7 @@ async fn the_first_of_two_indexes_counts_after_its_relocation() {
     disk.set_rule(move |_, operation| {
         matches!(operation, Operation::Write(range) if range.contains(&offset)).then_some(EIO)
     });
-    store.set_grants(GROUP, (&envelope.id).into(), &grants).unwrap();
+    store.set_grants(GROUP, envelope.get_key(), &grants).unwrap();
     store.commit().await.unwrap();
     assert_first_index_counts(&disk, &store, envelope, &grants).await;
 }
@@ -625,4 +625,14 @@ async fn a_slot_that_was_unreadable_at_the_start_affects_no_epoch_that_opens_lat
         page.unwrap().has_unreadable_fragments
     };
     assert_eq!([EPOCH - 1, EPOCH, EPOCH + 1].map(is_reported), [true, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_of_a_second_index_keeps_the_spare_mark_of_the_first() {
+    let envelope = &seal_envelopes(1, 1)[0];
+    let (_disk, store) = create_store(std::slice::from_ref(envelope)).await;
+    assert!(store.set_spare(GROUP, envelope.get_key(), true));
+    store.put_fragment(&envelope.fragments[1]).unwrap();
+    store.commit().await.unwrap();
+    assert!(!store.set_spare(GROUP, envelope.get_key(), true), "the second put cleared the spare mark");
 }

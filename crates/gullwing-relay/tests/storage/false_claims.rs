@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_relay::replication::wire::{Message, Request, Response};
-use gullwing_relay::store::{InventoryEntry, TokenPrefix};
+use gullwing_relay::store::{EnvelopeKey, InventoryEntry};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -31,23 +31,16 @@ struct Query {
 }
 
 type Strategy = fn(&Query) -> Option<u8>;
-type Holders = BTreeMap<TokenPrefix, BTreeMap<usize, u8>>;
+type Holders = BTreeMap<EnvelopeKey, BTreeMap<usize, u8>>;
 
-fn install_byzantine_member(
-    cluster: &Cluster,
-    envelopes: &[Envelope],
-    holders: Arc<Mutex<Holders>>,
-    strategy: Strategy,
-) {
-    let tags: BTreeMap<TokenPrefix, _> =
-        envelopes.iter().map(|envelope| ((&envelope.id).into(), (&envelope.fragments[0].manifest).into())).collect();
+fn install_byzantine_member(cluster: &Cluster, holders: Arc<Mutex<Holders>>, strategy: Strategy) {
     let (mut requests, mut requested_indexes) = (BTreeMap::new(), BTreeMap::new());
-    let (mut digest_sums, mut reported_prefixes) = (BTreeMap::new(), BTreeSet::new());
+    let (mut digest_sums, mut reported_keys) = (BTreeMap::new(), BTreeSet::new());
     cluster.set_filter(move |sender, receiver, message| {
         let (id, response) = match message {
             Message::Request { id, request, .. } => {
                 if let Request::GetTerm(term) = request {
-                    requested_indexes.insert((receiver, term.prefix), (term.missing_index, Instant::now()));
+                    requested_indexes.insert((receiver, term.key), (term.missing_index, Instant::now()));
                 }
                 if receiver == LYING_RANK {
                     requests.insert((sender, *id), request.clone());
@@ -60,47 +53,34 @@ fn install_byzantine_member(
         if sender != LYING_RANK {
             if let Response::Summary(summary) = response {
                 digest_sums.insert(sender, summary.fragments.sum);
-                reported_prefixes.extend(summary.gaps.iter().map(|gap| gap.prefix));
+                reported_keys.extend(summary.gaps.iter().map(|gap| gap.key));
             }
             return true;
         }
         let holders = holders.lock();
-        let select_claim = |prefix: TokenPrefix, is_listing: bool| {
-            let missing = Vec::from_iter((0..5).filter(|index| !holders[&prefix].values().any(|held| held == index)));
+        let select_claim = |key: EnvelopeKey, is_listing: bool| {
+            let missing = Vec::from_iter((0..5).filter(|index| !holders[&key].values().any(|held| held == index)));
             strategy(&Query {
                 is_listing,
-                receiver_index: holders[&prefix].get(&receiver).copied(),
+                receiver_index: holders[&key].get(&receiver).copied(),
                 requested_index: requested_indexes
-                    .get(&(receiver, prefix))
+                    .get(&(receiver, key))
                     .filter(|(_, time)| !is_listing && time.elapsed() < TERM_PROBE_DELAY)
                     .map(|&(index, _)| index),
                 missing_index: receiver.checked_rem(missing.len()).map(|position| missing[position]),
-                is_reported: reported_prefixes.contains(&prefix),
+                is_reported: reported_keys.contains(&key),
             })
         };
         match (requests.remove(&(receiver, id)), response) {
-            (Some(Request::ProbeToken(prefix)), response) => {
-                if let Some(index) = select_claim(prefix, false) {
+            (Some(Request::ProbeEnvelope(key)), response) => {
+                if let Some(index) = select_claim(key, false) {
                     let (grants, tentative_grants) = Default::default();
-                    *response = Response::Holding {
-                        envelope: tags[&prefix],
-                        index,
-                        index_mask: 1 << index,
-                        grants,
-                        tentative_grants,
-                        reserved_mask: 0,
-                    };
+                    *response =
+                        Response::Holding { index, index_mask: 1 << index, grants, tentative_grants, reserved_mask: 0 };
                 }
             }
             (_, Response::Fragments(entries)) => {
-                let build_entry = |&prefix| {
-                    Some(InventoryEntry {
-                        prefix,
-                        envelope: tags[&prefix],
-                        index: select_claim(prefix, true)?,
-                        age_s: 255,
-                    })
-                };
+                let build_entry = |&key| Some(InventoryEntry { key, index: select_claim(key, true)?, age_s: 255 });
                 *entries = holders.keys().filter_map(build_entry).collect();
             }
             (_, Response::Summary(summary)) => {
@@ -118,10 +98,10 @@ fn install_byzantine_member(
 async fn count_surviving_indexes(strategy: Strategy, interval_s: u64) -> Vec<usize> {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(40).await;
     let list_holders = |cluster: &Cluster| -> Holders {
-        envelopes.iter().map(|envelope: &Envelope| ((&envelope.id).into(), cluster.find_holders(envelope))).collect()
+        envelopes.iter().map(|envelope: &Envelope| (envelope.get_key(), cluster.find_holders(envelope))).collect()
     };
     let holders = Arc::new(Mutex::new(list_holders(&cluster)));
-    install_byzantine_member(&cluster, &envelopes, Arc::clone(&holders), strategy);
+    install_byzantine_member(&cluster, Arc::clone(&holders), strategy);
     let mut index_counts = Vec::new();
     for rank in 0..3 {
         cluster.stop_relay(rank);
@@ -179,9 +159,9 @@ async fn the_only_candidate_repairs_although_no_other_relay_hears_the_false_clai
         sleep_seconds(120).await;
         cluster.stop_relay(rank);
     }
-    let holders = Holders::from([((&envelopes[0].id).into(), cluster.find_holders(&envelopes[0]))]);
+    let holders = Holders::from([(envelopes[0].get_key(), cluster.find_holders(&envelopes[0]))]);
     let strategy: Strategy = |query| query.missing_index.filter(|_| query.receiver_index.is_none());
-    install_byzantine_member(&cluster, &envelopes, Arc::new(Mutex::new(holders)), strategy);
+    install_byzantine_member(&cluster, Arc::new(Mutex::new(holders)), strategy);
     sleep_seconds(360).await;
     cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
 }

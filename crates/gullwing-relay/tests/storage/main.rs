@@ -14,4 +14,5 @@ mod repair_times;
 mod retirement;
 mod store;
 mod survival;
+mod token_reuse;
 mod tombstones;

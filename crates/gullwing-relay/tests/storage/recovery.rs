@@ -36,7 +36,7 @@ pub fn load_sample_disk() -> MemoryDisk {
 async fn write_format_sample() {
     let envelopes = seal_envelopes(1, 3);
     let (disk, store) = create_store(&envelopes).await;
-    store.set_grants(GROUP, (&envelopes[2].id).into(), &[SAMPLE_GRANT]).unwrap();
+    store.set_grants(GROUP, envelopes[2].get_key(), &[SAMPLE_GRANT]).unwrap();
     envelopes[0].acknowledge_at(&store).unwrap();
     store.flush_receipts(&get_issuer_key_id()).await.unwrap();
     envelopes[1].acknowledge_at(&store).unwrap();
@@ -62,8 +62,8 @@ async fn opens_the_sample_of_format_version_1() {
         ],
         [1, 2, 2, 0]
     );
-    let prefix = store.list_fragments(GROUP, KeyRange::ALL, 1)[0].prefix;
-    let held = store.read_held_fragment(GROUP, prefix).unwrap().unwrap();
+    let key = store.list_fragments(GROUP, KeyRange::ALL, 1)[0].key;
+    let held = store.read_held_fragment(GROUP, key).unwrap().unwrap();
     assert_eq!(held.grants, [SAMPLE_GRANT]);
     assert!(read_mailbox(&store, &held.fragment.manifest.private.address).is_final);
     let record_count = store.flush_receipts(&get_issuer_key_id()).await.unwrap();

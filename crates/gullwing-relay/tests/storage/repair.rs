@@ -95,7 +95,7 @@ async fn candidates_that_start_together_and_are_refused_can_take_other_indexes()
     cluster.stop_relay(0);
     let helpers = (1..4).map(|index| (get_ranked_relay(index.into()), index)).collect();
     let request = TermRequest {
-        prefix: (&envelopes[0].id).into(),
+        key: envelopes[0].get_key(),
         missing_index: 0,
         helpers,
         nonce: [0; 16],
@@ -522,11 +522,10 @@ async fn more_irreparable_tokens_than_a_scan_holds_do_not_stop_the_repair_of_oth
 #[tokio::test(start_paused = true)]
 async fn a_barred_holder_does_not_stop_a_repair_by_the_others() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
-    let (prefix, operator) =
-        ((&envelopes[0].id).into(), GENESIS.directory.relays[get_ranked_relay(0).0 as usize].operator);
+    let (key, operator) = (envelopes[0].get_key(), GENESIS.directory.relays[get_ranked_relay(0).0 as usize].operator);
     for relay in (1..5).map(|rank| &cluster.relays[&rank]) {
-        let grant = gullwing_relay::store::Grant::new(prefix, &operator, 1);
-        relay.store.replica().set_grants(GROUP, prefix, &[grant]).unwrap();
+        let grant = gullwing_relay::store::Grant::new(key.prefix, &operator, 1);
+        relay.store.replica().set_grants(GROUP, key, &[grant]).unwrap();
     }
     cluster.remove_relay(4).await;
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
