@@ -22,7 +22,7 @@ use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
 use super::logging::log_packet;
 use super::recorder::{Recorder, RecordingStore};
 use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
-use super::storage_checks::{StorageRelay, check_acknowledgements, check_repairs};
+use super::storage_checks::{StorageRelay, check_acknowledgements, check_repairs, list_unrepairable_envelopes};
 use super::world::{Backup, SYNC_LATENCY, World};
 use crate::history::{CompletePoll, Digest, SentMessage};
 use crate::node::dishonest_replication::run_dishonest_replication;
@@ -40,6 +40,7 @@ enum Step {
     TakeBackups { fault_index: usize },
     StartFault { fault_index: usize },
     EndFault { fault_index: usize },
+    StartRepairDeadline,
     CheckRepairs,
 }
 
@@ -160,11 +161,17 @@ impl Execution {
 
     /// Runs the load and the drain.
     pub(super) async fn run_steps(&mut self, scenario: &Scenario) -> anyhow::Result<()> {
+        // An envelope's deadline starts at the first of these steps at which honest relays can repair it.
+        let mut postponed_ids = BTreeSet::new();
         for (time, step) in list_steps(scenario) {
             self.wait_until(time).await;
             match step {
                 Step::Operate { device, operation } => self.start_operation(device, operation)?,
-                Step::CheckRepairs => self.check_repairs().await?,
+                Step::StartRepairDeadline => postponed_ids = list_unrepairable_envelopes(&self.schedule, &self.world)?,
+                Step::CheckRepairs => {
+                    self.check_repairs(|id| !postponed_ids.contains(id)).await?;
+                    postponed_ids = &postponed_ids - &list_unrepairable_envelopes(&self.schedule, &self.world)?;
+                }
                 Step::TakeBackups { fault_index } => {
                     let machines = scenario.faults[fault_index].targets.list_machines();
                     machines.for_each(|machine| self.take_backup(machine, fault_index));
@@ -184,10 +191,13 @@ impl Execution {
             }
         }
         self.wait_until(Time::from_seconds(LOAD_S + DRAIN_S)).await;
+        if !postponed_ids.is_empty() {
+            self.check_repairs(|id| postponed_ids.contains(id)).await?;
+        }
         Ok(())
     }
 
-    async fn check_repairs(&self) -> anyhow::Result<()> {
+    async fn check_repairs(&self, is_due: impl Fn(&Digest) -> bool) -> anyhow::Result<()> {
         let relays = self.world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
         let find_member = |machine| {
             let id = self.world.keys.get_node_id(machine)?;
@@ -196,13 +206,13 @@ impl Execution {
             Some((machine, StorageRelay { phase: relay.class?.phase, operator: relay.operator, is_retired }))
         };
         let storage_relays = self.world.keys.list_machines().filter_map(find_member).collect();
-        let (recorder, coding) = (&mut *self.recorder.lock(), self.world.genesis.parameters.coding);
+        let recorder = &mut *self.recorder.lock();
         recorder.violations.extend(check_repairs(
             &recorder.history,
-            coding,
             &self.schedule,
             &storage_relays,
-            &self.world.disks,
+            &self.world,
+            is_due,
         )?);
         Ok(())
     }
@@ -349,6 +359,7 @@ fn list_steps(scenario: &Scenario) -> Vec<(Time, Step)> {
             steps.push((Time(fault.interval.start.0 / 2), Step::TakeBackups { fault_index }));
         }
     }
+    steps.push((Time::from_seconds(LOAD_S), Step::StartRepairDeadline));
     steps.push((Time::from_seconds(LOAD_S + REPAIR_DEADLINE_S), Step::CheckRepairs));
     steps.sort_by_key(|(time, _)| *time);
     steps

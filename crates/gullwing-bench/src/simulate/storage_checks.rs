@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 
 use super::fault::{DiskState, FaultKind, FaultSchedule};
 use super::recorder::Recorder;
-use super::world::Disks;
+use super::world::{Disks, World};
 use crate::history::{Digest, History, Save, SavedEnvelope};
 use crate::time::Time;
 use crate::workload::EventKind;
@@ -64,21 +64,43 @@ pub(super) struct StorageRelay {
     pub(super) is_retired: bool,
 }
 
-/// Describes each unread envelope that could be repaired, but does not have all n indexes.
+/// Returns the relays of the operators that have a Byzantine one.
+fn list_byzantine_relays(world: &World, schedule: &FaultSchedule) -> BTreeSet<Machine> {
+    let relays = (0..).zip(&world.keys.relays).map(|(index, keys)| (Machine::Relay(index), keys.operator.public_key()));
+    let byzantine_relays = relays.clone().filter(|(machine, _)| schedule.get_byzantine_strategy(*machine).is_some());
+    let operators: BTreeSet<_> = byzantine_relays.map(|(_, operator)| operator).collect();
+    relays.filter(|(_, operator)| operators.contains(operator)).map(|(machine, _)| machine).collect()
+}
+
+/// Returns the stored envelopes of which honest relays have fewer than k indexes. Their repair cannot start before the
+/// sender's next attempt, or a Byzantine member, adds one.
+pub(super) fn list_unrepairable_envelopes(
+    schedule: &FaultSchedule,
+    world: &World,
+) -> Result<BTreeSet<Digest>, StoreError> {
+    let (byzantine_relays, mut envelopes) =
+        (list_byzantine_relays(world, schedule), list_stored_envelopes(&world.disks)?);
+    envelopes.retain(|_, holders| {
+        let honest_holders = holders.iter().filter(|(machine, _)| !byzantine_relays.contains(machine));
+        count_indexes(honest_holders) < world.genesis.parameters.coding.required_count.into()
+    });
+    Ok(envelopes.into_keys().collect())
+}
+
+/// Describes each unread envelope that `is_due` and could be repaired, but does not have all n indexes.
 ///
 /// A Byzantine member can withhold one index, and an honest operator can have only one. A retired relay can help,
 /// but its index must be rebuilt.
 pub(super) fn check_repairs(
     history: &History,
-    coding: Coding,
     schedule: &FaultSchedule,
     relays: &BTreeMap<Machine, StorageRelay>,
-    disks: &Disks,
+    world: &World,
+    is_due: impl Fn(&Digest) -> bool,
 ) -> Result<Vec<String>, StoreError> {
-    let get_operator = |machine: &Machine| relays.get(machine).map(|relay| relay.operator);
-    let byzantine_machines = relays.keys().filter(|machine| schedule.get_byzantine_strategy(**machine).is_some());
-    let byzantine_operators: BTreeSet<_> = byzantine_machines.map(get_operator).collect();
-    let is_byzantine = |machine: &Machine| byzantine_operators.contains(&get_operator(machine));
+    let (coding, disks) = (world.genesis.parameters.coding, &world.disks);
+    let byzantine_relays = list_byzantine_relays(world, schedule);
+    let is_byzantine = |machine: &Machine| byzantine_relays.contains(machine);
     let is_retired = |machine: &Machine| relays.get(machine).is_some_and(|relay| relay.is_retired);
     let envelopes = list_stored_envelopes(disks)?;
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
@@ -98,7 +120,10 @@ pub(super) fn check_repairs(
             && count_indexes(honest_holders.filter(|(machine, _)| !is_retired(machine))) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
-    Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
+    Ok(list_unread_envelopes(history)
+        .filter(|(_, envelope)| is_due(&envelope.id))
+        .filter_map(describe_envelope)
+        .collect())
 }
 
 /// Describes each message that was saved before `saved_before` and never delivered, although the disks have k indexes
