@@ -130,7 +130,9 @@ impl RequestChecker<'_> {
         if !(calendar.get_put_opening(manifest.epoch)..calendar.get_put_cutoff(manifest.epoch)).contains(&self.time) {
             return Err(Refusal::EpochClosed);
         }
-        if !get_placement(self.directory, manifest)?.put_candidates.contains(&self.own_entry.index) {
+        // Polls do not ask an inactive relay whose departure is repaired, and the sender's directory may not show it.
+        let placement = get_placement(self.directory, manifest)?;
+        if !self.own_entry.is_active() || !placement.put_candidates.contains(&self.own_entry.index) {
             return Err(Refusal::NotCandidate);
         }
         let key = get_issuer_key(self.directory, manifest)?;
