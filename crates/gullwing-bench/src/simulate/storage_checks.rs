@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Phase;
-use gullwing_protocol::token::TokenId;
 use gullwing_relay::store::{StoreError, list_stored_manifests};
 use gullwing_testnet::network::Machine;
 use itertools::Itertools as _;
@@ -14,7 +13,7 @@ use rand::rngs::StdRng;
 
 use super::fault::{DiskState, FaultKind, FaultSchedule};
 use super::recorder::Recorder;
-use super::world::Disks;
+use super::world::{Disks, World};
 use crate::history::{Digest, History, Save, SavedEnvelope};
 use crate::time::Time;
 use crate::workload::EventKind;
@@ -65,35 +64,50 @@ pub(super) struct StorageRelay {
     pub(super) is_retired: bool,
 }
 
-/// Describes each unread envelope that could be repaired, but does not have all n indexes.
+/// Returns the relays of the operators that have a Byzantine one.
+fn list_byzantine_relays(world: &World, schedule: &FaultSchedule) -> BTreeSet<Machine> {
+    let relays = (0..).zip(&world.keys.relays).map(|(index, keys)| (Machine::Relay(index), keys.operator.public_key()));
+    let byzantine_relays = relays.clone().filter(|(machine, _)| schedule.get_byzantine_strategy(*machine).is_some());
+    let operators: BTreeSet<_> = byzantine_relays.map(|(_, operator)| operator).collect();
+    relays.filter(|(_, operator)| operators.contains(operator)).map(|(machine, _)| machine).collect()
+}
+
+/// Returns the stored envelopes of which honest relays have fewer than k indexes. Their repair cannot start before the
+/// sender's next attempt, or a Byzantine member, adds one.
+pub(super) fn list_unrepairable_envelopes(
+    schedule: &FaultSchedule,
+    world: &World,
+) -> Result<BTreeSet<Digest>, StoreError> {
+    let (byzantine_relays, mut envelopes) =
+        (list_byzantine_relays(world, schedule), list_stored_envelopes(&world.disks)?);
+    envelopes.retain(|_, holders| {
+        let honest_holders = holders.iter().filter(|(machine, _)| !byzantine_relays.contains(machine));
+        count_indexes(honest_holders) < world.genesis.parameters.coding.required_count.into()
+    });
+    Ok(envelopes.into_keys().collect())
+}
+
+/// Describes each unread envelope that `is_due` and could be repaired, but does not have all n indexes.
 ///
 /// A Byzantine member can withhold one index, and an honest operator can have only one. A retired relay can help,
 /// but its index must be rebuilt.
 pub(super) fn check_repairs(
     history: &History,
-    coding: Coding,
     schedule: &FaultSchedule,
     relays: &BTreeMap<Machine, StorageRelay>,
-    disks: &Disks,
+    world: &World,
+    is_due: impl Fn(&Digest) -> bool,
 ) -> Result<Vec<String>, StoreError> {
-    let get_operator = |machine: &Machine| relays.get(machine).map(|relay| relay.operator);
-    let byzantine_machines = relays.keys().filter(|machine| schedule.get_byzantine_strategy(**machine).is_some());
-    let byzantine_operators: BTreeSet<_> = byzantine_machines.map(get_operator).collect();
-    let is_byzantine = |machine: &Machine| byzantine_operators.contains(&get_operator(machine));
+    let (coding, disks) = (world.genesis.parameters.coding, &world.disks);
+    let byzantine_relays = list_byzantine_relays(world, schedule);
+    let is_byzantine = |machine: &Machine| byzantine_relays.contains(machine);
     let is_retired = |machine: &Machine| relays.get(machine).is_some_and(|relay| relay.is_retired);
     let envelopes = list_stored_envelopes(disks)?;
     let describe_envelope = |(_, envelope): (_, &SavedEnvelope)| {
-        let stored = envelopes.get(&envelope.id)?;
-        let holders = &stored.holders;
-        // A relay stores one envelope of a reused token.
-        let other_envelopes =
-            envelopes.iter().filter(|(id, other)| other.token_id == stored.token_id && **id != envelope.id);
-        let other_holders: BTreeSet<_> =
-            other_envelopes.flat_map(|(_, other)| &other.holders).map(|(machine, _)| get_operator(machine)).collect();
+        let holders = envelopes.get(&envelope.id)?;
         let members = relays
             .iter()
             .filter(|(_, relay)| relay.phase == envelope.epoch.phase() && !relay.is_retired)
-            .filter(|(_, relay)| !other_holders.contains(&Some(relay.operator)))
             .unique_by(|(_, relay)| relay.operator)
             .map(|(machine, _)| *machine);
         let (byzantine_members, honest_members): (Vec<_>, Vec<_>) = members.partition(is_byzantine);
@@ -106,7 +120,10 @@ pub(super) fn check_repairs(
             && count_indexes(honest_holders.filter(|(machine, _)| !is_retired(machine))) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
-    Ok(list_unread_envelopes(history).filter_map(describe_envelope).collect())
+    Ok(list_unread_envelopes(history)
+        .filter(|(_, envelope)| is_due(&envelope.id))
+        .filter_map(describe_envelope)
+        .collect())
 }
 
 /// Describes each message that was saved before `saved_before` and never delivered, although the disks have k indexes
@@ -119,8 +136,7 @@ pub(super) fn check_stored_messages(
 ) -> Result<Vec<String>, StoreError> {
     let envelopes = list_stored_envelopes(disks)?;
     let is_recoverable = |envelope: &SavedEnvelope| {
-        let stored = envelopes.get(&envelope.id);
-        stored.is_some_and(|stored| count_indexes(stored.holders.iter()) >= coding.required_count.into())
+        envelopes.get(&envelope.id).is_some_and(|holders| count_indexes(holders.iter()) >= coding.required_count.into())
     };
     let is_hidden = |save: &Save| {
         save.time < saved_before && !is_delivered(history, save) && save.envelopes.iter().all(is_recoverable)
@@ -129,18 +145,14 @@ pub(super) fn check_stored_messages(
     Ok(messages.map(|message| format!("hidden: {message:?}")).collect())
 }
 
-struct StoredEnvelope {
-    token_id: TokenId,
-    /// The machine and the index of each fragment.
-    holders: Vec<(Machine, u8)>,
-}
+/// The machine and the index of each fragment of an envelope.
+type Holders = Vec<(Machine, u8)>;
 
-fn list_stored_envelopes(disks: &Disks) -> Result<BTreeMap<Digest, StoredEnvelope>, StoreError> {
-    let mut envelopes = BTreeMap::new();
+fn list_stored_envelopes(disks: &Disks) -> Result<BTreeMap<Digest, Holders>, StoreError> {
+    let mut envelopes = BTreeMap::<_, Holders>::new();
     for (machine, disk) in &*disks.lock() {
         for (manifest, index) in list_stored_manifests(disk)? {
-            let envelope = StoredEnvelope { token_id: manifest.token.compute_id(), holders: Vec::new() };
-            envelopes.entry(Digest::from(&manifest)).or_insert(envelope).holders.push((*machine, index));
+            envelopes.entry(Digest::from(&manifest)).or_default().push((*machine, index));
         }
     }
     Ok(envelopes)
@@ -154,6 +166,6 @@ fn count_indexes<'a>(holders: impl Iterator<Item = &'a (Machine, u8)>) -> usize 
 pub(super) fn count_recoverable_envelopes(coding: Coding, disks: &Disks) -> Result<usize, StoreError> {
     Ok(list_stored_envelopes(disks)?
         .values()
-        .filter(|envelope| count_indexes(envelope.holders.iter()) >= coding.required_count.into())
+        .filter(|holders| count_indexes(holders.iter()) >= coding.required_count.into())
         .count())
 }
