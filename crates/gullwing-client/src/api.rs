@@ -1,5 +1,6 @@
 //! The public methods of [`crate::Client`].
 
+mod backup;
 pub(crate) mod contacts;
 pub(crate) mod events;
 pub(crate) mod history;

@@ -15,7 +15,7 @@ use crate::migration::prepare_store;
 use crate::messaging::active_sends::ActiveSends;
 use crate::messaging::delivery_queue::DeliveryQueue;
 use crate::messaging::events::{append_events, log_deliveries};
-use crate::migration::is_migrated;
+use crate::migration::prepare_store;
 use crate::receive::ReceiveState;
 use crate::routing::{Environment, Router};
 use crate::send::Sender;
