@@ -1,22 +1,20 @@
 //! The property that the order in which envelopes are opened changes no message, link or reply mailbox.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use gullwing_client::ContactChangeReason::Conflict;
 use gullwing_client::DeliveryState::Confirmed;
 use gullwing_client::PollMode::Full;
-use gullwing_client::store::{AccessMode, Store, StoreError, Transaction, Value};
 use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::contacts::list_changes;
-use crate::conversation_logs::{deliver_backlog, move_to_mailbox};
+use crate::move_backlogs::deliver_backlog;
 use crate::delivery::list_delivery_states;
 use crate::moves::{
-    Envelope, deliver_envelopes, find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes,
+    Envelope, deliver_envelopes, find_sender, flush_outbox, has_mailbox, writes_to, pad_text, retire_mailbox, take_envelopes,
 };
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
@@ -25,7 +23,7 @@ const SCENARIO_COUNT: u64 = 24;
 const ACTION_COUNT: u64 = 8;
 const ORDER_COUNT: u64 = 4;
 
-/// Bob writes to one or two mailboxes of Alice, moves and loses his phone. Copies of Alice fetch the envelopes in
+/// Bob writes to one or two mailboxes of Alice, moves, and changes to a copy of his store. Copies of Alice fetch the envelopes in
 /// random orders, the last copy as one backlog.
 async fn check_scenario(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
@@ -40,8 +38,7 @@ async fn check_scenario(seed: u64) {
         bob.add_contact("tip-line", &alice.create_mailbox("tips").unwrap()).unwrap();
     }
     bob.save_text("alice", "first").await;
-    // Whether each text is in Bob's last backup. Any other cannot be told from a thief's.
-    let mut texts = BTreeMap::from([("first".to_owned(), true)]);
+    let mut texts = BTreeSet::from(["first".to_owned()]);
     let (mut bob_mailbox, mut reply_mailbox) = ("default".to_owned(), "default");
     for index in 0..ACTION_COUNT {
         let (label, action) = (index.to_string(), rng.random_range(0..5));
@@ -59,7 +56,7 @@ async fn check_scenario(seed: u64) {
             }
             _ => {}
         }
-        texts.extend((action < 4).then(|| (label.clone(), action < 3)));
+        texts.extend((action < 4).then(|| label.clone()));
         if action >= 3 {
             retire_mailbox(&bob, &std::mem::replace(&mut bob_mailbox, label.clone()), &label).await;
         }
@@ -77,7 +74,7 @@ async fn check_scenario(seed: u64) {
             false => deliver_backlog(&network, &recipient, &envelopes).await,
         }
         let contacts = recipient.list_contacts().unwrap();
-        let owners = Vec::from_iter(contacts.iter().filter(|contact| contact.link == link));
+        let owners = Vec::from_iter(contacts.iter().filter(|contact| has_mailbox(contact, &link)));
         assert!(owners.len() == 1 && (owners[0].name == "bob") == is_named, "{context}: {contacts:?}");
         assert!(contacts.iter().all(|contact| !contact.has_conflict), "{context}: {contacts:?}");
         if is_blocked {
@@ -86,9 +83,9 @@ async fn check_scenario(seed: u64) {
         }
         assert_eq!(owners[0].mailbox, reply_mailbox, "{context}");
         assert_eq!(recipient.list_received_texts().len(), texts.len(), "{context}");
-        for (text, is_in_backup) in &texts {
+        for text in &texts {
             let sender = find_sender(&recipient, text).unwrap();
-            assert!(!is_in_backup || sender == owners[0].name, "wrong sender: {context}, text={text}, sender={sender}");
+            assert!(sender == owners[0].name, "wrong sender: {context}, text={text}, sender={sender}");
         }
         assert!(recipient.run_poll(Full).await.pending.is_empty(), "{context}");
     }
@@ -108,7 +105,7 @@ pub fn draw_moves(rng: &mut StdRng, mailboxes: &[&'static str], move_count: usiz
 }
 
 /// Removes and returns the stored envelopes. If there is a `reader`, it acknowledges their moves to `sender`, whose next
-/// envelopes then prove only one move, like those of 0.2.0.
+/// envelopes may then omit the route.
 async fn take_and_acknowledge(network: &TestNetwork, sender: &User, reader: Option<&User>) -> Vec<Envelope> {
     let envelopes = take_envelopes(network);
     if let Some(reader) = reader {
@@ -120,55 +117,8 @@ async fn take_and_acknowledge(network: &TestNetwork, sender: &User, reader: Opti
     envelopes
 }
 
-/// Skips the deletions that make moves final, so each poll orders them again, like a follower before its next round.
-struct NonFinalizingStore(Arc<dyn Store>);
-
-struct NonFinalizingTransaction<'a> {
-    inner: Box<dyn Transaction + 'a>,
-    is_finalizing: bool,
-}
-
-impl Store for NonFinalizingStore {
-    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
-        Ok(Box::new(NonFinalizingTransaction { inner: self.0.begin_transaction(mode)?, is_finalizing: false }))
-    }
-}
-
-impl Transaction for NonFinalizingTransaction<'_> {
-    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
-        self.inner.get_record(table, key)
-    }
-
-    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        self.inner.put_record(table, key, value)
-    }
-
-    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
-        // `finalize_moves` starts with `recent_departures`.
-        self.is_finalizing |= table == "recent_departures";
-        if self.is_finalizing
-            && ["recent_departures", "recent_proofs", "move_origins", "endpoint_logs"].contains(&table)
-        {
-            return Ok(true);
-        }
-        self.inner.delete_record(table, key)
-    }
-
-    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
-        self.inner.list_records(table, limit)
-    }
-
-    fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
-        self.inner.count_records(table)
-    }
-
-    fn commit(self: Box<Self>) -> Result<(), StoreError> {
-        self.inner.commit()
-    }
-}
-
 /// One device of Bob moves among four mailboxes and writes. Copies of Alice open that backlog in random orders.
-async fn check_returning_moves(seed: u64, repeats_ordering: bool) {
+async fn check_returning_moves(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
     let (network, alice, bob) = create_mutual_contacts();
     let (is_named, has_texts, reader) = (seed & 1 == 0, seed & 2 == 0, (seed & 4 == 0).then(|| alice.copy_identity(3)));
@@ -199,22 +149,16 @@ async fn check_returning_moves(seed: u64, repeats_ordering: bool) {
     }
     let link = bob.get_link(mailboxes.last().copied()).unwrap();
     for order_index in 0..ORDER_COUNT {
-        let mut recipient = alice.copy_identity(100 + order_index);
-        if repeats_ordering {
-            recipient = User::open(&network, Arc::new(NonFinalizingStore(recipient.store.clone())), 100 + order_index);
-        }
+        let recipient = alice.copy_identity(100 + order_index);
         let events = recipient.record_events();
         let order = deliver_shuffled_backlog(&network, &recipient, &envelopes, &mut rng).await;
-        if repeats_ordering {
-            assert!(recipient.run_poll(Full).await.is_complete);
-        }
         let context = format!(
             "seed={seed}, mailboxes={mailboxes:?}, fetched_count={fetched_count}, texts={texts:?}, order={order:?}"
         );
         assert!(!list_changes(&events).contains(&Conflict), "false conflict: {context}");
         let contacts = recipient.list_contacts().unwrap();
         let name = find_sender(&recipient, "first").unwrap();
-        assert!(get_contact(&recipient, &name).link == link && (name == "bob") == is_named, "wrong link: {context}");
+        assert!(writes_to(&recipient, &name, &link) && (name == "bob") == is_named, "wrong link: {context}");
         for text in &texts {
             assert_eq!(find_sender(&recipient, text).unwrap(), name, "wrong sender: text={text}, {context}");
         }
@@ -240,69 +184,6 @@ async fn deliver_shuffled_backlog(
 #[tokio::test(start_paused = true)]
 async fn every_order_of_a_backlog_follows_the_returning_moves_of_one_device() {
     for seed in 0..SCENARIO_COUNT {
-        check_returning_moves(seed, false).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_repeated_ordering_of_returning_moves_changes_no_sender() {
-    // The additional seeds are those below 600 that fail if the first ordering drops its proofs.
-    for seed in (0..SCENARIO_COUNT).chain([25, 401, 412]) {
-        check_returning_moves(seed, true).await;
-    }
-}
-
-/// Either Bob's backup or his lost phone lacks moves that led back to `default`. Bob leaves that mailbox, and then the
-/// phone moves and writes. Copies of Alice open that backlog in random orders.
-async fn check_competing_moves(seed: u64) {
-    let mut rng = StdRng::seed_from_u64(seed);
-    let (network, alice, mut phone) = create_mutual_contacts();
-    let mut bob = phone.copy_identity(3);
-    for mailbox in [&[][..], &["travel", "default"], &["travel", "work", "default"]][rng.random_range(0..3)] {
-        move_to_mailbox(&phone, mailbox).await;
-        take_and_acknowledge(&network, &phone, Some(&alice)).await;
-    }
-    if seed & 3 == 0 {
-        std::mem::swap(&mut bob, &mut phone);
-    }
-    let (owner_mailboxes, move_count) = (&["new", "last", "new"][..rng.random_range(1..4)], rng.random_range(1..5));
-    let thief_mailboxes = draw_moves(&mut rng, &["default", "default", "thief", "other", "travel"], move_count);
-    let (mut envelopes, mut texts) = (Vec::new(), Vec::new());
-    for (sender, mailboxes, is_owner) in [(&bob, owner_mailboxes, true), (&phone, &thief_mailboxes, false)] {
-        let reader = (seed & 4 == 0).then(|| alice.copy_identity(4 + u64::from(is_owner)));
-        for mailbox in mailboxes {
-            move_to_mailbox(sender, mailbox).await;
-            if rng.random() {
-                let text = format!("{mailbox} {}", envelopes.len());
-                sender.save_text("alice", &text).await;
-                texts.push((text, is_owner));
-            }
-            envelopes.extend(take_and_acknowledge(&network, sender, reader.as_ref()).await);
-        }
-    }
-    let link = bob.get_link(owner_mailboxes.last().copied()).unwrap();
-    for order_index in 0..ORDER_COUNT {
-        let recipient = alice.copy_identity(100 + order_index);
-        let order = deliver_shuffled_backlog(&network, &recipient, &envelopes, &mut rng).await;
-        let context = format!(
-            "seed={seed}, mailboxes={owner_mailboxes:?} and {thief_mailboxes:?}, texts={texts:?}, order={order:?}"
-        );
-        let contact = get_contact(&recipient, "bob");
-        assert!(contact.link == link, "wrong link: {context}");
-        assert!(contact.has_conflict, "no conflict: {context}");
-        for (text, is_owner) in &texts {
-            assert_eq!(
-                find_sender(&recipient, text).unwrap() == "bob",
-                *is_owner,
-                "wrong sender: text={text}, {context}"
-            );
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn every_order_of_a_backlog_follows_the_owner_that_moved_before_its_lost_phone() {
-    for seed in 0..SCENARIO_COUNT {
-        check_competing_moves(seed).await;
+        check_returning_moves(seed).await;
     }
 }

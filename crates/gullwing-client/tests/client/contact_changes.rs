@@ -13,10 +13,10 @@ use tokio::time::sleep;
 
 use crate::arrival_order::draw_moves;
 use crate::contacts::list_changes;
-use crate::conversation_logs::{check_backlog_orders, move_to_mailbox};
+use crate::move_backlogs::{check_backlog_orders, move_to_mailbox};
 use crate::delivery::list_delivery_states;
 use crate::identity::receive_message;
-use crate::moves::{find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes};
+use crate::moves::{find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes, writes_to};
 use crate::network::{DAY, HOUR};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
@@ -25,7 +25,10 @@ async fn the_block_of_an_old_link_discards_no_message_of_an_unblocked_contact() 
     for (is_notice_first, has_second_move) in iproduct!([false, true], [false, true]) {
         let (network, alice, bob) = create_mutual_contacts();
         let thief = bob.copy_identity(3);
-        alice.add_contact("bob-new", &retire_mailbox(&bob, "default", "new").await).unwrap();
+        alice.add_contact("bob-new", &bob.create_mailbox("new").unwrap()).unwrap();
+        bob.move_contact("alice", "new").unwrap();
+        flush_outbox(&bob).await;
+        bob.add_contact_to_mailbox("alice", &alice.get_link(None).unwrap(), Some("new")).unwrap();
         if is_notice_first {
             alice.run_poll(Full).await;
         }
@@ -75,7 +78,7 @@ async fn a_return_is_followed_after_its_sender_has_lost_its_move_count() {
         let link = bob.get_link(later_mailboxes.last().copied()).unwrap();
         check_backlog_orders(&network, &alice, async |alice, changes, seed| {
             let context = format!("{earlier_mailboxes:?}, {later_mailboxes:?}, has_text={has_text}, seed={seed}");
-            assert!(get_contact(alice, "bob").link == link && !changes.contains(&Conflict), "not followed: {context}");
+            assert!(writes_to(alice, "bob", &link) && !changes.contains(&Conflict), "not followed: {context}");
             assert_eq!(find_sender(alice, "text").as_deref(), has_text.then_some("bob"), "{context}");
         })
         .await;
@@ -116,7 +119,7 @@ async fn an_unblock_moves_a_renamed_stranger_only_if_the_retirement_would_have()
         bob.unblock_contact("alice").unwrap();
         flush_outbox(&bob).await;
         alice.run_poll(Full).await;
-        assert_eq!(get_contact(&alice, "bob").link == link, is_renamed_first || is_added);
+        assert_eq!(writes_to(&alice, "bob", &link), is_renamed_first || is_added);
     }
 }
 
@@ -161,7 +164,7 @@ async fn a_retirement_notifies_a_corrected_link_only_of_a_mailbox_that_it_has_us
         alice.run_poll(Full).await;
         let (link, is_used) = (retire_mailbox(&alice, "default", "new").await, usage != "none");
         bob.run_poll(Full).await;
-        assert_eq!(get_contact(&bob, "alice").link == link, is_used, "usage={usage}");
+        assert_eq!(writes_to(&bob, "alice", &link), is_used, "usage={usage}");
         assert_eq!(get_contact(&alice, "bob").has_unacknowledged_move, is_used, "usage={usage}");
     }
 }
@@ -191,23 +194,6 @@ async fn an_exchange_of_links_clears_the_mark_of_a_contact_that_knew_two_mailbox
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_notice_vouches_for_a_reused_number_whose_successor_is_lost() {
-    let (network, alice, bob) = create_mutual_contacts();
-    bob.copy_identity(3).save_text("alice", "other branch").await;
-    bob.save_text("alice", "owner").await;
-    let fragments = network.lock().nodes.fragments.clone();
-    bob.save_text("alice", "lost").await;
-    network.lock().nodes.fragments = fragments;
-    retire_mailbox(&bob, "default", "new").await;
-    check_backlog_orders(&network, &alice, async |alice, _, seed| {
-        let has_name = ["other branch", "owner"].map(|text| find_sender(alice, text).unwrap() == "bob");
-        assert_eq!(has_name, [false, true], "seed={seed}");
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "false conflict")]
 async fn a_notice_that_skips_a_mailbox_does_not_conflict_with_the_moves_through_it() {
     let (network, alice, bob) = create_mutual_contacts();
     let restored = alice.copy_identity(3);
@@ -228,7 +214,7 @@ async fn a_notice_that_skips_a_mailbox_does_not_conflict_with_the_moves_through_
     }
     let link = bob.get_link(Some("third")).unwrap();
     check_backlog_orders(&network, &restored, async |alice, changes, seed| {
-        assert_eq!(get_contact(alice, "bob").link, link, "seed={seed}");
+        assert!(writes_to(alice, "bob", &link), "seed={seed}");
         assert!(!changes.contains(&Conflict), "false conflict: seed={seed}");
     })
     .await;
@@ -292,35 +278,6 @@ async fn a_long_message_survives_a_move_at_each_point_of_its_attempt() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the contact kept the lost phone's link")]
-async fn a_retirement_reaches_a_contact_that_was_moved_after_the_backup() {
-    let (_network, alice, phone) = create_mutual_contacts();
-    phone.create_mailbox("work").unwrap();
-    let bob = phone.copy_identity(3);
-    move_to_mailbox(&phone, "work").await;
-    alice.run_poll(Full).await;
-    let links = [retire_mailbox(&bob, "default", "new").await, retire_mailbox(&bob, "work", "new-work").await];
-    alice.run_poll(Full).await;
-    assert!(links.contains(&get_contact(&alice, "bob").link), "the contact kept the lost phone's link");
-}
-
-/// The first repeated notice is that of `an_old_copy_that_moves_to_a_mailbox_which_its_owner_has_since_left_is_a_conflict`.
-#[tokio::test(start_paused = true)]
-async fn the_lost_phone_procedure_repeats_two_moves_without_a_conflict() {
-    let (network, alice, phone) = create_mutual_contacts();
-    let mailboxes = ["work", "travel"].map(|name| phone.create_mailbox(name).map(|_| name).unwrap());
-    let (bob, events) = (phone.copy_identity(3), alice.record_events());
-    for (sender, mailbox) in iproduct!([&phone, &bob], mailboxes) {
-        move_to_mailbox(sender, mailbox).await;
-        network.publish_directory(&[]);
-        assert!(alice.run_poll(Full).await.is_complete);
-    }
-    let link = retire_mailbox(&bob, "travel", "new").await;
-    alice.run_poll(Full).await;
-    assert_eq!((get_contact(&alice, "bob").link, list_changes(&events)), (link, vec![Moved; 3]));
-}
-
-#[tokio::test(start_paused = true)]
 async fn returning_moves_that_are_repeated_at_a_second_mailbox_are_no_conflict() {
     let paths = [&["work", "field", "default", "new"][..], &["work", "field", "default", "press", "default", "new"]];
     for seed in 0..16 {
@@ -345,7 +302,7 @@ async fn returning_moves_that_are_repeated_at_a_second_mailbox_are_no_conflict()
         let link = bob.get_link(mailboxes.last().copied()).unwrap();
         check_backlog_orders(&network, &alice, async |alice, changes, order| {
             let context = format!("mailboxes={mailboxes:?}, seed={seed}, order={order}, changes={changes:?}");
-            assert!(get_contact(alice, "bob").link == link && !changes.contains(&Conflict), "not followed: {context}");
+            assert!(writes_to(alice, "bob", &link) && !changes.contains(&Conflict), "not followed: {context}");
             assert_eq!(find_sender(alice, "long").unwrap(), "bob", "{context}");
         })
         .await;

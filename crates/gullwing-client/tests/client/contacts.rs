@@ -1,15 +1,16 @@
-//! Key changes, stolen secrets, blocking and names.
+//! Replaced links, blocking and names.
 
 use std::sync::mpsc::Receiver;
 
-use gullwing_client::ContactChangeReason::{self, Conflict, Moved, Replaced};
+use gullwing_client::ContactChangeReason::{self, Moved, Replaced};
 use gullwing_client::PollMode::Full;
 use gullwing_client::{ClientError, ContactLink, Event, HistoryQuery, Retirement};
 use tokio::time::sleep;
 
 use crate::identity::receive_message;
+use crate::moves::writes_to;
 use crate::network::{DAY, TestNetwork};
-use crate::user::{TIMEOUT, User, create_mutual_contacts};
+use crate::user::{TIMEOUT, User, create_mutual_contacts, create_recoverable_contacts};
 
 pub fn list_changes(events: &Receiver<Event>) -> Vec<ContactChangeReason> {
     let get_reason = |event| if let Event::ContactChanged(change) = event { Some(change.reason) } else { None };
@@ -25,56 +26,28 @@ pub async fn move_alice(user: &User, mailbox: &str) -> ContactLink {
     link
 }
 
-/// Returns Alice, Bob, and a thief with a copy of Bob's store.
-fn create_users_after_theft() -> (User, User, User) {
-    let (network, alice, bob) = create_mutual_contacts();
-    let thief = User::open(&network, User::new(&network, 2).store, 3);
-    thief.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
-    assert_eq!(thief.get_link(None).unwrap(), bob.get_link(None).unwrap());
-    (alice, bob, thief)
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_former_mailbox_moves_nobody_and_writes_under_another_name() {
-    let (alice, bob, thief) = create_users_after_theft();
-    let (events, link) = (alice.record_events(), move_alice(&bob, "new").await);
-    alice.run_poll(Full).await;
-    assert_eq!(list_changes(&events), [Moved]);
-
-    thief.save_text("alice", "from the stolen mailbox").await;
-    assert!(receive_message(&alice).await.contact.starts_with("stranger-"));
+async fn the_link_of_a_new_identity_overrides_a_thief_and_keeps_the_conversation() {
+    let (network, alice, thief) = create_mutual_contacts();
+    let (bob, events) = (User::new(&network, 3), alice.record_events());
+    thief.save_text("alice", "before").await;
     move_alice(&thief, "thief").await;
-    thief.save_text("alice", "from the thief's mailbox").await;
-    assert!(receive_message(&alice).await.contact.starts_with("stranger-"));
-    assert_eq!(list_changes(&events), [Conflict]);
-    let contact = alice.list_contacts().unwrap().remove(0);
-    assert!(contact.link == link && contact.has_conflict);
-    assert_eq!(alice.get_safety_number("bob").unwrap(), bob.get_safety_number("alice").unwrap());
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_explicit_link_overrides_a_thief_that_moved_first_and_keeps_the_conversation() {
-    let (alice, bob, thief) = create_users_after_theft();
-    let events = alice.record_events();
-    bob.save_text("alice", "before").await;
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
     alice.run_poll(Full).await;
-    move_alice(&thief, "thief").await;
-    alice.run_poll(Full).await;
-    let link = move_alice(&bob, "new").await;
     bob.save_text("alice", "during").await;
     alice.run_poll(Full).await;
     assert_ne!(alice.get_safety_number("bob").unwrap(), bob.get_safety_number("alice").unwrap());
 
-    alice.add_contact("bob", &link).unwrap();
-    thief.save_text("alice", "repeats the thief's proof").await;
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    thief.save_text("alice", "repeats the thief's route").await;
     bob.save_text("alice", "after").await;
     assert!(alice.run_poll(Full).await.missing.is_empty());
-    assert_eq!(list_changes(&events), [Moved, Conflict, Replaced]);
+    assert_eq!(list_changes(&events), [Moved, Replaced]);
     let bodies = alice.list_history(Some("bob")).unwrap().into_iter().map(|message| message.body);
     assert_eq!(Vec::from_iter(bodies), ["before", "during", "after"].map(str::as_bytes));
     alice.save_text("bob", "reply").await;
-    assert_eq!(receive_message(&bob).await.mailbox, "new");
-    assert!(!alice.list_contacts().unwrap()[0].has_conflict);
+    assert_eq!(bob.receive_texts(Full).await, ["reply"]);
+    assert_eq!(alice.get_safety_number("bob").unwrap(), bob.get_safety_number("alice").unwrap());
 }
 
 #[tokio::test(start_paused = true)]
@@ -96,9 +69,9 @@ async fn attributes_messages_and_moves_that_arrive_in_reverse_order() {
         network.lock().nodes.fragments = fragments;
         alice.run_poll(Full).await;
     }
-    assert_eq!(list_changes(&events), [Moved, Moved]);
-    let [contact] = alice.list_contacts().unwrap().try_into().unwrap();
-    assert_eq!(contact.link, bob.get_link(Some("third")).unwrap());
+    assert_eq!(list_changes(&events), [Moved]);
+    assert_eq!(alice.list_contacts().unwrap().len(), 1);
+    assert!(writes_to(&alice, "bob", &bob.get_link(Some("third")).unwrap()));
     assert_eq!(alice.list_history(Some("bob")).unwrap().len(), 3);
 }
 
@@ -190,18 +163,21 @@ async fn reports_no_false_gap_after_a_removal() {
 
 #[tokio::test(start_paused = true)]
 async fn reports_no_false_gap_for_a_lost_device() {
-    for is_claimant in [false, true] {
-        assert_exact_missing_reports(async |network, alice, lost_device| {
-            let new_device = User::open(network, User::new(network, 2).store, 3);
-            new_device.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
-            move_alice(&new_device, "new").await;
-            alice.run_poll(Full).await;
-            if is_claimant {
-                move_alice(&lost_device, "thief").await;
-            }
-            lost_device
-        })
-        .await;
+    for has_move in [false, true] {
+        let (_network, alice, lost_device, code) = create_recoverable_contacts();
+        send_three_texts(&alice, &lost_device).await;
+        let backup = lost_device.copy_identity(3);
+        // These are fetched only after the revocation.
+        for text in ["4", "5"] {
+            lost_device.save_text("alice", text).await;
+        }
+        let bob = backup.recover_identity(&code, 4).await;
+        if has_move {
+            move_alice(&lost_device, "thief").await;
+        }
+        send_three_texts(&alice, &lost_device).await;
+        send_three_texts(&alice, &bob).await;
+        assert_eq!(alice.list_received_texts().len(), 11);
     }
 }
 
@@ -273,7 +249,7 @@ async fn names_match_in_either_normalization_form() {
     let (_network, alice, bob) = create_mutual_contacts();
     for [stored, typed] in [["Jose\u{301}", "Jos\u{e9}"], ["Ren\u{e9}", "Rene\u{301}"]] {
         alice.add_contact(stored, &bob.create_mailbox(stored).unwrap()).unwrap();
-        assert_eq!(alice.list_recipients(typed).unwrap()[0].link, bob.get_link(Some(typed)).unwrap());
+        assert_eq!(alice.list_recipients(typed).unwrap()[0].link, bob.get_link(Some(typed)).ok());
         assert!(matches!(alice.rename_contact("bob", typed), Err(ClientError::DuplicateContact(_))));
     }
 }

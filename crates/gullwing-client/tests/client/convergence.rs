@@ -6,14 +6,13 @@ use std::time::Duration;
 use gullwing_client::DeliveryState::{Confirmed, Unconfirmed};
 use gullwing_client::MessageDirection::{Incoming, Outgoing};
 use gullwing_client::PollMode::Immediate;
-use gullwing_client::store::Transaction;
 use gullwing_client::{Message, MessageDirection, MessageId, Retirement};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
-use crate::moves::get_contact;
+use crate::moves::{get_contact, has_mailbox};
 use crate::network::{HOUR, TOKEN_SIGNER, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
@@ -99,17 +98,13 @@ impl Party {
                     _ => user.move_contact(PEER, target),
                 }
                 .unwrap();
-                // A copy from before its own move cannot be told from a thief's.
+                // A backup must have the mailbox at which the peer's messages wait.
                 self.backup = user.copy_identity(rng.random());
             }
             Action::Backup => self.backup = user.copy_identity(rng.random()),
             Action::Restore => {
-                self.user = self.backup.copy_identity(rng.random());
-                let delete_tokens = |transaction: &mut dyn Transaction| {
-                    let records = transaction.list_records("tokens", usize::MAX)?;
-                    records.iter().try_for_each(|(key, _)| transaction.delete_record("tokens", key).map(drop))
-                };
-                self.user.store.write(delete_tokens).unwrap();
+                self.user = self.backup.restore_identity(rng.random());
+                self.user.confirm_contact_list().unwrap();
             }
             Action::Block => user.block_contact(PEER).and_then(|()| user.unblock_contact(PEER)).unwrap(),
         }
@@ -155,11 +150,6 @@ async fn list_violations(seed: u64) -> Vec<String> {
     let mut violations = Vec::new();
     // A key change ends the automatic repeats, and a block postpones them to the next epoch.
     let has_key_change_or_block = trace.iter().any(|(.., action)| matches!(action, Move | Retire | Return | Block));
-    let count_actions = |actions: &[Action]| trace.iter().filter(|(.., action)| actions.contains(action)).count();
-    // A recipient that has lost two notices sees a stranger, and may report a conflict, which is a known issue.
-    let may_lack_notices = count_actions(&[Restore]) > 0 && count_actions(&[Move, Retire, Return]) > 1;
-    // The notices in a retired mailbox could be forged, so they do not order a return.
-    let may_distrust_return = count_actions(&[Retire]) > 0 && count_actions(&[Return]) > 0;
     let has_loss = trace.iter().any(|(.., action)| matches!(action, Lose | Restore));
     for (index, sender, recipient) in [0, 1].map(|index| (index, &parties[index], &parties[1 - index])) {
         let mut check_condition = |condition: bool, description: &str| {
@@ -167,8 +157,8 @@ async fn list_violations(seed: u64) -> Vec<String> {
                 .extend((!condition).then(|| format!("{description}: sender={index}, seed={seed}, trace={trace:?}")));
         };
         let (contact, reverse_contact) = (get_contact(&sender.user, PEER), get_contact(&recipient.user, PEER));
-        check_condition(reverse_contact.link == sender.user.get_link(Some(&contact.mailbox)).unwrap(), "wrong link");
-        check_condition(may_lack_notices || !reverse_contact.has_conflict, "false conflict");
+        check_condition(has_mailbox(&reverse_contact, &sender.user.get_link(Some(&contact.mailbox)).unwrap()), "wrong link");
+        check_condition(!reverse_contact.has_conflict, "false conflict");
         check_condition(!contact.has_unacknowledged_move, "unacknowledged move");
         check_condition(sender.user.list_outbox().unwrap().is_empty(), "pending message");
         check_condition(has_loss || recipient.missing_count == 0, "false missing report");
@@ -179,7 +169,7 @@ async fn list_violations(seed: u64) -> Vec<String> {
             let is_confirmed = message.delivery == Some(Confirmed);
             if let Some(index) = received.iter().position(|other| other.id == message.id) {
                 check_condition(
-                    may_lack_notices || may_distrust_return || received[index].contact == PEER,
+                    received[index].contact == PEER,
                     &format!("wrong sender: label={label}"),
                 );
                 check_condition(is_confirmed || message.is_failed, &format!("no confirmation: label={label}"));

@@ -12,6 +12,7 @@ use gullwing_client::tokens::TokenWallet;
 use gullwing_protocol::directory::GuardHalf;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::{SealInput, seal_envelope};
+use gullwing_protocol::identity::{Credentials, SignedRoute};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed, split_message};
 use gullwing_protocol::placement::compute_placement_group;
@@ -102,8 +103,9 @@ impl Device {
     pub async fn send_bytes(&self, id: u8, length: usize) -> Result<Saved, SendError> {
         let (id, parameters) = (MessageId([id; 16]), &self.router.genesis().parameters);
         let parts =
-            split_message(MessageSeed(id.0), MessageKind::Content, Timestamp(0), &vec![0; length], parameters.coding)
+            split_message(MessageSeed(id.0), MessageKind::TEXT, Timestamp(0), &vec![0; length], parameters.coding)
                 .unwrap();
+        let route = SignedRoute::from_mailbox(self.recipient.keys());
         let seal = |epoch, tokens: &[SpendableToken]| {
             let seal_part = |(part, token)| {
                 let input = SealInput {
@@ -111,9 +113,10 @@ impl Device {
                     coding: parameters.coding,
                     epoch,
                     group: compute_placement_group(epoch, &self.derive_address(epoch), parameters.group_count),
-                    sender: &self.recipient,
-                    previous_sender: None,
-                    earlier_senders: &[],
+                    sender: &Credentials::from_mailbox(&self.recipient),
+                    sender_route: &route,
+                    is_route_included: false,
+                    recipient_id: route.certificate().identity_id(),
                     advertised_key: None,
                     recipient: self.recipient.keys(),
                     recipient_key: None,

@@ -7,12 +7,14 @@ use gullwing_client::store::StoreError;
 use gullwing_client::{ClientError, Message, Retirement, SendStatus};
 use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{VerifiedFragment, verify_fragment};
+use gullwing_protocol::identity::{Credentials, SignedRoute};
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
 use gullwing_protocol::placement::compute_placement_group;
 use tokio::time::sleep;
 
+use crate::moves::writes_to;
 use crate::network::{DAY, TOKEN_SIGNER, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -32,7 +34,7 @@ async fn replies_to_a_stranger_from_the_mailbox_that_it_wrote_to() {
     bob.save_text(&question.contact, "answer").await;
     assert_eq!(receive_message(&alice).await.contact, "tip line");
 
-    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    bob.add_contact("alice", &alice.get_link(Some("pseudonym-1")).unwrap()).unwrap();
     assert_eq!(bob.list_history(Some("alice")).unwrap().len(), 2);
     assert_eq!(bob.list_contacts().unwrap()[0].mailbox, "tips");
     bob.remove_contact("alice").unwrap();
@@ -57,7 +59,7 @@ async fn a_notice_to_another_mailbox_does_not_change_a_conversation() {
     assert_eq!([reply.contact, reply.mailbox], ["bob", "default"]);
 }
 
-/// Stores `fragment_count` fragments of a new seal of `part` on the relays of the `mailbox` of `recipient`.
+/// Stores `fragment_count` fragments of a seal of `part` by generation 0 of `sender` on the relays of the `mailbox` of `recipient`.
 pub fn store_part(
     network: &TestNetwork,
     sender: &User,
@@ -66,30 +68,21 @@ pub fn store_part(
     part: &MessagePart,
     fragment_count: usize,
 ) {
-    store_part_from(network, (&read_stored_keys(sender)[0].0, None), recipient, mailbox, part, fragment_count);
-}
-
-/// Like [`store_part`], with the secrets of the sender and the previous sender.
-pub fn store_part_from(
-    network: &TestNetwork,
-    (sender, previous_sender): (&MailboxSecret, Option<&MailboxSecret>),
-    recipient: &User,
-    mailbox: &str,
-    part: &MessagePart,
-    fragment_count: usize,
-) {
+    let secret = &read_stored_keys(sender)[0].0;
     let (network_id, parameters) = (&recipient.network_id(), &network.genesis.parameters);
     let epoch = parameters.calendar.get_epoch(network.get_time());
-    let recipient = &recipient.get_link(Some(mailbox)).unwrap().keys;
+    let link = recipient.get_link(Some(mailbox)).unwrap();
+    let recipient = link.mailbox();
     let group = compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
     let input = SealInput {
         network_id,
         coding: parameters.coding,
         epoch,
         group,
-        sender,
-        previous_sender: previous_sender.map(|secret| secret as _),
-        earlier_senders: &[],
+        sender: &Credentials::from_mailbox(secret),
+        sender_route: &SignedRoute::from_mailbox(secret.keys()),
+        is_route_included: true,
+        recipient_id: link.certificate().identity_id(),
         advertised_key: None,
         recipient,
         recipient_key: None,
@@ -110,7 +103,7 @@ async fn parts_in_two_mailboxes_neither_form_a_message_nor_change_a_conversation
     bob.create_mailbox("pseudonym").unwrap();
     let coding = network.genesis.parameters.coding;
     let body = vec![b'x'; coding.body_capacity() + 1];
-    let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::TEXT, network.get_time(), &body, coding).unwrap();
     for (mailbox, part) in std::iter::zip(["default", "pseudonym"], &parts) {
         store_part(&network, &alice, &bob, mailbox, part, 5);
         assert!(bob.receive_texts(Full).await.is_empty());
@@ -174,8 +167,8 @@ async fn moves_contacts_through_two_retirements_and_erases_the_retired_mailboxes
     assert_eq!(receive_message(&bob).await.mailbox, "default");
 
     assert!(alice.receive_texts(Full).await.is_empty());
-    let [contact] = alice.list_contacts().unwrap().try_into().unwrap();
-    assert_eq!(contact.link, bob.get_link(Some("third")).unwrap());
+    assert_eq!(alice.list_contacts().unwrap().len(), 1);
+    assert!(writes_to(&alice, "bob", &bob.get_link(Some("third")).unwrap()));
     alice.save_text("bob", "after the notice").await;
     assert_eq!(receive_message(&bob).await.mailbox, "third");
 

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use gullwing_client::store::{MemoryStore, SqliteStore, Store};
+use gullwing_client::store::{MemoryStore, SqliteStore, Store, StoreError};
 use gullwing_client::{
-    Client, DirectoryCache, Environment, Event, MessageDirection, PollMode, PollReport, RoutingOptions, SendStatus,
+    Client, DirectoryCache, Environment, Event, MessageDirection, PollMode, PollReport, RecoveryCode, RecoveryOptions, RoutingOptions, SendStatus,
 };
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::Timestamp;
@@ -69,6 +69,17 @@ pub fn create_mutual_contacts() -> (TestNetwork, User, User) {
     (network, alice, bob)
 }
 
+/// Like [`create_mutual_contacts`], and Bob has had a recovery code from the start.
+pub fn create_recoverable_contacts() -> (TestNetwork, User, User, RecoveryCode) {
+    let network = TestNetwork::new();
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+    let code = RecoveryCode::generate(&mut StdRng::seed_from_u64(2));
+    bob.set_first_recovery_code(&code).unwrap();
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    (network, alice, bob, code)
+}
+
 impl User {
     pub fn new(network: &TestNetwork, seed: u64) -> Self {
         Self::open_in_memory(network, MemoryStore::default(), seed)
@@ -114,6 +125,37 @@ impl User {
     /// Returns a user with a copy of the store of this one, which [`User::new`] or this function has created.
     pub fn copy_identity(&self, seed: u64) -> Self {
         Self::open_in_memory(&self.network, self.memory_store.as_deref().unwrap().clone(), seed)
+    }
+
+    /// Like [`User::copy_identity`], as the restore of a backup, which has no tokens and no recovery in progress.
+    pub fn restore_identity(&self, seed: u64) -> Self {
+        let store = self.memory_store.as_deref().unwrap().clone();
+        let result = <dyn Store>::write(&store, |transaction| {
+            for table in ["tokens", "interrupted_recovery"] {
+                for (key, _) in transaction.list_records(table, usize::MAX)? {
+                    transaction.delete_record(table, &key)?;
+                }
+            }
+            transaction.put_record("pending_restore", &[], &[])?;
+            Ok::<_, StoreError>(())
+        });
+        result.map(|()| Self::open_in_memory(&self.network, store, seed)).unwrap()
+    }
+
+    /// Returns a new device that has restored a backup of this one, and has run [`User::run_recovery`].
+    pub async fn recover_identity(&self, code: &RecoveryCode, seed: u64) -> Self {
+        let device = self.restore_identity(seed);
+        device.run_recovery(code, &RecoveryOptions::default()).await;
+        device
+    }
+
+    /// Recovers with new tokens, and saves the announcements that no hold prevents.
+    pub async fn run_recovery(&self, code: &RecoveryCode, options: &RecoveryOptions) {
+        self.mint_tokens(2 * self.list_mailboxes().unwrap().len() + options.links.len());
+        let report = self.recover(code, options, TIMEOUT).await.unwrap();
+        assert!(report.is_certified, "{report:?}");
+        self.mint_tokens(2 * self.list_outbox().unwrap().len());
+        self.retry_outbox(TIMEOUT).await.unwrap();
     }
 
     fn open_in_memory(network: &TestNetwork, store: MemoryStore, seed: u64) -> Self {
