@@ -27,7 +27,15 @@ pub(crate) fn read_snapshot(transaction: &mut dyn Transaction) -> Result<Snapsho
         let records = transaction.list_records(&table, usize::MAX)?;
         Ok((table, records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()))
     };
-    declared_tables.chain([receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES].concat().into_iter().map(str::to_owned)).map(read_table).collect()
+    declared_tables
+        .chain(
+            [receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES]
+                .concat()
+                .into_iter()
+                .map(str::to_owned),
+        )
+        .map(read_table)
+        .collect()
 }
 
 /// Fills a new store. The first client that opens it converts the records, and separates them from the original's.

@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::migration::prepare_store;
 use crate::messaging::active_sends::ActiveSends;
 use crate::messaging::delivery_queue::DeliveryQueue;
 use crate::messaging::events::{append_events, log_deliveries};

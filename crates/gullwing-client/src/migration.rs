@@ -100,7 +100,10 @@ pub(crate) fn prepare_store(
 ) -> Result<(), ClientError> {
     // An existing identity opens without a write, so a suspended writer does not delay a reader.
     let is_prepared = store.read(|transaction| {
-        Ok::<_, StoreError>(RECORD_VERSION.get(transaction, &())? == Some(CURRENT_RECORD_VERSION) && !PENDING_RESTORE.contains(transaction, &())?)
+        Ok::<_, StoreError>(
+            RECORD_VERSION.get(transaction, &())? == Some(CURRENT_RECORD_VERSION)
+                && !PENDING_RESTORE.contains(transaction, &())?,
+        )
     })?;
     if is_prepared {
         return Ok(());
@@ -109,7 +112,12 @@ pub(crate) fn prepare_store(
         match RECORD_VERSION.get(transaction, &())? {
             Some(CURRENT_RECORD_VERSION) => {}
             None if identities::list_mailboxes(transaction)?.is_empty() => {
-                identities::create_mailbox(router, transaction, FIRST_MAILBOX_NAME, create_secret(&mut router.fork_rng()))?;
+                identities::create_mailbox(
+                    router,
+                    transaction,
+                    FIRST_MAILBOX_NAME,
+                    create_secret(&mut router.fork_rng()),
+                )?;
             }
             version => migrate_records(router, transaction, version.unwrap_or(1))?,
         }

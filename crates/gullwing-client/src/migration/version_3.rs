@@ -100,7 +100,7 @@ pub(super) fn take_sent_records(
 }
 
 fn take_logs(transaction: &mut dyn Transaction) -> Result<BTreeMap<LogId, Log>, StoreError> {
-    let mut stored_ranges = BTreeMap::<_, Vec<_>>::from_iter(take_table(transaction, "received_ranges")?);
+    let mut stored_ranges = BTreeMap::from_iter(take_table::<LogId, Vec<_>>(transaction, "received_ranges")?);
     let mut logs = BTreeMap::new();
     for (id, (_, sent, received)) in
         take_table::<LogId, (LogId, SentLog, ReceivedLog)>(transaction, "conversations_v3")?

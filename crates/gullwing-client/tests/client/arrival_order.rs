@@ -11,10 +11,11 @@ use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::contacts::list_changes;
-use crate::move_backlogs::deliver_backlog;
 use crate::delivery::list_delivery_states;
+use crate::move_backlogs::deliver_backlog;
 use crate::moves::{
-    Envelope, deliver_envelopes, find_sender, flush_outbox, has_mailbox, writes_to, pad_text, retire_mailbox, take_envelopes,
+    Envelope, deliver_envelopes, find_sender, flush_outbox, has_mailbox, pad_text, retire_mailbox, take_envelopes,
+    writes_to,
 };
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};

@@ -13,9 +13,9 @@ use tokio::time::sleep;
 
 use crate::arrival_order::draw_moves;
 use crate::contacts::list_changes;
-use crate::move_backlogs::{check_backlog_orders, move_to_mailbox};
 use crate::delivery::list_delivery_states;
 use crate::identity::receive_message;
+use crate::move_backlogs::{check_backlog_orders, move_to_mailbox};
 use crate::moves::{find_sender, flush_outbox, get_contact, pad_text, retire_mailbox, take_envelopes, writes_to};
 use crate::network::{DAY, HOUR};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};

@@ -157,7 +157,10 @@ async fn list_violations(seed: u64) -> Vec<String> {
                 .extend((!condition).then(|| format!("{description}: sender={index}, seed={seed}, trace={trace:?}")));
         };
         let (contact, reverse_contact) = (get_contact(&sender.user, PEER), get_contact(&recipient.user, PEER));
-        check_condition(has_mailbox(&reverse_contact, &sender.user.get_link(Some(&contact.mailbox)).unwrap()), "wrong link");
+        check_condition(
+            has_mailbox(&reverse_contact, &sender.user.get_link(Some(&contact.mailbox)).unwrap()),
+            "wrong link",
+        );
         check_condition(!reverse_contact.has_conflict, "false conflict");
         check_condition(!contact.has_unacknowledged_move, "unacknowledged move");
         check_condition(sender.user.list_outbox().unwrap().is_empty(), "pending message");
@@ -168,10 +171,7 @@ async fn list_violations(seed: u64) -> Vec<String> {
             let label = String::from_utf8_lossy(message.body.trim_ascii_end());
             let is_confirmed = message.delivery == Some(Confirmed);
             if let Some(index) = received.iter().position(|other| other.id == message.id) {
-                check_condition(
-                    received[index].contact == PEER,
-                    &format!("wrong sender: label={label}"),
-                );
+                check_condition(received[index].contact == PEER, &format!("wrong sender: label={label}"));
                 check_condition(is_confirmed || message.is_failed, &format!("no confirmation: label={label}"));
                 indexes.push(index);
             } else {

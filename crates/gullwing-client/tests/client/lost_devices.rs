@@ -43,7 +43,10 @@ async fn assert_held(alice: &User, cause: &str) {
     alice.mint_tokens(1);
     let token_count = alice.count_tokens().unwrap();
     let report = alice.send("bob", b"secret", TIMEOUT).await.unwrap();
-    assert!(report.status == SendStatus::Pending && report.pending_reason.as_ref().unwrap().contains(cause), "{report:?}");
+    assert!(
+        report.status == SendStatus::Pending && report.pending_reason.as_ref().unwrap().contains(cause),
+        "{report:?}"
+    );
     assert_eq!(alice.count_tokens().unwrap(), token_count);
 }
 
@@ -192,7 +195,8 @@ async fn the_messages_after_the_backup_are_flagged_once_its_owner_has_recovered(
     let backup = phone.copy_identity(3);
     phone.save_text("alice", "by the thief").await;
     alice.run_poll(Full).await;
-    let list_flags = || Vec::from_iter(alice.list_history(Some("bob")).unwrap().iter().map(|message| message.may_be_forged));
+    let list_flags =
+        || Vec::from_iter(alice.list_history(Some("bob")).unwrap().iter().map(|message| message.may_be_forged));
     assert_eq!(list_flags(), [false, false]);
     backup.recover_identity(&code, 4).await.save_text("alice", "from the new device").await;
     alice.run_poll(Full).await;
@@ -278,7 +282,10 @@ async fn a_recovery_reaches_a_contact_that_was_moved_after_the_backup() {
         }
         let (bob, events) = (backup.recover_identity(&code, 4).await, alice.record_events());
         alice.run_poll(Full).await;
-        assert_eq!((writes_to(&alice, "bob", &bob.get_link(None).unwrap()), list_changes(&events)), (true, vec![Moved]));
+        assert_eq!(
+            (writes_to(&alice, "bob", &bob.get_link(None).unwrap()), list_changes(&events)),
+            (true, vec![Moved])
+        );
     }
 }
 

@@ -13,7 +13,10 @@ use tokio::time::{sleep, timeout};
 use crate::contacts::{list_changes, move_alice};
 use crate::delivery::{list_delivery_states, request_confirmation};
 use crate::identity::receive_message;
-use crate::moves::{Envelope, deliver_envelopes, find_sender, flush_outbox, get_contact, has_mailbox, retire_mailbox, take_envelopes, writes_to};
+use crate::moves::{
+    Envelope, deliver_envelopes, find_sender, flush_outbox, get_contact, has_mailbox, retire_mailbox, take_envelopes,
+    writes_to,
+};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};

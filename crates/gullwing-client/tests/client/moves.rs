@@ -10,7 +10,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
 use gullwing_protocol::token_signer::TokenSigner;
-use itertools::{Itertools as _, iproduct};
+use itertools::Itertools as _;
 use tokio::time::sleep;
 
 use crate::contacts::{list_changes, move_alice};
@@ -494,8 +494,7 @@ async fn another_text_with_the_same_seed_suppresses_no_message() {
     let (network, alice, bob) = create_mutual_contacts();
     let (impostor, coding) = (User::new(&network, 3), network.genesis.parameters.coding);
     for (sender, text) in [(&impostor, "forged"), (&bob, "genuine"), (&bob, "genuine")] {
-        let parts =
-            split_message(MessageSeed([1; 16]), MessageKind::TEXT, network.get_time(), text.as_bytes(), coding);
+        let parts = split_message(MessageSeed([1; 16]), MessageKind::TEXT, network.get_time(), text.as_bytes(), coding);
         store_part(&network, sender, &alice, "default", &parts.unwrap()[0], 5);
         alice.run_poll(Full).await;
     }
@@ -712,7 +711,10 @@ async fn a_message_from_before_a_return_does_not_acknowledge_it() {
         let alice = alice.copy_identity(3);
         deliver_envelopes(&network, &alice, &envelopes).await;
         let contact = get_contact(&alice, "bob");
-        assert!(has_mailbox(&contact, &link) && !contact.has_conflict && contact.has_unacknowledged_move, "{contact:?}");
+        assert!(
+            has_mailbox(&contact, &link) && !contact.has_conflict && contact.has_unacknowledged_move,
+            "{contact:?}"
+        );
     }
 }
 

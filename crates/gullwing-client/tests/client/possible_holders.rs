@@ -20,7 +20,7 @@ use crate::receive::assert_acknowledged;
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 pub fn get_placement(network: &TestNetwork, user: &User) -> Placement {
-    let address = user.get_link(None).unwrap().keys.derive_address(&user.network_id(), FIRST_EPOCH);
+    let address = user.get_link(None).unwrap().mailbox().derive_address(&user.network_id(), FIRST_EPOCH);
     let group = compute_placement_group(FIRST_EPOCH, &address, network.genesis.parameters.group_count);
     Placement::clone(&network.lock().nodes.directory.get_placement(FIRST_EPOCH, group))
 }
@@ -645,7 +645,7 @@ async fn finds_fragments_that_were_repaired_at_deferred_relays_with_a_final_resp
         let directory = network.publish_directory(&holders);
         bob.import_directory(&directory.encode_file()).unwrap();
         assert!(bob.run_poll(Immediate).await.retry_deadline.is_some());
-        let address = links[mailbox_index].keys.derive_address(&bob.network_id(), FIRST_EPOCH);
+        let address = links[mailbox_index].mailbox().derive_address(&bob.network_id(), FIRST_EPOCH);
         let group = compute_placement_group(FIRST_EPOCH, &address, network.genesis.parameters.group_count);
         move_fragments(&network, &holders, &directory.get_placement(FIRST_EPOCH, group).preference_list);
         bob.suspend();

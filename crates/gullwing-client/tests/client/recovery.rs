@@ -88,7 +88,11 @@ async fn a_recovery_that_is_interrupted_at_any_point_issues_one_generation() {
         let bob = User::open(&network, device.store.clone(), 4);
         drop(device);
         bob.run_recovery(&code, &options).await;
-        assert_eq!((get_generation(&bob, "default"), bob.list_mailboxes().unwrap().len()), (2, 2), "delay_ms={delay_ms}");
+        assert_eq!(
+            (get_generation(&bob, "default"), bob.list_mailboxes().unwrap().len()),
+            (2, 2),
+            "delay_ms={delay_ms}"
+        );
         alice.run_poll(Full).await;
         assert!(writes_to(&alice, "bob", &bob.get_link(None).unwrap()), "delay_ms={delay_ms}");
     }
@@ -104,7 +108,11 @@ async fn a_recovery_stays_pending_until_its_revocation_is_certified() {
         network.lock().nodes.log.is_ledger_stopped = true;
         bob.mint_tokens(2);
         let report = bob.recover(&code, &options, TIMEOUT).await.unwrap();
-        assert!(!report.is_certified && report.pending_reason.is_some() && bob.get_status().unwrap().has_pending_revocations);
+        assert!(
+            !report.is_certified
+                && report.pending_reason.is_some()
+                && bob.get_status().unwrap().has_pending_revocations
+        );
         assert!(bob.plan_recovery(&options).unwrap().is_resumed);
         // A backup of this device can be lost too, so its restore starts a new recovery.
         assert!(!bob.restore_identity(4).plan_recovery(&options).unwrap().is_resumed);
@@ -128,7 +136,8 @@ async fn a_recovery_without_the_log_or_with_another_code_changes_no_key() {
     let other_code = RecoveryCode::generate(&mut StdRng::seed_from_u64(4));
     assert!(matches!(bob.recover(&other_code, &options, TIMEOUT).await, Err(ClientError::IncorrectRecoveryCode)));
     assert!(matches!(bob.create_recovery_code(), Err(ClientError::RecoveryCodeExists)));
-    let foreign_links = RecoveryOptions { links: vec![User::new(&network, 5).get_link(None).unwrap()], ..options.clone() };
+    let foreign_links =
+        RecoveryOptions { links: vec![User::new(&network, 5).get_link(None).unwrap()], ..options.clone() };
     assert!(matches!(bob.recover(&code, &foreign_links, TIMEOUT).await, Err(ClientError::UnrecoverableLink)));
     network.lock().faults.is_device_offline = true;
     let report = bob.recover(&code, &options, TIMEOUT).await.unwrap();
@@ -139,7 +148,8 @@ async fn a_recovery_without_the_log_or_with_another_code_changes_no_key() {
 #[tokio::test(start_paused = true)]
 async fn only_the_planned_recipients_get_the_new_link() {
     let (network, alice, phone, code) = create_recoverable_contacts();
-    let [abuser, stranger] = [("abuser", 3), ("stranger", 4)].map(|(name, seed)| create_contact(&network, &phone, "default", name, seed));
+    let [abuser, stranger] =
+        [("abuser", 3), ("stranger", 4)].map(|(name, seed)| create_contact(&network, &phone, "default", name, seed));
     phone.remove_contact("stranger").unwrap();
     stranger.save_text("bob", "hello").await;
     let stranger_name = receive_message(&phone).await.contact;
@@ -181,7 +191,10 @@ async fn each_mailbox_keeps_its_name_its_settings_and_its_own_identity() {
     assert_eq!(mailboxes, [("default".into(), true, false), ("tips".into(), false, true)]);
     for (user, mailbox) in [(&alice, "default"), (&source, "tips")] {
         let (old_link, link) = (phone.get_link(Some(mailbox)).unwrap(), bob.get_link(Some(mailbox)).unwrap());
-        assert!(old_link.certificate().identity_id() == link.certificate().identity_id() && old_link.mailbox() != link.mailbox());
+        assert!(
+            old_link.certificate().identity_id() == link.certificate().identity_id()
+                && old_link.mailbox() != link.mailbox()
+        );
         user.run_poll(Full).await;
         user.save_text("bob", "reply").await;
         assert_eq!(receive_message(&bob).await.mailbox, mailbox);
@@ -229,7 +242,8 @@ async fn the_immediate_retirement_of_a_restored_mailbox_is_a_recovery() {
         assert!(!bob.requires_recovery("default", Some("new"), Retirement::Graceful).unwrap());
         let result = bob.retire_mailbox("default", Some("new"), Retirement::Immediate);
         assert!(matches!(result, Err(ClientError::RecoveryRequired(_))));
-        let options = RecoveryOptions { mailbox: Some("default".into()), successor: Some("new".into()), links: Vec::new() };
+        let options =
+            RecoveryOptions { mailbox: Some("default".into()), successor: Some("new".into()), links: Vec::new() };
         bob.run_recovery(&code, &options).await;
         assert!(matches!(bob.get_link(Some("default")), Err(ClientError::RetiredMailbox(_))));
         assert_eq!(bob.get_link(None).unwrap(), bob.get_link(Some("new")).unwrap());

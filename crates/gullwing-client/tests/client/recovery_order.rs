@@ -67,7 +67,8 @@ async fn build_scenario(seed: u64, rng: &mut StdRng) -> (TestNetwork, Scenario) 
             1 => bob_backups.push(devices.last().unwrap().copy_identity(40 + index)),
             2 => move_to_mailbox(device, ["default", "work", "travel"].choose(rng).unwrap()).await,
             _ => {
-                let (generation, length) = (get_link(device).certificate().generation(), *[1, 1024].choose(rng).unwrap());
+                let (generation, length) =
+                    (get_link(device).certificate().generation(), *[1, 1024].choose(rng).unwrap());
                 device.save_text("alice", &format!("{generation:length$}")).await;
                 flush_outbox(device).await;
             }
@@ -107,7 +108,8 @@ async fn check_order(network: &TestNetwork, alice: &User, scenario: &Scenario, c
                 assert_eq!((message.contact == "bob", message.revoked_contact.as_deref()), expected, "{context}");
                 highest_generation = highest_generation.max(if is_revoked { 0 } else { generation });
             }
-            highest_generation = highest_generation.max(get_contact(alice, "bob").link.unwrap().certificate().generation());
+            highest_generation =
+                highest_generation.max(get_contact(alice, "bob").link.unwrap().certificate().generation());
         }
         // The send follows a new entry without a poll. Each device then looks for what was sealed to it.
         alice.mint_tokens(1);

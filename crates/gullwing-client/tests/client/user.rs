@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use gullwing_client::store::{MemoryStore, SqliteStore, Store, StoreError};
 use gullwing_client::{
-    Client, DirectoryCache, Environment, Event, MessageDirection, PollMode, PollReport, RecoveryCode, RecoveryOptions, RoutingOptions, SendStatus,
+    Client, DirectoryCache, Environment, Event, MessageDirection, PollMode, PollReport, RecoveryCode, RecoveryOptions,
+    RoutingOptions, SendStatus,
 };
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::Timestamp;
