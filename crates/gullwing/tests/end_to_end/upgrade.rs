@@ -1,5 +1,7 @@
 //! Networks and clients that released versions wrote. The scripts in `../fixtures` have their histories.
 
+mod conversations;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -153,4 +155,10 @@ fn a_used_network_of_version_0_1_0_keeps_its_moves_backups_and_open_claims() {
 #[ignore = "needs Debian's libfaketime"]
 fn a_used_network_of_version_0_2_0_keeps_its_moves_backups_and_open_claims() {
     check_used_network("used-network-v2");
+}
+
+#[test]
+#[ignore = "needs Debian's libfaketime"]
+fn a_used_network_of_format_3_keeps_its_moves_backups_and_open_claims() {
+    check_used_network("used-network-v3");
 }
