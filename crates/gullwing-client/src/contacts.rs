@@ -5,7 +5,7 @@ mod record;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::identity::{Certificate, RevocationId, SignedRoute};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_routing::revocations::{unwatch_revocation, watch_revocation};
 
 pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
@@ -109,8 +109,10 @@ pub(crate) fn find_device_owner(
 pub(crate) fn create_stranger(
     transaction: &mut dyn Transaction,
     sender: SenderKey,
-    conversation: Conversation,
+    mut conversation: Conversation,
 ) -> Result<ContactRecord, StoreError> {
+    // Only a message can select another conversation for replies.
+    conversation.last_written_at = Timestamp(1);
     let mut id = ContactId(compute_hash("gullwing/v4/contact-id", &sender));
     loop {
         let name = format!("stranger-{}", hex::encode(&id.0[..4]));

@@ -93,6 +93,8 @@ pub(crate) struct Conversation {
     pub mailbox_id: MailboxId,
     pub revision: u32,
     pub route_status: RouteStatus,
+    /// When the peer wrote its latest envelope to the local route.
+    pub acknowledged_at: Timestamp,
     /// The mailboxes of the earlier local routes.
     pub former_mailbox_ids: Vec<MailboxId>,
     /// The ids of generation 0 by which the peer knew this end before the moves of an earlier release.
@@ -125,6 +127,7 @@ impl Conversation {
             mailbox_id,
             revision,
             route_status: RouteStatus::Unacknowledged,
+            acknowledged_at: Timestamp(0),
             former_mailbox_ids: Vec::new(),
             former_identity_ids: Vec::new(),
             peer,

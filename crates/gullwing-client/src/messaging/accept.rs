@@ -1,7 +1,6 @@
 //! The transaction that turns a decrypted envelope into a contact's state, a history entry and events.
 
 use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
-use gullwing_protocol::time::Timestamp;
 
 use super::attribution::{Relation, Sender, identify_sender};
 use super::messages::{CompletedMessage, insert_received_message};
@@ -191,20 +190,23 @@ fn record_envelope(
         conversation.advertised_key =
             previous_key.into_iter().chain([(peer_mailbox_id, key)]).max_by_key(|(_, key)| key.last_epoch);
     }
-    let written_at = envelope.part.sent_at.min(router.now()).max(Timestamp(1));
-    let is_latest_message = delivered_id.is_some() && written_at >= conversation.last_written_at;
-    if is_latest_message {
-        conversation.last_written_at = written_at;
+    let written_at = envelope.part.sent_at.min(router.now());
+    if delivered_id.is_some() {
+        (conversation.is_used, conversation.last_written_at) = (true, conversation.last_written_at.max(written_at));
     }
-    conversation.is_used |= delivered_id.is_some();
     let identity = identities::get_identity(transaction, conversation.identity_id)?;
     let is_current = mailbox_id == conversation.mailbox_id
         && envelope.recipient_id == identity.credentials.certificate().identity_id();
     match conversation.route_status {
         // After a return to an earlier mailbox, an envelope from before the return acknowledges nothing.
         RouteStatus::Moved(time) if written_at < time && conversation.former_mailbox_ids.contains(&mailbox_id) => {}
-        _ if is_current => conversation.route_status = RouteStatus::Acknowledged,
-        RouteStatus::Acknowledged if is_latest_message && conversation.is_accepted => {
+        _ if is_current => {
+            conversation.route_status = RouteStatus::Acknowledged;
+            conversation.acknowledged_at = conversation.acknowledged_at.max(written_at);
+        }
+        RouteStatus::Acknowledged
+            if written_at > conversation.acknowledged_at && conversation.is_accepted && !contact.is_stranger =>
+        {
             conversation.route_status = RouteStatus::Moved(router.now());
             return Ok(true);
         }

@@ -67,9 +67,10 @@ pub(crate) fn add_contact(
     contact.voucher = link.voucher.or(contact.voucher);
     contact.is_published = link.is_published;
     contact.claims.iter_mut().for_each(|claim| claim.status = ClaimStatus::Resolved);
+    let reply_index = contact.get_reply_index();
     let index = match mailbox_id {
         Some(mailbox_id) => select_mailbox(router, transaction, &mut contact, mailbox_id)?,
-        None => contact.get_reply_index(),
+        None => reply_index,
     };
     contact.select_reply_conversation(index);
     contact.merge_added_route(index, route);
@@ -82,7 +83,9 @@ pub(crate) fn add_contact(
     contacts::convert_mailbox_block(transaction, &route)?;
     contact.list_senders().try_for_each(|sender| contacts::set_sender_blocked(transaction, sender, false))?;
     set_name(transaction, &mut contact, name)?;
-    moves::await_successors(transaction, &mut contact)?;
+    if index == reply_index {
+        moves::await_successors(transaction, &mut contact)?;
+    }
     save_changes(transaction, &mut contact, &mut events)?;
     moves::move_to_successors(router, transaction, &mut contact)?;
     Ok(events)

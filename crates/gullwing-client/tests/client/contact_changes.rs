@@ -52,7 +52,7 @@ async fn the_block_of_an_old_link_discards_no_message_of_an_unblocked_contact() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_return_is_followed_after_its_sender_has_lost_its_move_count() {
+async fn a_return_is_followed_after_its_sender_has_removed_and_added_the_contact() {
     let cases = [
         (&["work"][..], &["default"][..]),
         (&["work"], &["default", "new"]),
@@ -66,8 +66,8 @@ async fn a_return_is_followed_after_its_sender_has_lost_its_move_count() {
             alice.run_poll(Full).await;
         }
         bob.remove_contact("alice").unwrap();
-        bob.add_contact_to_mailbox("alice", &alice.get_link(None).unwrap(), earlier_mailboxes.last().copied()).unwrap();
-        for mailbox in later_mailboxes {
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        for mailbox in earlier_mailboxes.last().into_iter().chain(later_mailboxes) {
             bob.get_link(Some(mailbox)).or_else(|_| bob.create_mailbox(mailbox)).unwrap();
             bob.move_contact("alice", mailbox).unwrap();
         }

@@ -85,7 +85,7 @@ pub async fn send_delayed_messages(user: &User) {
 pub async fn flush_outbox(user: &User) {
     user.mint_tokens(2 * user.list_outbox().unwrap().len());
     user.retry_outbox(TIMEOUT).await.unwrap();
-    assert!(user.list_outbox().unwrap().is_empty());
+    assert_eq!(user.list_outbox().unwrap(), []);
 }
 
 /// Gives Alice the mailbox `tips`, which Bob knows as `tip-line`.
@@ -140,7 +140,7 @@ async fn follows_a_notice_that_precedes_the_first_message_or_the_added_link() {
         let [contact] = alice.list_contacts().unwrap().try_into().unwrap();
         // A user who adds a link that its owner has left is told so.
         assert!(has_mailbox(&contact, &link));
-        assert_eq!(list_changes(&events), vec![Moved; usize::from(has_message) + usize::from(is_added)]);
+        assert_eq!(list_changes(&events), vec![Moved; usize::from(is_added)]);
     }
 }
 
