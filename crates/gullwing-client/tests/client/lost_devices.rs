@@ -383,7 +383,7 @@ async fn a_copy_that_moves_is_reported_as_a_move_or_a_conflict_which_a_recovery_
 
         bob.run_recovery(&code, &RecoveryOptions::default()).await;
         alice.run_poll(Full).await;
-        flush_outbox(&alice).await;
+        alice.retry_outbox(TIMEOUT).await.unwrap();
         assert_eq!(thief.receive_texts(Full).await, [""; 0]);
         assert_eq!(bob.receive_texts(Full).await, ["secret"]);
     }

@@ -403,7 +403,6 @@ async fn a_contact_follows_moves_from_mailboxes_that_were_erased_during_its_abse
             user.import_tokens((0..4).map(|_| signer.mint_token(&mut rand::rng())).collect()).unwrap();
         }
         bob.save_text("alice", "hello").await;
-        flush_outbox(&bob).await;
         alice.run_poll(Full).await;
         assert_eq!(find_sender(&alice, "hello").unwrap(), "bob", "mailboxes={mailboxes:?}");
         alice.save_text("bob", "reply").await;
