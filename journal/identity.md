@@ -1,0 +1,51 @@
+# Identity in the client
+
+[identity-formats.md](identity-formats.md) has the formats. This entry is about what the client does with them. Its tests were written and run by a model.
+
+## Problem
+
+A mailbox's keys were an address, a sender's identity and the authority to name a successor. A thief copies all three, so the client guessed the owner from epochs,
+timestamps and the order of arrival, and reverted wrong guesses. `contacts/` grew from 657 to 2,914 lines in one round, twelve tables waited for the end of a poll, and
+18 known issues remained. After the owner had completed the documented procedure, a contact's next `send` was still read on the seized phone.
+
+## Decision
+
+Each conversation stores one `PeerState`, the merge of all certificates and routes that it has seen. The merge is a join in a semilattice, so order cannot matter and
+nothing is reverted. The log is not part of that state: `select_route` and the attribution ask it when they run. That made "every order of log entries" true by construction.
+One function attributes an envelope (`messaging/attribution.rs`), and one decides whether anything may be sealed (`messaging/routes.rs`).
+
+| Part | What it removes by itself |
+| --- | --- |
+| A certificate in each envelope | Proofs of moves, their chains and sequence numbers in attribution: false conflicts after two moves, full envelopes, backlogs above 130 messages |
+| The merge | Reverting, finality, backdated notices, the repetition of moves after a restore |
+| The log | Holds of the outbox, the order of epochs, and the dependence on reaching each contact |
+| A device key that outlasts the mailbox | Retained keys per contact, and the unblock after an erasure |
+
+None of the options below was built and measured. Each was decided by a counterexample.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Is the state per conversation or per contact? | Routes per conversation, the certificate per contact | All per conversation: while the log is unavailable, a thief writes to another of Alice's mailboxes, gets the name there, and selects the conversation of replies. All per contact: a route that is sent to a tip line visibly redirects the reporter's private identity. |
+| Does an envelope's unsigned revision count? | Only to detect two running copies | Holding messages for a higher revision without its route: the thief of the *recipient's* mailbox forges the maximum. |
+| The offset of revisions | Per identity, in seconds | Per conversation: a link's revision cannot be ordered against a conversation's, and one identity is recognizable by its id anyway. Minutes: a restore within the minute of a move did not replace it. |
+| What is generation 0 after `recovery create`? | The same device as generation 1 | A lower generation: every message that was waiting at the time would become a stranger's. |
+| Where does a revoked device write? | To a stranger keyed by its certificate | To a stranger keyed by its identity: a later `contact add` would give its messages the name. |
+| Does the default mailbox's successor take the default identity? | Yes, unless either is published | No: after one retirement, the code alone would recover an identity whose link nobody is given any more. |
+| A sender without a route | `Contact::link` is optional | Withholding its message: a removed contact's full envelope would never be delivered. |
+| A first code's second successor | A conflict that holds messages | Ignoring it: the pinned successor may be the thief's, and the two cases look the same. The price is that a copy of generation 0 can hold messages until a link is added. |
+| Which generation does `recover` issue? | The first unrevoked one after an unrevoked one | The one after the lowest that the log lacks: if an interrupted recovery left a hole, that generation is already revoked. |
+
+## What went wrong
+
+- The first design let anyone attach an endorsement to any link, because it signs only the successor's id. Mallory could have written under Bob's name with equal safety numbers. The route's
+  signature now covers the endorsement.
+- A stranger's endorsement indexed its generation 0 even if that was revoked, so adding the old link bound the name to the thief's successor. Found by reading; it has a test.
+- A thief that had last written to another mailbox kept that conversation selected after the recovery, so replies waited forever. Replies now prefer a conversation with the new route.
+- A contact that had lost the route got it again only after a message, and a recovered device sends only an announcement. The test of a backup that lacks the contact's move found it.
+- A poll on an open link opened envelopes before the log was current, so a revoked device had the contact's name. Only the variant of the test without a new connection failed.
+
+## Limits that no design removes
+
+- **The first successor.** Before a recovery code exists, owner and thief have the same secrets, so every statement of one can be made by the other. The order of arrival decides the pin, and a conflict reports the rest.
+- **A contact's move that the backup lacks.** Any address that the recovered device can compute from the backup, the thief can too. The contact stops writing, and one link reconnects them.
+- **Simultaneous revocations.** A holder of two links sees both entries. Delaying one leaves that identity to the thief, and hides little.
