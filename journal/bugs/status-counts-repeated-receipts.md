@@ -8,6 +8,14 @@
   not be durable, and does not append them.
 - **Cost:** For each key with journaled receipts, a start reads as many records plus 2,048 (1.4 MB), and may synchronize the log once.
 - **Test:** `a_restart_repeats_no_receipt_that_was_logged_after_its_tombstone_expired`, `a_crash_at_any_operation_of_a_checkpoint_neither_repeats_nor_loses_a_receipt`.
-- **Open:** A disk error during the start can still repeat a receipt in the count, and repetitions that an earlier release has logged stay in it. No fix was tried.
-  Removing one while the relay runs would shift the positions that a claim refers to, and counting distinct receipts needs a scan of each whole log.
-  `a_journal_slot_that_becomes_readable_after_a_restart_repeats_no_receipt` is expected to fail.
+
+## After a disk error
+
+A journal slot that was unreadable at a start or a checkpoint, an unreadable end of the log, or a failure to synchronize it still added a second or an empty record.
+
+- **Rejected on paper:** Dropping the repetition, which shifts the positions that a claim refers to, and can lose a receipt whose first record is not durable. Counting at every
+  start, which reads about 4 GB at a fleet relay.
+- **Fix:** Each of those errors makes the maintenance count that key's distinct tokens, and leaves a marker for later starts.
+- **Cost:** Up to two scans of that key's log per error and per start. The count is too high until the next maintenance, within 4 s per key. A repetition that an
+  earlier release has logged has no marker, and is counted until its claim.
+- **Tests:** `a_journal_slot_that_becomes_readable_after_a_restart_repeats_no_receipt`, `counts_each_receipt_once_after_any_read_or_synchronization_errors`.

@@ -14,6 +14,7 @@ mod inspection;
 mod inventory;
 mod metadata;
 mod quarantine;
+mod receipt_count;
 pub(crate) mod record_log;
 mod recovery;
 mod repair_times;
@@ -182,7 +183,7 @@ pub struct StoreStatistics {
     pub fragment_count: u64,
     /// The number of tombstones.
     pub tombstone_count: u64,
-    /// The number of receipts of all issuer keys.
+    /// The number of distinct receipts of all issuer keys.
     pub receipt_count: u64,
     /// The part of `capacity_bytes` in use.
     pub used_bytes: u64,
@@ -235,8 +236,11 @@ pub trait Store: Send + Sync + 'static {
     /// Returns the store's size.
     fn get_statistics(&self) -> StoreStatistics;
 
-    /// Returns the issuer keys that have receipts, each with its receipt count.
+    /// Returns the issuer keys that have receipts, each with its number of records.
     fn list_receipt_keys(&self) -> Vec<(IssuerKeyId, u64)>;
+
+    /// Like [`Self::list_receipt_keys`], without the records that a disk error has repeated or left empty.
+    fn list_receipt_counts(&self) -> Vec<(IssuerKeyId, u64)>;
 
     /// Moves every receipt of `key_id` to its append-only log, and returns the log's record count.
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError>;

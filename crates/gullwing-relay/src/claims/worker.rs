@@ -141,7 +141,7 @@ impl ClaimWorker {
     }
 
     fn publish_receipt_counts(&self) {
-        let receipt_counts = self.context.store.list_receipt_keys();
+        let receipt_counts = self.context.store.list_receipt_counts();
         self.context.status.send_modify(|status| status.update_receipts(&receipt_counts, &self.view));
     }
 

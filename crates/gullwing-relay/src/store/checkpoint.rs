@@ -94,6 +94,7 @@ async fn move_journal_records(store: &SlotStore) -> Result<(), StoreError> {
             let mut state = state.lock();
             let table = state.get_receipt_table(key_id);
             table.log = log;
+            table.needs_recount |= !unreadable_slots.is_empty();
             table.journal_slots.drain(..count);
             remaining_count -= count;
             slot_count -= unreadable_slots.len();

@@ -64,6 +64,7 @@ define_decorator! {
     fn has_receipt(token_id: &TokenId) -> bool;
     fn get_statistics() -> StoreStatistics;
     fn list_receipt_keys() -> Vec<(IssuerKeyId, u64)>;
+    fn list_receipt_counts() -> Vec<(IssuerKeyId, u64)>;
     fn read_receipts(key_id: &IssuerKeyId, positions: Range<u64>) -> Result<Vec<(u64, ReceiptRecord)>, StoreError>;
     fn replica() -> &dyn Replica;
     --

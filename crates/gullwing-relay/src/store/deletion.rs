@@ -52,6 +52,8 @@ impl State {
         self.receipts.entry(key_id).or_insert_with(|| ReceiptTable {
             log: RecordLog::new(LogName::Receipts(key_id), get_receipt_record_length(self.parameters.coding)),
             journal_slots: Vec::new(),
+            surplus_count: 0,
+            needs_recount: false,
         })
     }
 

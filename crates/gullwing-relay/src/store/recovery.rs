@@ -13,6 +13,7 @@ use super::format::{RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
 use super::index_file::IndexFile;
 use super::metadata::Metadata;
+use super::receipt_count::get_marker_name;
 use super::record_log::{
     LogName, RESERVATION_RECORD_LENGTH, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length,
 };
@@ -141,13 +142,17 @@ pub(super) async fn recover_state(
 
 impl State {
     fn load_logs(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        for name in disk.list_files()?.iter().filter_map(|file_name| LogName::parse(file_name)) {
+        let file_names = disk.list_files()?;
+        for name in file_names.iter().filter_map(|file_name| LogName::parse(file_name)) {
             let log = RecordLog::open(disk, name, get_record_length(name, &self.parameters))?;
             match name {
                 LogName::Tombstones(epoch) => {
                     self.tombstones.insert(epoch, TombstoneTable::load(log, &mut self.damaged_record_count));
                 }
-                LogName::Receipts(key_id) => self.get_receipt_table(key_id).log = log,
+                LogName::Receipts(key_id) => {
+                    let table = self.get_receipt_table(key_id);
+                    (table.log, table.needs_recount) = (log, file_names.contains(&get_marker_name(&key_id)));
+                }
                 LogName::Reservations(epoch) => self.reservations.load_log(epoch, log),
             }
         }
@@ -263,7 +268,9 @@ impl State {
         self.journal_slots.push((slot_number, tombstone.group.epoch));
         let records = self.find_tombstone_records(tombstone.target.token_prefix());
         if let Some(receipt) = receipt.filter(|_| was_unreadable || !records.iter().any(|record| record.has_receipt)) {
-            self.get_receipt_table(receipt.manifest.token.issuer_key_id).journal_slots.push(slot_number);
+            let table = self.get_receipt_table(receipt.manifest.token.issuer_key_id);
+            table.journal_slots.push(slot_number);
+            table.needs_recount |= was_unreadable;
         }
         self.erase_deleted_fragments(&tombstone);
         // Slots are not in write order, so the most advanced version is kept. It is appended even if the log has
@@ -286,10 +293,12 @@ impl State {
             // Only the last two checkpoints can have left their slots.
             let tail_length = (table.journal_slots.len() + 2 * CHECKPOINT_RECORD_COUNT) as u64;
             let positions = table.log.record_count().saturating_sub(tail_length)..table.log.record_count();
-            let records = table.log.read_records::<ReceiptRecord>(positions).into_iter();
+            let records = table.log.read_records::<ReceiptRecord>(positions.clone()).into_iter();
+            table.needs_recount |= records.len() < positions.count();
             let mut tail: HashMap<_, _> = records.map(|entry| (entry.1.manifest.token.compute_id(), entry)).collect();
             let (mut logged_slots, mut logged_records) = (BTreeSet::new(), Vec::new());
             self.slots.scan_slots(&table.journal_slots, |slot_number, bytes| {
+                table.needs_recount |= bytes.is_empty();
                 if let Some(receipt) = decode_journaled_receipt(bytes)
                     && let Some(entry) = tail.remove(&receipt.manifest.token.compute_id())
                     && entry.1 == receipt
@@ -301,7 +310,10 @@ impl State {
             // The log's last append may not be durable, and the next checkpoint releases the slots.
             match table.log.rewrite_records(&logged_records).await {
                 Ok(()) => table.journal_slots.retain(|slot_number| !logged_slots.contains(slot_number)),
-                Err(error) => tracing::warn!(%key_id, %error, "cannot synchronize logged receipts; repeating them"),
+                Err(error) => {
+                    tracing::warn!(%key_id, %error, "cannot synchronize logged receipts; repeating them");
+                    table.needs_recount = true;
+                }
             }
         }
     }

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::checkpoint::{decode_journaled_receipt, write_checkpoint};
 use super::index_file::IndexFile;
+use super::receipt_count::remove_marker;
 use super::record_log::{LogName, remove_log};
 use super::recovery::recover_state;
 use super::slot_file::{METADATA_SLOT_COUNT, Slot, SlotRecord};
@@ -154,6 +155,8 @@ impl SlotStore {
 
     pub(super) async fn write_checkpoint_if_due(&self) -> Result<(), StoreError> {
         let mut last_checkpoint = self.checkpoint_lock.lock().await;
+        // The marker of a recount must precede the checkpoint that logs a repetition.
+        self.recount_receipts().await?;
         let record_count: usize = self.state.lock().tombstones.values().map(TombstoneTable::count_tail_records).sum();
         if record_count < CHECKPOINT_RECORD_COUNT && last_checkpoint.elapsed() < CHECKPOINT_INTERVAL {
             return Ok(());
@@ -261,6 +264,10 @@ impl Store for SlotStore {
         self.state.lock().receipts.iter().map(|(key_id, table)| (*key_id, table.count_records())).collect()
     }
 
+    fn list_receipt_counts(&self) -> Vec<(IssuerKeyId, u64)> {
+        self.state.lock().receipts.iter().map(|(key_id, table)| (*key_id, table.count_receipts())).collect()
+    }
+
     async fn flush_receipts(&self, key_id: &IssuerKeyId) -> Result<u64, StoreError> {
         let _guard = self.checkpoint_lock.lock().await;
         if self.state.lock().receipts.get(key_id).is_some_and(|table| !table.journal_slots.is_empty()) {
@@ -293,7 +300,8 @@ impl Store for SlotStore {
         let _guard = self.checkpoint_lock.lock().await;
         self.state.lock().receipts.remove(key_id);
         self.state.lock().erase_obsolete_journal_records();
-        Ok(remove_log(self.disk.as_ref(), LogName::Receipts(*key_id)).await?)
+        let marker_result = remove_marker(self.disk.as_ref(), key_id);
+        Ok(remove_log(self.disk.as_ref(), LogName::Receipts(*key_id)).await.and(marker_result)?)
     }
 
     fn replica(&self) -> &dyn Replica {

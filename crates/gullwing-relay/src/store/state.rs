@@ -41,9 +41,17 @@ pub(super) struct ReceiptTable {
     pub log: RecordLog,
     /// The journal slots with the receipts that follow those of `log`.
     pub journal_slots: Vec<u32>,
+    /// The records that the last recount found to be repeated or empty.
+    pub surplus_count: u64,
+    /// Whether a disk error may have added such a record since.
+    pub needs_recount: bool,
 }
 
 impl ReceiptTable {
+    pub(crate) fn count_receipts(&self) -> u64 {
+        self.count_records() - self.surplus_count
+    }
+
     pub(crate) fn count_records(&self) -> u64 {
         self.log.record_count() + self.journal_slots.len() as u64
     }
@@ -87,15 +95,15 @@ pub(super) struct State {
 impl State {
     pub(crate) fn get_statistics(&self) -> StoreStatistics {
         let fragment_count = self.fragments.len() as u64;
-        let receipt_count = self.receipts.values().map(ReceiptTable::count_records).sum();
+        let receipt_record_count: u64 = self.receipts.values().map(ReceiptTable::count_records).sum();
         let tombstone_record_count: u64 = self.tombstones.values().map(TombstoneTable::count_records).sum();
         StoreStatistics {
             fragment_count,
             tombstone_count: self.tombstones.values().map(|table| table.len() as u64).sum(),
-            receipt_count,
+            receipt_count: self.receipts.values().map(ReceiptTable::count_receipts).sum(),
             used_bytes: fragment_count * SLOT_LENGTH as u64
                 + tombstone_record_count * TOMBSTONE_RECORD_LENGTH as u64
-                + receipt_count * get_receipt_record_length(self.parameters.coding) as u64,
+                + receipt_record_count * get_receipt_record_length(self.parameters.coding) as u64,
             capacity_bytes: self.admission.capacity_bytes(),
             damaged_record_count: self.damaged_record_count,
         }

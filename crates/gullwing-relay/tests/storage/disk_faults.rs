@@ -450,7 +450,6 @@ async fn a_restart_repeats_no_receipt_that_was_logged_after_its_tombstone_expire
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each receipt is counted once")]
 async fn a_journal_slot_that_becomes_readable_after_a_restart_repeats_no_receipt() {
     let envelopes = seal_envelopes(1, 8);
     let slot_offset = create_faulty_store(&envelopes).await.0.find_shard_offset(&envelopes[7]);
@@ -461,6 +460,32 @@ async fn a_journal_slot_that_becomes_readable_after_a_restart_repeats_no_receipt
     disk.clear_rule();
     run_due_maintenance(&store, GENESIS.directory.timestamp).await.unwrap();
     assert_eq!(store.get_statistics().receipt_count, 8, "each receipt is counted once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_each_receipt_once_after_any_read_or_synchronization_errors() {
+    let (envelopes, key_id, now) = (seal_envelopes(1, 8), get_issuer_key_id(), GENESIS.directory.timestamp);
+    let mut repetition_count = 0;
+    for seed in 0..200 {
+        let (disk, mut store) = create_acknowledged_store(&envelopes).await;
+        for round in 0..3 {
+            let mut rng = StdRng::seed_from_u64(3 * seed + round);
+            disk.set_rule(move |_, operation| {
+                (matches!(operation, Operation::Read(_) | Operation::Sync) && rng.random_bool(0.3)).then_some(EIO)
+            });
+            let _ = run_due_maintenance(&store, now).await;
+            let result = disk.open_store().await;
+            disk.clear_rule();
+            store = if let Ok(store) = result { store } else { disk.open_store().await.unwrap() };
+            run_due_maintenance(&store, now).await.unwrap();
+        }
+        run_due_maintenance(&store, now).await.unwrap();
+        assert_eq!(store.list_receipt_counts(), [(key_id, 8)], "seed={seed}");
+        repetition_count += usize::from(store.list_receipt_keys() != [(key_id, 8)]);
+        store.remove_receipts(&key_id).await.unwrap();
+        assert!(disk.inner.read_files().keys().all(|name| !name.starts_with("receipts-")), "seed={seed}");
+    }
+    assert!(repetition_count > 0, "no error repeated a record");
 }
 
 #[tokio::test(start_paused = true)]
