@@ -8,6 +8,7 @@
 //! seal therefore checks that the message is still queued for its recipient.
 
 mod candidates;
+mod epoch;
 mod progress;
 mod upload;
 
@@ -26,6 +27,7 @@ use gullwing_protocol::voucher::Voucher;
 use gullwing_routing::{Router, RoutingError};
 use gullwing_runtime::store::{Store, StoreError, Transaction};
 
+use self::epoch::{confirm_epoch, is_epoch_usable};
 use self::progress::{PROGRESS, Progress};
 pub use self::progress::{Saved, SavedEnvelope, delete_progress, read_progress};
 use self::upload::{Upload, UploadOutcome};
@@ -134,12 +136,6 @@ impl OutgoingMessage<'_> {
     }
 }
 
-/// Returns whether relays accept puts for `epoch`, with half of the grace as a margin for their clocks.
-fn is_accepting_puts(router: &Router, epoch: Epoch) -> bool {
-    let calendar = &router.genesis().parameters.calendar;
-    (calendar.get_put_opening(epoch)..calendar.get_put_cutoff(epoch) - calendar.grace() / 2).contains(&router.now())
-}
-
 /// Puts messages on their storage relays.
 #[derive(Clone)]
 pub struct Sender {
@@ -197,8 +193,8 @@ impl Sender {
         loop {
             let progress = self.seal_message(message).await?;
             match Upload::new(&self.router, &*self.store, message, progress).run(allows_reseal).await? {
-                UploadOutcome::Saved(saved) => return Ok(saved),
-                UploadOutcome::HolderDeparted => {}
+                UploadOutcome::Saved(saved) if confirm_epoch(&self.router, saved.epoch).await => return Ok(saved),
+                UploadOutcome::Saved(_) | UploadOutcome::HolderDeparted => {}
                 UploadOutcome::TokenReused => {
                     reseal_count += 1;
                     let has_new_tokens =
@@ -220,7 +216,7 @@ impl Sender {
         message.check_queued(transaction)?;
         let (network_id, directory) = (self.router.network_id(), self.router.get_directory());
         Ok(PROGRESS.get(transaction, &message.id)?.filter(|progress| {
-            is_accepting_puts(&self.router, progress.epoch)
+            is_epoch_usable(&self.router, progress.epoch)
                 && progress.get_first_manifest().private.address
                     == message.recipient.derive_address(&network_id, progress.epoch)
                 && !progress.has_suspended_token(&directory)
@@ -241,7 +237,7 @@ impl Sender {
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
             self.router.connect_for_send(message.guard_half, message.envelope_count == 1).await?;
-            if is_accepting_puts(&self.router, epoch)
+            if is_epoch_usable(&self.router, epoch)
                 && let Some(progress) = self.try_seal_message(message, epoch)?
             {
                 return Ok(progress);

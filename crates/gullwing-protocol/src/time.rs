@@ -118,6 +118,10 @@ impl Phase {
     pub const ALL: [Self; Self::COUNT as usize] = [Self::Zero, Self::One, Self::Two];
 }
 
+/// By how much two corrected clocks may differ. Each is within 10 s of a guard's, which is within 10 s of the
+/// validators'. The rest covers slow links, and relays whose clocks the validators have not corrected.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_mins(2);
+
 /// The mapping between time and epochs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -156,6 +160,23 @@ impl Calendar {
     /// Returns the newest epoch that has started to accept puts at `time`.
     pub fn get_newest_open_epoch(&self, time: Timestamp) -> Epoch {
         self.get_epoch(time + self.grace())
+    }
+
+    /// Returns the newest epoch under which a sender may report a save, if the true time is at least `time`.
+    ///
+    /// Every poll that starts later asks that epoch, because it asks up to [`Self::get_newest_polled_epoch`]: the sender's
+    /// clock and the recipient's each get half of the difference that is allowed between them.
+    pub fn get_newest_saveable_epoch(&self, time: Timestamp) -> Epoch {
+        self.get_epoch(time + self.get_max_clock_difference() / 2)
+    }
+
+    /// Returns the newest epoch that can have a saved message when a recipient's corrected clock shows `time`.
+    pub fn get_newest_polled_epoch(&self, time: Timestamp) -> Epoch {
+        self.get_epoch(time + self.get_max_clock_difference())
+    }
+
+    fn get_max_clock_difference(&self) -> Duration {
+        MAX_CLOCK_DIFFERENCE.min(self.grace())
     }
 
     /// Returns the phase of the guards and middles at `time`. It stores neither the newest open epoch nor the one

@@ -61,6 +61,8 @@ pub(crate) struct Context {
     pub rng: StdRng,
     pub directory: Arc<DirectoryView>,
     pub clock_offset: ClockOffset,
+    /// When a guard last sent its time.
+    pub clock_checked_at: Option<ClockReading>,
     /// When several guards last agreed with the clock.
     pub clock_confirmed_at: Option<ClockReading>,
     pub samples: Samples,
@@ -143,6 +145,7 @@ impl Context {
 
     /// Starts a synchronization if `status` contradicts the clock or announces a newer directory.
     pub fn handle_status(&mut self, status: GuardStatus) {
+        self.clock_checked_at = Some(status.received_at);
         self.may_seal_early = !self.is_clock_disputed(&status);
         if !self.is_directory_stale() {
             let min_budget_ms = MIN_DIAL_COUNT * self.get_dial_interval_ms();
@@ -177,6 +180,11 @@ impl Context {
         })
     }
 
+    /// Returns whether a guard has sent its time since the device's clock last jumped.
+    pub fn is_clock_checked(&self) -> bool {
+        self.clock_checked_at.is_some_and(|time| !self.get_clock_reading().has_jumped_since(&time, self.calendar()))
+    }
+
     pub fn is_clock_disputed(&self, status: &GuardStatus) -> bool {
         !self.agrees_with_clock(status) && !self.is_clock_confirmed(status)
     }
@@ -187,6 +195,8 @@ impl Context {
         let samples: Vec<_> = statuses.iter().map(|status| status.clock_sample).collect();
         let offset = self.clock_offset.compute_median(&samples, self.calendar());
         if std::mem::replace(&mut self.clock_offset, offset) != offset {
+            // That was for the old offset, and would apply again if the device's clock were set back to its old time.
+            self.clock_confirmed_at = None;
             return Some(offset);
         }
         let is_confirmed = statuses.iter().filter(|status| self.agrees_with_clock(status)).count() > 1;

@@ -74,6 +74,7 @@ impl Router {
                 device_time: clock.now(),
                 options: options.clone(),
                 clock_offset,
+                clock_checked_at: None,
                 clock_confirmed_at: None,
                 samples,
                 guard_half: GuardHalf(rng.random()),
@@ -356,6 +357,15 @@ impl Router {
     /// Returns whether the directory is so old that the validators are down, or the guards lack newer versions.
     pub fn is_directory_stale(&self) -> bool {
         self.0.update_context(|context| context.is_directory_stale())
+    }
+
+    /// Waits until the clock is corrected by the status that a guard sends ahead of its responses. Call it only after a
+    /// response: it sends nothing, and waits only briefly for a status that was lost or not requested.
+    pub async fn wait_for_clock_check(&self) {
+        tokio::time::timeout(Timers::CLOCK_CHECK_TIMEOUT, self.0.wait_until(|context| context.is_clock_checked()))
+            .await
+            .ok();
+        self.0.wait_until(|context| context.clock_task.is_none()).await;
     }
 
     /// Returns whether a guard has contradicted the clock, and its correction has not ended.

@@ -108,6 +108,8 @@ impl Timers {
 impl Timers {
     /// The bounds of the largest clock error that is left uncorrected, which is otherwise half of the calendar's grace.
     pub const CLOCK_TOLERANCE: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(10);
+    /// For how long a status that was lost can follow the responses that it preceded.
+    pub const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
     /// For how long after several guards agreed with the clock one guard cannot make the client ask them again.
     pub const CLOCK_CONFIRMATION: Duration = Duration::from_secs(60);
     /// The time allowed for the next chunk of an update, in addition to the link's probe timeout. Links are reliable,

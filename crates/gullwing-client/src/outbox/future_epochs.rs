@@ -33,7 +33,7 @@ impl Client {
     fn has_epoch_opened(&self, epoch: Epoch) -> Result<bool, StoreError> {
         let lag_ms = self.store().read(|transaction| CERTIFIED_CLOCK_LAG.get(transaction, &()))?.unwrap_or_default();
         let time = (self.clock().now() + Duration::from_millis(lag_ms)).max(self.router().get_directory().timestamp());
-        Ok(epoch <= self.parameters().calendar.get_newest_open_epoch(time))
+        Ok(epoch <= self.parameters().calendar.get_newest_saveable_epoch(time))
     }
 
     /// Records a save under `epoch`.
@@ -53,7 +53,7 @@ impl Client {
     /// Queues the messages again whose epoch has still not opened, because the device shared the relays' wrong clock.
     /// Call it only after a relay has answered, so that the clock is corrected.
     pub(crate) fn repeat_future_saves(&self) -> Result<(), StoreError> {
-        let newest_epoch = self.parameters().calendar.get_newest_open_epoch(self.router().now());
+        let newest_epoch = self.parameters().calendar.get_newest_saveable_epoch(self.router().now());
         if self.store().read(|transaction| NEWEST_SAVE_EPOCH.get(transaction, &()))? <= Some(newest_epoch)
             || self.router().is_correcting_clock()
         {

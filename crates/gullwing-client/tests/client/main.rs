@@ -31,6 +31,7 @@ mod pending_floods;
 mod possible_holders;
 mod privacy;
 mod receive;
+mod rollover_clocks;
 mod slow_links;
 mod storage;
 mod store;

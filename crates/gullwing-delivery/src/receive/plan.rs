@@ -46,6 +46,17 @@ pub(crate) enum Purpose {
     },
 }
 
+impl Purpose {
+    /// Returns the newest epoch that is asked at `time`. A routine poll omits one that accepts puts but has no saved
+    /// message yet, whose storage relays were its guards until the puts opened.
+    pub(super) fn get_newest_epoch(self, calendar: Calendar, time: Timestamp) -> Epoch {
+        match self {
+            Self::Poll(PollMode::Routine) => calendar.get_newest_polled_epoch(time),
+            _ => calendar.get_newest_open_epoch(time),
+        }
+    }
+}
+
 /// Which relays are asked before any fragment is seen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Scope {
@@ -75,9 +86,7 @@ pub(super) fn load_plans(
 ) -> Result<Vec<Plan>, StoreError> {
     let (directory, now, calendar) =
         (receiver.router().get_directory(), receiver.router().now(), receiver.parameters().calendar);
-    // Before its start, an epoch gets puts only from senders whose clock is ahead. Routine polls leave those for later.
-    let is_due =
-        |address: &AddressId| purpose != Purpose::Poll(PollMode::Routine) || address.epoch <= calendar.get_epoch(now);
+    let is_due = |address: &AddressId| address.epoch <= purpose.get_newest_epoch(calendar, now);
     let (mut plans, searches) = receiver.store().read(|transaction| {
         let mut plans = Vec::new();
         let acknowledgements = &mut list_released_acknowledgements(transaction)?;

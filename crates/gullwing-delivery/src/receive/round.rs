@@ -166,8 +166,8 @@ impl<'a> Round<'a> {
     /// Returns whether the round has relied on hints for an address, or omitted one that accepts puts.
     pub(super) fn is_narrow(&self) -> bool {
         let calendar = self.receiver.parameters().calendar;
-        let omits_epoch = self.purpose == Purpose::Poll(PollMode::Routine)
-            && calendar.get_newest_open_epoch(self.planned_at) > calendar.get_epoch(self.planned_at);
+        let omits_epoch =
+            self.purpose.get_newest_epoch(calendar, self.planned_at) < calendar.get_newest_open_epoch(self.planned_at);
         omits_epoch || self.visits.iter().any(|visit| matches!(visit.plan.scope, Scope::Top(1..)))
     }
 
@@ -209,13 +209,14 @@ impl<'a> Round<'a> {
     /// by suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
         let (router, calendar) = (self.receiver.router(), self.receiver.parameters().calendar);
+        if self.visits.iter().any(Visit::has_response) {
+            timeout_at(deadline, router.wait_for_clock_check()).await.ok();
+        }
         timeout_at(deadline, router.wait_for_synchronization()).await.ok();
         if Instant::now() < deadline && self.start_directory_comparison() {
             timeout_at(deadline, router.compare_directories()).await.ok();
         }
-        let is_routine = self.purpose == Purpose::Poll(PollMode::Routine);
-        let get_newest_epoch =
-            |time| if is_routine { calendar.get_epoch(time) } else { calendar.get_newest_open_epoch(time) };
+        let get_newest_epoch = |time| self.purpose.get_newest_epoch(calendar, time);
         let now = router.now();
         if get_newest_epoch(now) > get_newest_epoch(self.planned_at)
             || calendar.get_oldest_retained_epoch(now) < calendar.get_oldest_retained_epoch(self.planned_at)

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::candidates::{Candidate, rank_candidates};
 use super::progress::{EnvelopeProgress, PROGRESS, Progress, delete_progress};
-use super::{OutgoingMessage, PutError, Saved, SendError, is_accepting_puts};
+use super::{OutgoingMessage, PutError, Saved, SendError, is_epoch_usable};
 use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
 
 /// The time from a seal's first put until the first of the n-k reserved relays may get a duplicate. It leaves a send
@@ -216,7 +216,7 @@ impl<'a> Upload<'a> {
     /// Returns whether a relay and the clock agree that only a new seal can be saved.
     fn is_epoch_closed(&self) -> bool {
         matches!(self.last_error, PutError::Refused(Refusal::EpochClosed))
-            && !is_accepting_puts(self.router, self.progress.epoch)
+            && !is_epoch_usable(self.router, self.progress.epoch)
     }
 
     /// Returns whether more relays have refused a token than may be dishonest.
@@ -420,7 +420,8 @@ impl<'a> Upload<'a> {
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
         // A message stays pending while nothing confirms its epoch, and its next attempt must not repeat the puts.
-        let certified_epoch = self.directory.parameters().calendar.get_newest_open_epoch(self.directory.timestamp());
+        let certified_epoch =
+            self.directory.parameters().calendar.get_newest_saveable_epoch(self.directory.timestamp());
         if (!self.is_saved() || self.progress.epoch > certified_epoch)
             && let Err(error) = self.save_progress()
         {

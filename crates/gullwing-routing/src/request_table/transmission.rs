@@ -143,9 +143,10 @@ impl RequestTable {
         Ok(())
     }
 
-    /// Records a report of overload. Sends a probe ahead of the requests if the guard has been silent, or if its status
-    /// is out of date.
+    /// Records a report of overload. Sends a probe ahead of the requests if the guard has been silent, if its status is
+    /// out of date, or if the device's clock has jumped since.
     fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
+        let is_clock_checked = context.is_clock_checked();
         let Some(link) = context.links.get_link_mut(link_id) else { return };
         if let Some(status) = link.status.filter(|_| link.reports_long_delay()) {
             context.refusals.record_overload(link.set, link.guard, status.received_at.instant);
@@ -156,6 +157,7 @@ impl RequestTable {
             Direction::Receive => Timers::RECEIVE_LIVENESS,
         };
         if status_age_ms.is_none_or(|age_ms| age_ms >= context.directory.parameters().directory_interval_ms)
+            || !is_clock_checked
             || context.now >= link.last_received_at + liveness_period
         {
             link.send_probe(context.now);
