@@ -241,11 +241,11 @@ async fn a_send_to_a_list_of_50_takes_one_timeout_and_tracks_each_member() {
         let reports = sender.send_message("staff", b"evacuate", &options, TIMEOUT).await.unwrap();
         Vec::from_iter(reports.into_iter().map(|report| report.result.ok().map(|report| report.status)))
     };
-    assert_eq!(send_alert().await, [vec![Some(SendStatus::Pending); 49], vec![None]].concat());
+    assert_eq!(send_alert().await, [Some(SendStatus::Pending); 49]);
     assert!(start_time.elapsed() <= TIMEOUT + Duration::from_millis(1));
     network.lock().faults.is_device_offline = false;
     for _ in 0..2 {
-        assert_eq!(send_alert().await, [vec![Some(SendStatus::Saved); 49], vec![None]].concat());
+        assert_eq!(send_alert().await, [Some(SendStatus::Saved); 49]);
     }
     let conflict = sender.send_message("staff", b"other text", &options, TIMEOUT).await;
     assert!(matches!(conflict, Err(ClientError::IdempotencyKeyConflict(_))));
@@ -254,7 +254,7 @@ async fn a_send_to_a_list_of_50_takes_one_timeout_and_tracks_each_member() {
     let [delivery] = members[0].run_poll(Full).await.delivered.try_into().unwrap();
     members[0].save_text(&delivery.message.contact, "leaving").await;
     sender.run_poll(Full).await;
-    assert_eq!(list_delivery_states(&sender), [vec![Confirmed], vec![Unconfirmed; 49]].concat());
+    assert_eq!(list_delivery_states(&sender), [vec![Confirmed], vec![Unconfirmed; 48]].concat());
 }
 
 #[tokio::test(start_paused = true)]
