@@ -61,4 +61,4 @@ No code changed for these. The README's rows state what each limit costs.
 A token has n units of escrow, and two uses have 2n honest holders. Paying all of them from the key's unused escrow would let one token of a voucher cost its sponsor
 up to 600 envelopes. Paying the manifest with the lowest hash stays within n, but a sender can grind that hash. It would send a real message, reuse the token at its own relays, and
 take the pay of the honest holders: 4.5 units and a free message, instead of one or the other. Voiding is the only rule of the three under which reuse gains nothing.
-These three limits of pay, with the flood, are now stated in `docs/credit.md`.
+`docs/credit.md` states the limits of reuse and of invented traffic.
