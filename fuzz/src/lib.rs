@@ -44,6 +44,7 @@ mod validator {
     pub mod mempool;
     pub mod monitor;
     pub mod reachability;
+    pub mod revocation_archive;
     pub mod server;
     pub mod service;
 }

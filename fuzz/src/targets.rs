@@ -20,6 +20,7 @@ mod partial_signature;
 mod replication;
 mod request;
 mod resharing;
+mod revocation_log;
 mod store;
 mod text;
 mod validator;
@@ -57,6 +58,7 @@ macro_rules! for_all_targets {
             replication: 256,
             request: 256,
             resharing: 64,
+            revocation_log: 128,
             store: 256,
             text: 128,
             validator: 64,

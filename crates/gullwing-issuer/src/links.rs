@@ -107,6 +107,7 @@ impl Endpoint {
                         directory_version: 0,
                         queueing_delay_ms: 0,
                         silent_relays: RelaySet::default(),
+                        revocations: None,
                     },
                 ),
                 Ok(Cell::ToDestination { tag, layer }) => {

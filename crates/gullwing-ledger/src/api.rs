@@ -5,6 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
 use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::revocation_log::{LogSegment, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
 
 use crate::Rejection;
@@ -60,6 +61,8 @@ pub enum Request {
     GetTime,
     /// A request of another validator, about a handover or a resharing.
     Peer(Vec<u8>),
+    /// Reads entries of the revocation log. It needs no quorum.
+    GetRevocations(SegmentQuery),
 }
 
 /// A validator's answer.
@@ -88,6 +91,8 @@ pub enum Response {
     Fault(RelayFault),
     /// The result of [`Request::Peer`].
     Peer(Result<Vec<u8>, String>),
+    /// The result of [`Request::GetRevocations`]. The caller verifies it against a certified directory.
+    Revocations(LogSegment),
 }
 
 /// The reason that a validator does not vote for a running relay.

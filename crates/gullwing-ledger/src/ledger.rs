@@ -8,6 +8,8 @@ use gullwing_protocol::certificate::Statement;
 use gullwing_protocol::directory::{Directory, DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::request::Refusal;
+use gullwing_protocol::revocation_log::{LogSuffix, RevocationLog};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::TokenVerifier;
@@ -20,7 +22,7 @@ use crate::rules::Rules;
 use crate::state::{State, migration};
 use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, Transaction};
 
-const SNAPSHOT_FORMAT_VERSION: u32 = 2;
+const SNAPSHOT_FORMAT_VERSION: u32 = 3;
 
 /// The reason that a snapshot cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +36,18 @@ pub enum SnapshotError {
     UnsupportedFormat(u32),
     #[error("the ledger snapshot belongs to network {0}")]
     WrongNetwork(NetworkId),
+}
+
+/// The newest certified values that the validators found for a restart, which may come from lost blocks. The caller has
+/// verified them.
+#[derive(Clone, Copy, Default)]
+pub struct RestartEvidence<'a> {
+    /// The relays, issuers and settings.
+    pub directory: Option<&'a Directory>,
+    /// The payments and retirements.
+    pub credits: Option<&'a CertifiedCredits>,
+    /// The entries of the revocation log, from the ledger's last one or earlier.
+    pub revocations: Option<&'a LogSuffix>,
 }
 
 /// The state after a sequence of blocks. Equal sequences give equal snapshots.
@@ -64,6 +78,11 @@ impl Ledger {
         &self.view
     }
 
+    /// Returns the revocation log, which may have entries that no directory version has yet.
+    pub fn revocation_log(&self) -> &RevocationLog {
+        &self.state.revocations.log
+    }
+
     /// Returns whether `transaction` would change the current state. An audit response with an invalid proof
     /// does: it fails its claim.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), Rejection> {
@@ -80,6 +99,14 @@ impl Ledger {
         if let Action::Beacon { round, signature } = transaction.action {
             let result = Statement::Beacon { round }.verify(network_id, self.view.group_key(), &signature);
             result.map_err(|_| Rejection::InvalidSignature)?;
+        }
+        if let Action::PayRevocation(payment) = &transaction.action {
+            let epoch = self.view.parameters().calendar.get_epoch(self.state.timestamp);
+            payment.verify(&self.view, epoch).map_err(|refusal| match refusal {
+                Refusal::UnknownIssuerKey => Rejection::UnknownIssuerKey,
+                Refusal::IssuerSuspended => Rejection::IssuerSuspended,
+                _ => Rejection::InvalidSignature,
+            })?;
         }
         Ok(())
     }
@@ -108,7 +135,7 @@ impl Ledger {
         transactions: &[Transaction],
         executor: &dyn Executor,
     ) -> Vec<Result<(), Rejection>> {
-        self.state.upgrade_rules(rules);
+        self.state.upgrade_rules(rules, self.view.parameters().calendar.get_epoch(timestamp));
         let verdicts = map_items(executor, transactions, |transaction| {
             self.check_transaction(transaction).map(|()| match &transaction.action {
                 Action::Audit(response) => Some(response.verify(NodeId(transaction.signer), &self.view)),
@@ -134,17 +161,28 @@ impl Ledger {
         outcomes
     }
 
-    /// Applies the first block after a restart from this state. `newest` and `credits` are the newest certified values
-    /// that the validators found, which may come from lost blocks.
+    /// Applies the first block after a restart from this state, under [`Rules::CURRENT`] and without lost revocations.
     pub fn apply_restart_block(
         &mut self,
         timestamp: Timestamp,
-        newest: Option<&Directory>,
+        directory: Option<&Directory>,
         credits: Option<&CertifiedCredits>,
     ) {
+        let evidence = RestartEvidence { directory, credits, revocations: None };
+        self.apply_restart_block_with_rules(Rules::CURRENT, timestamp, evidence);
+    }
+
+    /// Like [`Self::apply_restart_block`], for a block that names `rules` and has any `evidence`.
+    pub fn apply_restart_block_with_rules(&mut self, rules: Rules, timestamp: Timestamp, evidence: RestartEvidence) {
+        let RestartEvidence { directory: newest, credits, revocations } = evidence;
         let (state, parameters) = (&mut self.state, self.view.parameters());
         let supply = state.compute_supply(parameters);
-        state.upgrade_rules(Rules::V3);
+        let (epoch, had_log) = (parameters.calendar.get_epoch(timestamp), state.rules >= Rules::V4);
+        state.upgrade_rules(rules, epoch);
+        if state.rules >= Rules::V4 {
+            let newest = newest.filter(|newest| !had_log && newest.version > 0);
+            state.revocations.import_lost_blocks(newest, revocations, epoch);
+        }
         let lost_directory = newest.filter(|newest| newest.version > self.view.version());
         let lost_credits = credits.filter(|credits| credits.summary().height > state.height);
         let mut base = lost_directory.unwrap_or(self.view.directory()).clone();
@@ -215,26 +253,41 @@ impl Ledger {
         self.state.build_report(&self.view)
     }
 
-    /// Returns the whole state.
+    /// Returns the whole state. Validators compare and certify snapshots, so a state under the rules of an earlier
+    /// release has that release's format.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let mut bytes =
-            encode_value(&(SNAPSHOT_FORMAT_VERSION, self.view.network_id(), &self.state, self.view.directory()));
-        if self.state.rules >= Rules::V3 {
-            bytes.extend(encode_value(&self.state.removed_relays));
+        let (state, network_id, directory) = (&self.state, self.view.network_id(), self.view.directory());
+        let removed_relays = &state.removed_relays;
+        match state.rules {
+            Rules::V1 | Rules::V2 => encode_value(&(2_u32, network_id, state, directory.as_version_2())),
+            Rules::V3 => encode_value(&(2_u32, network_id, state, directory.as_version_2(), removed_relays)),
+            Rules::V4 => encode_value(&(
+                SNAPSHOT_FORMAT_VERSION,
+                network_id,
+                state,
+                directory,
+                removed_relays,
+                &state.revocations,
+            )),
         }
-        bytes
     }
 
     /// Loads the result of any release's [`Self::encode_snapshot`]. The caller has authenticated `bytes`.
     pub fn decode_snapshot(genesis: &Genesis, mut bytes: &[u8]) -> Result<Self, SnapshotError> {
         let (network_id, state, directory) = match u32::deserialize(&mut bytes)? {
             1 => migration::decode_version_1(genesis, bytes)?,
-            SNAPSHOT_FORMAT_VERSION => {
-                let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
+            2 => {
+                let (network_id, mut state) = <(NetworkId, State)>::deserialize(&mut bytes)?;
+                let directory = Directory::read_version_2(&mut bytes)?;
                 match state.rules >= Rules::V3 {
                     true => state.removed_relays = borsh::from_slice(bytes)?,
                     false => borsh::from_slice::<()>(bytes)?,
                 }
+                (network_id, state, directory)
+            }
+            SNAPSHOT_FORMAT_VERSION => {
+                let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
+                (state.removed_relays, state.revocations) = borsh::from_slice(bytes)?;
                 (network_id, state, directory)
             }
             format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),

@@ -15,7 +15,7 @@ mod state;
 pub mod transaction;
 pub mod trie;
 
-pub use self::ledger::{Ledger, SnapshotError};
+pub use self::ledger::{Ledger, RestartEvidence, SnapshotError};
 pub use self::rejection::Rejection;
 pub use self::rules::Rules;
 pub use self::state::settlement::get_claim_opening;

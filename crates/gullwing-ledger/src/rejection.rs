@@ -83,6 +83,12 @@ pub enum Rejection {
     InvalidOnionKey,
     #[error("the relay has reported stranded fragments too often within an epoch")]
     TooManyReports,
+    #[error("the token is not valid in the current epoch")]
+    TokenExpired,
+    #[error("the token has paid for another revocation")]
+    TokenSpent,
+    #[error("as many tokens of the issuer key have paid for revocations as its escrow covers")]
+    EscrowExceeded,
 }
 
 /// Returns `rejection` unless `condition` holds.

@@ -13,6 +13,7 @@ mod publication;
 mod registry;
 mod reporting;
 mod restart;
+mod revocations;
 pub(crate) mod settlement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use self::committee::Committee;
 use self::governance::ProposalLog;
 use self::limits::Limits;
 use self::registry::Registry;
+use self::revocations::Revocations;
 use self::settlement::Settlement;
 use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
 use crate::membership::Membership;
@@ -68,6 +70,9 @@ pub(crate) struct State {
     /// has them after its directory.
     #[borsh(skip)]
     pub removed_relays: BTreeMap<NodeId, RelayCredit>,
+    /// Empty before [`Rules::V4`]. A snapshot has it last.
+    #[borsh(skip)]
+    pub revocations: Revocations,
 }
 
 impl State {
@@ -96,6 +101,7 @@ impl State {
             restarted_at: Timestamp::default(),
             mirrors: Vec::new(),
             removed_relays: BTreeMap::new(),
+            revocations: Revocations::default(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),
@@ -133,6 +139,7 @@ impl State {
         }
         self.close_claim_windows(parameters);
         self.limits.expire_address_changes(self.timestamp);
+        self.revocations.finish_block(gap_ms, self.timestamp, parameters);
         self.prune_proposals();
         self.beacon.finish_block();
     }

@@ -5,6 +5,7 @@ use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{DirectoryView, Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::revocation_log::RevocationPayment;
 use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId, PossessionProof};
@@ -175,6 +176,8 @@ pub enum Action {
         /// The time of the last restart, which is the next sequence of a relay that it cancelled.
         restarted_at: Timestamp,
     },
+    /// Anyone submits a token towards an entry of the revocation log.
+    PayRevocation(Box<RevocationPayment>),
 }
 
 impl Action {

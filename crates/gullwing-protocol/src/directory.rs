@@ -19,6 +19,7 @@ use crate::certificate::Statement;
 use crate::define_bytes_type;
 use crate::genesis::{GroupSignature, MIN_CLASS_OPERATOR_COUNT};
 use crate::hash::compute_hash;
+use crate::revocation_log::LogSummary;
 use crate::signature::{AccountId, NodeId};
 use crate::time::{Epoch, Phase, Timestamp};
 use crate::token::IssuerKey;
@@ -241,14 +242,20 @@ pub struct Directory {
     /// Absent from `network.toml`, because version 0 has the default.
     #[serde(skip)]
     pub settings: NetworkSettings,
+    /// `None` in version 0, and in the versions that a ledger without a revocation log has made.
+    #[serde(skip)]
+    pub revocations: Option<LogSummary>,
 }
 
 impl Directory {
     /// Returns what the validators sign to certify this version.
     pub fn compute_statement(&self) -> Statement {
+        if let Some(summary) = &self.revocations {
+            return summary.compute_statement(self);
+        }
         let hash = match self.settings == NetworkSettings::default() {
             true => compute_hash("gullwing/v1/directory", &self.as_version_1()),
-            false => compute_hash("gullwing/v2/directory", self),
+            false => compute_hash("gullwing/v2/directory", &self.as_version_2()),
         };
         Statement::Directory { hash }
     }
@@ -258,6 +265,11 @@ impl Directory {
         (self.version, self.timestamp, self.history_start, &self.relays, &self.issuers)
     }
 
+    /// Returns the fields of format version 2, which has no revocation log.
+    pub fn as_version_2(&self) -> impl BorshSerialize {
+        (self.as_version_1(), &self.settings)
+    }
+
     pub(crate) fn write_version_1(&self, writer: &mut impl io::Write) -> io::Result<()> {
         BorshSerialize::serialize(&self.as_version_1(), writer)
     }
@@ -265,7 +277,13 @@ impl Directory {
     /// Decodes format version 1, which has no settings.
     pub fn read_version_1(reader: &mut impl io::Read) -> io::Result<Self> {
         let (version, timestamp, history_start, relays, issuers) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { version, timestamp, history_start, relays, issuers, settings: NetworkSettings::default() })
+        Ok(Self { version, timestamp, history_start, relays, issuers, ..Self::default() })
+    }
+
+    /// Decodes the encoding of [`Self::as_version_2`].
+    pub fn read_version_2(reader: &mut impl io::Read) -> io::Result<Self> {
+        let directory = Self::read_version_1(reader)?;
+        Ok(Self { settings: NetworkSettings::deserialize_reader(reader)?, ..directory })
     }
 
     /// Returns the relay with `index`.

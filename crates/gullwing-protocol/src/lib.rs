@@ -27,6 +27,7 @@ pub mod placement;
 pub mod receipt;
 pub mod repair;
 pub mod request;
+pub mod revocation_log;
 pub mod seal_tag;
 mod secret;
 pub mod signature;

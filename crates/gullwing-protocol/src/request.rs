@@ -7,8 +7,10 @@ use crate::cover::{CoverFragment, CoverRequest, Padding};
 use crate::define_bytes_type;
 use crate::fragment::Fragment;
 use crate::genesis::Coding;
+use crate::identity::RevocationId;
 use crate::mailbox::MailboxAddress;
 use crate::receipt::{Receipt, ReceiptRecord};
+use crate::revocation_log::{LogProof, RevocationPayment};
 use crate::signature::Signature;
 use crate::time::{Calendar, Epoch, Timestamp};
 use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, VoucherSecret};
@@ -101,6 +103,11 @@ pub enum Request {
     /// Several [`Request::AcknowledgeCompact`] with one response, which is a refusal if any of them is refused. Cover
     /// has no such form, so it is only for a backlog of more than one page.
     AcknowledgeBatch(Box<[(Tombstone, Receipt); ACKNOWLEDGEMENT_BATCH_LENGTH]>),
+    /// Asks any relay whether the revocation log has an id. Answered by [`Response::RevocationProof`].
+    LookUpRevocation(RevocationId),
+    /// Asks any relay to submit a payment to the ledger. Answered like the [`Request::LookUpRevocation`] of its entry,
+    /// without waiting for the ledger.
+    PayRevocation(Box<RevocationPayment>),
 }
 
 /// How a relay serves fragments.
@@ -170,6 +177,8 @@ pub enum Response {
     Refused(Refusal),
     /// Sent during a lease, when a relay outside the first n has reported a new fragment of the mailbox.
     Hint,
+    /// Shows whether the relay's newest certified revocation log has the requested id.
+    RevocationProof(Box<LogProof>),
 }
 
 impl Response {

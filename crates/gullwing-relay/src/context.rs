@@ -15,6 +15,7 @@ use crate::greeting::StatusSource;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::node::ForwardingPolicy;
+use crate::revocations::RevocationService;
 
 /// The relay's identity, its view of the network and its links.
 pub(crate) struct RelayContext {
@@ -27,6 +28,7 @@ pub(crate) struct RelayContext {
     pub(crate) links: Links,
     pub(crate) admission: AdmissionControl,
     pub(crate) status_source: StatusSource,
+    pub(crate) revocations: RevocationService,
     pub(crate) is_forwarding: ForwardingPolicy,
     pub(crate) rng: StdRng,
     pub(crate) metrics: Arc<Metrics>,

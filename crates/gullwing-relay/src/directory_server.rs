@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, UpdateCache};
-use gullwing_protocol::directory_page::PageQuery;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
 
@@ -35,15 +34,14 @@ impl DirectoryServer {
     }
 }
 
-/// Returns the response to a [`Cell::PageRequest`].
+/// Returns the response to a [`Cell::PageRequest`] or [`Cell::SegmentRequest`]. A requester discards the chunks of a
+/// `page` once it sees a greater `version`.
 pub(crate) fn build_page_chunks(
-    directory: &DirectoryView,
     request_id: u32,
-    query: PageQuery,
-    length: u16,
+    version: u64,
+    page: Vec<u8>,
     first_chunk_index: u16,
-) -> impl Iterator<Item = Cell> + use<> {
-    let (version, page) = (directory.version(), directory.directory().encode_page(query, length.into()));
+) -> impl Iterator<Item = Cell> {
     split_into_chunks(page.into(), first_chunk_index).map(move |(chunk_index, chunk_count, bytes)| Cell::PageChunk {
         request_id,
         version,

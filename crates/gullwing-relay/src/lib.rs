@@ -29,6 +29,7 @@ mod pacer;
 mod rate_limit;
 pub mod replication;
 mod request_queue;
+mod revocations;
 pub mod status;
 pub mod store;
 #[cfg(test)]

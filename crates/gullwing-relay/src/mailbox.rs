@@ -155,7 +155,7 @@ impl MailboxService {
 
     fn check_admission(&self, request: &Request) -> Result<(), Refusal> {
         match request {
-            Request::Fetch { .. } => Ok(()),
+            Request::Fetch { .. } | Request::LookUpRevocation(_) | Request::PayRevocation(_) => Ok(()),
             Request::Put(_) if self.retirement.is_cancelled() => Err(Refusal::NotCandidate),
             _ if self.commit.is_full() => Err(Refusal::Overloaded),
             _ => Ok(()),
@@ -189,6 +189,14 @@ impl MailboxService {
             Operation::SubmitReceipt(receipt) => {
                 self.store_receipt(context, &receipt.finish()?.into_inner())?;
                 self.commit.defer_response(id, Response::Saved, WriteKind::Acknowledgement, context.now);
+            }
+            Operation::LookUpRevocation(revocation_id) => {
+                let response = context.revocations.look_up_id(&revocation_id)?;
+                self.send_response(context, id, response);
+            }
+            Operation::PayRevocation(payment) => {
+                let response = context.revocations.accept_payment(payment, &context.directory, context.clock.now())?;
+                self.send_response(context, id, response);
             }
         }
         Ok(())

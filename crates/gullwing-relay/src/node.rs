@@ -14,6 +14,7 @@ use gullwing_runtime::clock::Clock;
 use gullwing_runtime::disk::Disk;
 use gullwing_runtime::files::DirectoryLock;
 use gullwing_runtime::monitoring::serve_monitoring;
+use gullwing_runtime::revocation_file::RevocationFile;
 use gullwing_transport::corrected_clock::CorrectedClock;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
@@ -41,6 +42,7 @@ use crate::membership::{MembershipContext, MembershipStatus, Registration, load_
 use crate::metrics::{Metrics, StoreCollector};
 use crate::pacer::{Pacer, ThreadSleep};
 use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics};
+use crate::revocations::{RevocationService, follow_revocations, submit_payments};
 use crate::status::RelayMonitor;
 use crate::store::{SlotStore, Store, StoreLimits};
 
@@ -194,7 +196,8 @@ impl Node {
         self.tasks.spawn(admission.clone().run_controller(self.get_id(), self.directory.subscribe()));
         let status_source =
             StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe(), admission.clone());
-        let greeting = status_source.clone().into_greeting();
+        let revocations = self.spawn_revocation_service().await;
+        let greeting = status_source.clone().into_greeting(revocations.clone());
         let incoming =
             network.listen(&self.inputs.config.listen_address, LinkProtocol::Cells, Some(greeting.clone())).await?;
         let config = &self.inputs.config;
@@ -220,6 +223,7 @@ impl Node {
             links,
             admission,
             status_source,
+            revocations,
             is_forwarding: Arc::clone(&self.inputs.is_forwarding),
             metrics,
         };
@@ -230,6 +234,18 @@ impl Node {
             EventSources { directory: self.directory.subscribe(), to_replication, from_replication, shutdown };
         let pacer = self.inputs.sleep_thread.map(|sleep_thread| Pacer::new(sleep_thread, receive_capacity));
         Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer)).id())
+    }
+
+    /// Loads the revocation log, and starts the tasks that follow it and submit payments.
+    async fn spawn_revocation_service(&mut self) -> RevocationService {
+        let view = Arc::clone(&self.directory.borrow());
+        let result = RevocationFile::open(&*self.inputs.disk, &view).await;
+        let result = result.inspect_err(|error| tracing::warn!(%error, "cannot open the copy of the revocation log"));
+        let (file, replica) = result.ok().unzip();
+        let service = RevocationService::new(replica.unwrap_or_default());
+        self.tasks.spawn(follow_revocations(service.clone(), self.ledger.clone(), self.directory.subscribe(), file));
+        self.tasks.spawn(submit_payments(service.clone(), self.ledger.clone(), self.inputs.identity.clone()));
+        service
     }
 
     fn spawn_replication(

@@ -26,17 +26,26 @@ pub enum CircuitKey {
         /// A hash of the voucher, so that an issuer cannot relate two vouchers by their circuit.
         voucher_hash: [u8; 32],
     },
+    /// One lookup or submission of an entry of the revocation log.
+    Revocation {
+        /// The current epoch.
+        epoch: Epoch,
+        /// That of the operation which needs the result.
+        direction: Direction,
+        /// Random, so that no relay relates two lookups by their circuit.
+        nonce: u128,
+    },
 }
 
 impl CircuitKey {
     pub(crate) fn epoch(self) -> Epoch {
-        let (Self::Mailbox { epoch, .. } | Self::Voucher { epoch, .. }) = self;
+        let (Self::Mailbox { epoch, .. } | Self::Voucher { epoch, .. } | Self::Revocation { epoch, .. }) = self;
         epoch
     }
 
     pub(crate) fn direction(self) -> Direction {
         match self {
-            Self::Mailbox { direction, .. } => direction,
+            Self::Mailbox { direction, .. } | Self::Revocation { direction, .. } => direction,
             Self::Voucher { .. } => Direction::Send,
         }
     }

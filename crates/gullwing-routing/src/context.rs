@@ -19,6 +19,7 @@ use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
 use crate::refusals::Refusals;
+use crate::revocations::confirmation::{Confirmation, Offer};
 use crate::sample::Samples;
 use crate::suspension::is_task_suspended;
 use crate::timers::Timers;
@@ -41,6 +42,8 @@ pub(crate) enum Task {
     CompareClocks,
     /// Downloads the announced directory.
     Synchronize(UpdateSources),
+    /// Downloads the entries of the revocation log between the cursor and an offer.
+    DownloadRevocations(Box<Offer>),
     /// Dials up to this many other relays and mirrors for the directory.
     RecoverDirectory(usize),
 }
@@ -73,6 +76,7 @@ pub(crate) struct Context {
     /// Whether a guard has responded, and agreed with the clock, since a message was last sealed without waiting for
     /// one.
     pub may_seal_early: bool,
+    pub revocations: Confirmation,
     pub circuits: CircuitTable,
     pub contacts: ContactLog,
     /// The epoch and the time of the last delivery that came from a phase that might carry the next send.
@@ -114,6 +118,7 @@ impl Context {
 
     pub fn stop_tasks(&mut self) {
         self.links.close_matching(|_| true);
+        self.revocations.download_task = None;
         (self.clock_task, self.synchronization_task, self.recovery_task, self.has_changed) = (None, None, None, true);
     }
 

@@ -73,15 +73,16 @@ pub(crate) fn load_directory(store: &dyn Store, cache: &DirectoryCache) -> Resul
         .and_then(|file| DirectoryView::decode_file(&cache.genesis, &file).ok())
         .unwrap_or_else(|| cache.genesis_directory.clone());
     Ok(updates.iter().fold(base, |directory, (_, update)| {
-        let result = directory.apply_update(update);
-        result.or_else(|_| directory.apply_update(&convert_version_1_update(update))).unwrap_or(directory)
+        let mut results = (0..=2).map(|field_count| directory.apply_update(&insert_absent_fields(update, field_count)));
+        results.find_map(Result::ok).unwrap_or(directory)
     }))
 }
 
-/// Inserts the absent `settings` before the signature of an update that release 0.1.0 has stored.
-fn convert_version_1_update(update: &[u8]) -> Vec<u8> {
+/// Inserts `field_count` absent fields before the signature of a stored update. Those of earlier releases lack
+/// `revocations`, and those of release 0.1.0 also `settings`.
+fn insert_absent_fields(update: &[u8], field_count: usize) -> Vec<u8> {
     let (fields, signature) = update.split_at(update.len().saturating_sub(size_of::<GroupSignature>()));
-    [fields, &[0], signature].concat()
+    [fields, &vec![0; field_count], signature].concat()
 }
 
 /// Returns the version that a process has stored last, or zero.

@@ -4,6 +4,7 @@ mod connection;
 mod download;
 mod link_task;
 mod recovery;
+mod revocations;
 mod shared;
 mod synchronization;
 
@@ -23,6 +24,9 @@ pub(crate) fn spawn_task(shared: Arc<Shared>, task: Task) -> AbortOnDropHandle<(
         }
         Task::CompareClocks => spawner.spawn_task(async move { shared.run_clock_comparison().await }),
         Task::Synchronize(sources) => spawner.spawn_task(async move { shared.run_synchronization(sources).await }),
+        Task::DownloadRevocations(offer) => {
+            spawner.spawn_task(async move { shared.run_revocation_download(*offer).await })
+        }
         Task::RecoverDirectory(dial_count) => spawner.spawn_task(async move {
             shared.recover_directory(dial_count).await;
             shared.update_context(|context| (context.recovery_task, context.has_changed) = (None, true));

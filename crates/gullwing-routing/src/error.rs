@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use gullwing_protocol::directory::DirectoryError;
+use gullwing_protocol::revocation_log::LogError;
 use gullwing_runtime::store::StoreError;
 use gullwing_transport::cell::ForwardFailure;
 use gullwing_transport::link::VersionMismatch;
@@ -38,7 +39,16 @@ pub enum RoutingError {
     /// A directory update or file does not verify.
     #[error("the directory was rejected: {0}")]
     Directory(Arc<DirectoryError>),
-    /// An imported directory cannot be persisted.
+    /// A part of the revocation log does not verify.
+    #[error("the revocation log was rejected: {0}")]
+    RevocationLog(#[from] LogError),
+    /// The relays that were asked lack the revocation log, or have an older one than this client.
+    #[error("no relay has answered with a current proof from the revocation log: try again later")]
+    NoRevocationProof,
+    /// The payments are stored, and a later submission repeats them.
+    #[error("the validators have not certified the revocation, and may be down: try again later")]
+    NotCertified,
+    /// The routing state cannot be read or persisted.
     #[error(transparent)]
     Store(Arc<StoreError>),
 }

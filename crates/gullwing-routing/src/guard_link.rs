@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::Epoch;
-use gullwing_transport::cell::{Cell, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::cell::{Cell, MAX_GREETING_LENGTH, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
 use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
@@ -26,6 +26,10 @@ const HANDSHAKE_WAIT_COUNT: u32 = 4;
 const SCHEDULING_DELAY_FACTOR: u32 = 16;
 /// A request and its response wait in five relay queues. The rest is a margin, since a guard reports a median.
 const QUEUEING_DELAY_FACTOR: u32 = 16;
+
+/// A guard sends an address that it has not validated three times what it has received. Without a request, this padding
+/// saves the round trip of that validation.
+const RESUMPTION_PADDING_LENGTH: usize = MAX_GREETING_LENGTH / 3;
 
 /// Identifies one connection. Never reused by a router.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -95,6 +99,8 @@ pub(crate) struct GuardLink {
     /// When the guard last refused to admit the client.
     pub refused_at: Option<Instant>,
     pub status: Option<GuardStatus>,
+    /// When the end of the revocation log was requested, until it arrives.
+    pub suffix_requested_at: Option<Instant>,
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
     pub silent_relays: Vec<RelayIndex>,
     pub round_trip: RoundTripEstimator,
@@ -140,6 +146,7 @@ impl GuardLink {
             is_selected: false,
             refused_at: None,
             status: None,
+            suffix_requested_at: None,
             silent_relays: Vec::new(),
             round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP),
             last_round_trip: Duration::ZERO,
@@ -181,10 +188,23 @@ impl GuardLink {
 
     /// Returns the last status, or sends a probe if it was discarded.
     pub fn get_or_request_status(&mut self, now: Instant) -> Option<GuardStatus> {
+        if self.is_resuming && self.sent_cell_count == 0 {
+            self.send_cell(Cell::Padding(Bytes::from_static(&[0; RESUMPTION_PADDING_LENGTH])), now);
+        }
         if self.status.is_none() {
             self.send_probe(now);
         }
         self.status
+    }
+
+    /// Asks for the end of the revocation log, unless an earlier response may still be on its way. The next status follows
+    /// the response, unless its probe was sent before.
+    pub fn request_suffix(&mut self, now: Instant) {
+        if self.suffix_requested_at.is_none_or(|time| now >= time + self.get_probe_timeout()) {
+            self.send_cell(Cell::SuffixRequest, now);
+            self.suffix_requested_at = Some(now);
+        }
+        self.status = None;
     }
 
     /// Returns for how long the link can be silent after a probe.
@@ -290,7 +310,7 @@ impl GuardLink {
 
     /// Records a [`Cell::Status`], and returns it if the handshake or a probe has requested it.
     pub fn record_status(&mut self, cell: Cell, received_at: ClockReading) -> Option<GuardStatus> {
-        let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays } = cell else { return None };
+        let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays, .. } = cell else { return None };
         self.silent_relays = silent_relays.iter().collect();
         self.queueing_delay = Duration::from_millis(queueing_delay_ms.into());
         let requested_at = if std::mem::take(&mut self.is_resuming) {

@@ -10,7 +10,7 @@
 //! | `timers`, `sample`, `overlap`, `refusals`, `congestion`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
 //! | `context`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
 //! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
-//! | `driver`, `router`, `exchange` | The lock, tasks, sleeps and network |
+//! | `driver`, `router`, `exchange`, `revocations` | The lock, tasks, sleeps and network |
 //!
 //! All but the last layer are synchronous: they take an event and the time, and queue cells, events and tasks.
 
@@ -36,6 +36,7 @@ mod refusals;
 mod request;
 mod request_table;
 mod retry;
+pub mod revocations;
 mod roles;
 mod router;
 mod sample;

@@ -74,6 +74,10 @@ impl LinkTable {
         self.links.iter()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut GuardLink> {
+        self.links.iter_mut()
+    }
+
     pub fn get_link(&self, id: LinkId) -> Option<&GuardLink> {
         self.links.iter().find(|link| link.id == id)
     }

@@ -53,7 +53,7 @@ pub enum EventKind {
 /// What routing needs to know about the content of a request.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum RequestKind {
-    /// A put, a token request, or a request that has not been built yet.
+    /// A put, a request for tokens or about a revocation, or a request that has not been built yet.
     #[default]
     Send,
     Fetch {
@@ -68,7 +68,10 @@ pub(crate) enum RequestKind {
 impl RequestKind {
     pub fn new(request: &Request) -> Self {
         match *request {
-            Request::Put(_) | Request::IssueTokens { .. } => Self::Send,
+            Request::Put(_)
+            | Request::IssueTokens { .. }
+            | Request::LookUpRevocation(_)
+            | Request::PayRevocation(_) => Self::Send,
             Request::Fetch { start, limit, form, lease_s, .. } => {
                 Self::Fetch { is_first_page: start == TokenPrefix::MIN, limit, form, is_subscription: lease_s > 0 }
             }

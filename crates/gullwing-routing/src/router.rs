@@ -81,6 +81,7 @@ impl Router {
                 links,
                 refusals: Default::default(),
                 may_seal_early: false,
+                revocations: Default::default(),
                 circuits: Default::default(),
                 contacts: Default::default(),
                 late_delivery,
@@ -94,10 +95,26 @@ impl Router {
                 directory,
                 rng,
             };
-            let (state, (changes, download_lock, spawner)) = (Mutex::new(State::new(context)), Default::default());
-            Shared { clock, network, store, directory_cache, options, state, changes, download_lock, spawner }
+            let (state, (changes, revocation_arrivals, download_lock, spawner)) =
+                (Mutex::new(State::new(context)), Default::default());
+            Shared {
+                clock,
+                network,
+                store,
+                directory_cache,
+                options,
+                state,
+                changes,
+                revocation_arrivals,
+                download_lock,
+                spawner,
+            }
         });
         Ok(Self(Arc::new(SharedOwner(shared))))
+    }
+
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.0
     }
 
     /// Returns the corrected calendar time, which is never before the directory's timestamp.
@@ -240,14 +257,18 @@ impl Router {
     }
 
     /// Waits until a send guard of `half` is connected and, if it disputes the clock, until the clock is corrected.
+    /// It also [confirms](Self::confirm_revocations) the revocation log, in the same round trip.
     /// A link that has been silent may have failed, so its guard must first respond to a probe.
     ///
-    /// If `accepts_resumption`, a resumed link counts as connected before its guard has responded. That holds only once
-    /// between two responses, so the caller risks one seal if the device has silently lost its network.
+    /// If `accepts_resumption`, a resumed link counts as connected before its guard has responded, provided that the log is
+    /// confirmed. That holds only once between two responses, so the caller risks one seal if the device has silently lost its network.
     pub async fn connect_for_send(&self, half: GuardHalf, accepts_resumption: bool) -> Result<(), RoutingError> {
         let set = GuardSet::new(self.select_class(self.get_current_epoch(), Direction::Send), half);
         let calendar = &self.genesis().parameters.calendar;
-        self.0.update_context(|context| context.links.discard_idle_statuses(set, context.now));
+        self.0.update_context(|context| {
+            context.links.discard_idle_statuses(set, context.now);
+            context.request_suffixes(set);
+        });
         let connection = async {
             let status = self
                 .0
@@ -256,17 +277,17 @@ impl Router {
             if self.0.read_context(|context| context.is_clock_disputed(&status)) {
                 self.0.wait_until(|context| context.clock_task.is_none()).await;
             }
-            Ok(())
+            self.0.confirm_log(set).await
         };
         let take_permission = |context: &mut Context| {
             let has_resumed =
                 context.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(context.now));
-            has_resumed && std::mem::take(&mut context.may_seal_early)
+            has_resumed && context.is_log_confirmed(Direction::Send) && std::mem::take(&mut context.may_seal_early)
         };
         tokio::select! {
             biased;
-            result = connection => result,
             () = self.0.wait_until(take_permission), if accepts_resumption => Ok(()),
+            result = connection => result,
         }
     }
 
@@ -379,13 +400,18 @@ impl Router {
         self.0.read_context(|context| context.find_substitute_phase(class, epoch))
     }
 
-    /// Waits for the end of a background synchronization or directory recovery, which [`Self::suspend`] would abort.
+    /// Waits for the end of a background synchronization, download or directory recovery, which [`Self::suspend`] would abort.
     pub async fn wait_for_synchronization(&self) {
         self.0
             .wait_until(|context| {
-                [&context.clock_task, &context.synchronization_task, &context.recovery_task]
-                    .iter()
-                    .all(|task| task.is_none())
+                [
+                    &context.clock_task,
+                    &context.synchronization_task,
+                    &context.recovery_task,
+                    &context.revocations.download_task,
+                ]
+                .iter()
+                .all(|task| task.is_none())
             })
             .await;
     }

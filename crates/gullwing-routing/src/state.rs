@@ -1,9 +1,11 @@
 //! The whole routing state, and the dispatch of a guard's cells.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_runtime::store::StoreError;
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -17,14 +19,16 @@ use crate::request_table::{ExchangeId, RequestTable};
 
 pub(crate) struct State {
     pub context: Context,
-    /// The link of each directory download in progress, and the receiver of its chunks.
-    pub downloads: Vec<(LinkId, mpsc::WeakSender<Cell>)>,
+    /// The link of each download in progress, and the receiver of its chunks.
+    pub downloads: Vec<(LinkId, mpsc::Sender<Cell>)>,
     /// When a download last received a chunk.
     pub last_chunk_time: Option<Instant>,
     /// The link whose download spare guards last made unnecessary, and when.
     pub abandoned_download: Option<(LinkId, Instant)>,
     /// The timestamp of the last directory that each guard has served, by the epoch in which that link started.
     pub served_timestamps: BTreeMap<(RelayIndex, Epoch), Timestamp>,
+    /// The last failure to save a part of the revocation log, until a confirmation has reported it.
+    pub revocation_error: Option<Arc<StoreError>>,
     /// Sorted by id.
     pub exchanges: Vec<RequestTable>,
     next_exchange_id: u64,
@@ -38,6 +42,7 @@ impl State {
             last_chunk_time: None,
             abandoned_download: None,
             served_timestamps: BTreeMap::new(),
+            revocation_error: None,
             exchanges: Vec::new(),
             next_exchange_id: 0,
         }
@@ -129,7 +134,7 @@ impl State {
             }
             Cell::DirectoryChunk { .. } | Cell::PageChunk { .. } => {
                 let download = self.downloads.iter().rfind(|(download_link_id, _)| *download_link_id == link_id);
-                if let Some(sender) = download.and_then(|(_, sender)| sender.upgrade()) {
+                if let Some((_, sender)) = download.filter(|(_, sender)| !sender.is_closed()) {
                     // A full queue is equivalent to a lost cell.
                     let _ = sender.try_send(cell);
                     self.last_chunk_time = Some(received_at.instant);

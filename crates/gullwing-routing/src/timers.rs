@@ -137,3 +137,10 @@ impl Timers {
         (round_trip_time.saturating_sub(Self::LINK_ROUND_TRIP) * 3 / 2).min(Self::MAX_RELAY_TIMEOUT)
     }
 }
+
+impl Timers {
+    /// Returns the time after which a spare guard is asked for what a guard with `round_trip_time` should have served.
+    pub fn get_download_hedge_delay(round_trip_time: Duration) -> Duration {
+        Self::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time.min(Self::MAX_STEP_TIMEOUT / 2)
+    }
+}

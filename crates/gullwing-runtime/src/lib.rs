@@ -18,6 +18,7 @@ pub mod memory_disk;
 pub mod monitoring;
 pub mod ports;
 pub mod retry_pacer;
+pub mod revocation_file;
 pub mod round_trip;
 pub mod store;
 pub mod volume;

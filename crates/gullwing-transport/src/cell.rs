@@ -15,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf as _, Bytes};
 use gullwing_protocol::directory::{IssuerIndex, RelayIndex};
 use gullwing_protocol::directory_page::PageQuery;
+use gullwing_protocol::revocation_log::{LogSuffix, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
 
 pub use self::arena::FrameArena;
@@ -25,6 +26,13 @@ pub const MAX_CELL_LENGTH: usize = 1374;
 
 /// The most bytes in a [`Cell::DirectoryChunk`] or [`Cell::Peer`].
 pub const MAX_CHUNK_LENGTH: usize = 1344;
+
+/// The longest greeting that arrives with a datagram handshake. Any [`Cell::Status`] without revocation entries fits.
+pub const MAX_GREETING_LENGTH: usize = 581;
+
+/// The most entries of the revocation log in a [`Cell::Status`] or [`Cell::Suffix`]: those of 26 minutes, at 400,000 a
+/// year.
+pub const MAX_SUFFIX_ENTRY_COUNT: usize = 20;
 
 /// The time without a request or response that ends a client's session. A guard admits or refuses a session as a
 /// whole, and always admits the first one of a connection.
@@ -135,6 +143,8 @@ pub enum Cell {
         queueing_delay_ms: u16,
         /// Its next hops that have stopped answering it.
         silent_relays: RelaySet,
+        /// In a greeting, the content of a [`Cell::Suffix`].
+        revocations: Option<Box<LogSuffix>>,
     },
     /// Asks a relay for the update from the requester's directory to its own.
     DirectoryRequest {
@@ -183,6 +193,22 @@ pub enum Cell {
         /// At most [`MAX_CHUNK_LENGTH`] bytes.
         bytes: Bytes,
     },
+    /// Asks a relay for a [`Cell::Suffix`].
+    SuffixRequest,
+    /// The end of a relay's revocation log, or `None` if it has no certified one.
+    Suffix(Option<Box<LogSuffix>>),
+    /// Asks a relay for earlier entries of the revocation log. Answered by the [`Cell::PageChunk`]s of an optional
+    /// segment.
+    SegmentRequest {
+        /// Tells the response from late chunks of other pages.
+        request_id: u32,
+        /// The entries.
+        query: SegmentQuery,
+        /// The index of the first chunk to send.
+        first_chunk_index: u16,
+    },
+    /// Ignored. It lets a guard send its whole greeting to a resumed session whose address is not validated.
+    Padding(Bytes),
 }
 
 impl Cell {

@@ -1,4 +1,5 @@
-//! The download of a directory update from one relay or mirror. The caller verifies it, and applies the timeout.
+//! The download of a directory update, or of a segment of the revocation log, from one relay or mirror. The caller
+//! verifies it, and applies the timeout.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,12 +10,13 @@ use futures::{SinkExt as _, Stream, StreamExt as _, TryStreamExt as _};
 use gullwing_ledger::api::{Frame, Request, Response};
 use gullwing_protocol::directory_page::PageQuery;
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::revocation_log::{LogSegment, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::cell::Cell;
-use crate::link::{Link, write_frames};
+use crate::link::{FrameSink, FrameStream, Link, write_frames};
 
 /// The number of chunks with which a relay answers one request.
 const CHUNKS_PER_REQUEST: u16 = 64;
@@ -75,6 +77,29 @@ pub async fn download_page(
     send_request: impl Fn(Cell) -> Option<Duration>,
     cells: impl Stream<Item = Cell> + Unpin,
 ) -> io::Result<Vec<u8>> {
+    let request_chunks =
+        |first_chunk_index| send_request(Cell::PageRequest { request_id, query, length, first_chunk_index });
+    download_page_chunks(request_id, request_chunks, cells).await
+}
+
+/// Like [`download_page`], for a segment of the revocation log.
+pub async fn download_segment(
+    request_id: u32,
+    query: SegmentQuery,
+    send_request: impl Fn(Cell) -> Option<Duration>,
+    cells: impl Stream<Item = Cell> + Unpin,
+) -> io::Result<LogSegment> {
+    let request_chunks =
+        |first_chunk_index| send_request(Cell::SegmentRequest { request_id, query, first_chunk_index });
+    let segment: Option<_> = borsh::from_slice(&download_page_chunks(request_id, request_chunks, cells).await?)?;
+    Ok(segment.ok_or(io::ErrorKind::NotFound)?)
+}
+
+async fn download_page_chunks(
+    request_id: u32,
+    request_chunks: impl Fn(u16) -> Option<Duration>,
+    cells: impl Stream<Item = Cell> + Unpin,
+) -> io::Result<Vec<u8>> {
     let chunks = cells.filter_map(|cell| {
         std::future::ready(match cell {
             Cell::PageChunk { request_id: id, version, chunk_index, chunk_count, bytes } if id == request_id => {
@@ -83,8 +108,6 @@ pub async fn download_page(
             _ => None,
         })
     });
-    let request_chunks =
-        |first_chunk_index| send_request(Cell::PageRequest { request_id, query, length, first_chunk_index });
     Ok(download_chunks(request_chunks, chunks).await?.1)
 }
 
@@ -119,18 +142,41 @@ pub async fn download_from_relay(
     base_version: u64,
     since: Timestamp,
 ) -> io::Result<Option<(u64, Vec<u8>)>> {
-    let mut cells = link.stream.scan((), |(), frame| std::future::ready(frame.and_then(Cell::from_frame).ok()));
+    let mut cells = decode_cells(link.stream);
     match timeout(CELL_TIMEOUT, cells.next()).await? {
         Some(Cell::Status { directory_version, .. }) if directory_version <= base_version => return Ok(None),
         Some(Cell::Status { .. }) => {}
         _ => return Err(io::ErrorKind::InvalidData.into()),
     }
+    run_download(link.sink, |queue| download_update(since, move |cell| queue_request(&queue, &cell), cells))
+        .await
+        .map(Some)
+}
+
+/// Returns a relay's response to `query`.
+pub async fn download_segment_from_relay(link: Link, query: SegmentQuery) -> io::Result<LogSegment> {
+    let cells = decode_cells(link.stream);
+    run_download(link.sink, |queue| download_segment(0, query, move |cell| queue_request(&queue, &cell), cells)).await
+}
+
+fn decode_cells(frames: FrameStream) -> impl Stream<Item = Cell> + Unpin {
+    frames.scan((), |(), frame| std::future::ready(frame.and_then(Cell::from_frame).ok()))
+}
+
+fn queue_request(queue: &mpsc::Sender<Bytes>, cell: &Cell) -> Option<Duration> {
+    queue.try_send(cell.encode()).ok().map(|()| CELL_TIMEOUT)
+}
+
+/// Runs the result of `start_download`, and writes the frames that it queues to `sink`.
+async fn run_download<T, Download: Future<Output = io::Result<T>>>(
+    sink: FrameSink,
+    start_download: impl FnOnce(mpsc::Sender<Bytes>) -> Download,
+) -> io::Result<T> {
     let (queue, frames) = mpsc::channel(1);
-    let send_request = |cell: Cell| queue.try_send(cell.encode()).ok().map(|()| CELL_TIMEOUT);
     tokio::select! {
         biased;
-        result = download_update(since, send_request, cells) => result.map(Some),
-        result = write_frames(frames, link.sink) => result.and(Err(io::ErrorKind::BrokenPipe.into())),
+        result = start_download(queue) => result,
+        result = write_frames(frames, sink) => result.and(Err(io::ErrorKind::BrokenPipe.into())),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod committee;
 mod connection;
+mod revocations;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -72,6 +73,7 @@ struct Shared {
     submission_cursor: AtomicUsize,
     query_cursor: AtomicUsize,
     directory_cursor: AtomicUsize,
+    revocation_cursor: AtomicUsize,
     /// The greatest height of a verified answer.
     certified_height: AtomicU64,
     /// The greatest height, not verified, reported for a submission since the last query.
@@ -102,6 +104,7 @@ impl LedgerClient {
             submission_cursor,
             query_cursor,
             directory_cursor,
+            revocation_cursor: AtomicUsize::new(cursors[2].into()),
             certified_height: AtomicU64::new(0),
             submitted_height: AtomicU64::new(0),
             catch_up_timeout,

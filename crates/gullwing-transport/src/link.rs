@@ -35,8 +35,8 @@ impl LinkProtocol {
     /// Returns the ALPN identifier, which carries the wire format version.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Cells => "gullwing-cells/3",
-            Self::Ledger => "gullwing-ledger/3",
+            Self::Cells => "gullwing-cells/4",
+            Self::Ledger => "gullwing-ledger/4",
         }
     }
 

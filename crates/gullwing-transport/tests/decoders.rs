@@ -48,7 +48,7 @@ proptest! {
             Cell::FromMiddle { tag, layer: Err(ForwardFailure::Overloaded) },
             Cell::FromGuard { tag, layer: Ok(layer()) },
             Cell::StatusRequest,
-            Cell::Status { time, directory_version: number, queueing_delay_ms: number as u16, silent_relays: [RelayIndex(number as u32)].into_iter().collect() },
+            Cell::Status { time, directory_version: number, queueing_delay_ms: number as u16, silent_relays: [RelayIndex(number as u32)].into_iter().collect(), revocations: None },
             Cell::DirectoryRequest { since: time, first_chunk_index: 1 },
             Cell::DirectoryChunk { version: number, chunk_index: 1, chunk_count: 2, bytes: layer() },
             Cell::Peer(layer()),

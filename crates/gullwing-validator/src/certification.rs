@@ -89,8 +89,15 @@ impl Service {
         let is_newer = || view.version() > self.certified_directory.borrow().version();
         if is_newer() {
             let signature = self.sign_statement(view.directory().compute_statement()).await;
+            let view = view.trust_successor(view.directory().clone(), Some(signature));
+            // A client that sees its entry in this version stops submitting it.
+            if let Some(archive) = self.revocation_archive.get()
+                && let Err(error) = archive.save_entries(&view, &self.ledger).await
+            {
+                return tracing::warn!(%error, "cannot save the revocation log, so this directory is not served");
+            }
             if is_newer() {
-                self.certified_directory.send_replace(view.trust_successor(view.directory().clone(), Some(signature)));
+                self.certified_directory.send_replace(view);
             }
         }
     }

@@ -15,6 +15,7 @@ mod mempool;
 mod monitor;
 mod node;
 mod reachability;
+mod revocation_archive;
 mod sequencer;
 mod server;
 mod service;

@@ -26,6 +26,7 @@ enum Class {
     Committee,
     Audit,
     Claim,
+    Revocation,
     /// What relays, operators and issuers can repeat without limit.
     Registry,
 }
@@ -37,6 +38,7 @@ impl Class {
             Action::Attest { .. } | Action::Vote(_) | Action::Reshare { .. } => Self::Committee,
             Action::Audit(_) => Self::Audit,
             Action::Claim { .. } => Self::Claim,
+            Action::PayRevocation(_) => Self::Revocation,
             Action::RegisterRelay { .. }
             | Action::RegisterAfterRestart { .. }
             | Action::UpdateNode { .. }
@@ -53,7 +55,7 @@ impl Class {
         match self {
             Self::Audit => 64 << 20,
             Self::Committee | Self::Claim => 16 << 20,
-            Self::Beacon | Self::Registry => 1 << 20,
+            Self::Beacon | Self::Revocation | Self::Registry => 1 << 20,
         }
     }
 }
@@ -150,12 +152,15 @@ impl Mempool {
         Some(outcome)
     }
 
-    /// Anyone can sign a round's beacon with any number of keys, so a round has one entry.
+    /// Anyone can sign a round's beacon, or a token's payment, with any number of keys. So each has one entry.
     fn find_equivalent(&self, candidate: &Candidate) -> Option<&Entry> {
         match &candidate.transaction.action {
             beacon @ Action::Beacon { .. } => {
                 self.entries.values().find(|entry| entry.candidate.transaction.action == *beacon)
             }
+            Action::PayRevocation(payment) => self.entries.values().find(
+                |entry| matches!(&entry.candidate.transaction.action, Action::PayRevocation(other) if other.token.one_time_key == payment.token.one_time_key),
+            ),
             _ => self.entries.get(&candidate.id),
         }
     }

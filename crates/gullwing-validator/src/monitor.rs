@@ -49,6 +49,7 @@ impl Metrics {
             Request::GetDirectory { .. } => "get_directory",
             Request::Query { .. } => "query",
             Request::Peer(_) => "peer",
+            Request::GetRevocations(_) => "get_revocations",
         };
         self.requests.get_or_create(&[("kind", kind)]).inc();
     }

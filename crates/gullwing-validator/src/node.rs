@@ -47,6 +47,7 @@ use self::term::{CurrentTerm, Term};
 use self::watermark::{Watermark, WatermarkRecord};
 use crate::config::ValidatorConfig;
 use crate::data_directory::{StateDirectory, read_config};
+use crate::revocation_archive::RevocationArchive;
 use crate::service::{PeerHandler, Service};
 use crate::shares::{SecretFiles, ShareManager};
 use crate::{ProbeInputs, ServiceInputs, ValidatorError};
@@ -111,6 +112,7 @@ pub async fn run_validator(
     let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
     let bootstrap_directory = read_bootstrap_directory(&network_path, &genesis)?;
     ledger.adopt_directory(&bootstrap_directory);
+    let revocation_archive = RevocationArchive::open(data_directory, &bootstrap_directory).await?;
     let inputs = ServiceInputs {
         genesis,
         network,
@@ -140,6 +142,7 @@ pub async fn run_validator(
     node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
     let write_credits = move |credits| credits_file.save_credits(credits).map_err(io::Error::other);
     node.service.credits_writer.get_or_init(|| Arc::new(write_credits));
+    node.service.revocation_archive.get_or_init(|| revocation_archive);
     tasks.spawn(serve_monitoring(listener, node.clone()));
     tasks.spawn(maintain_bootstrap_directory(network_path, node.service.certified_directory.subscribe()));
     let mut result = Ok(());

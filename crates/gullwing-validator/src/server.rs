@@ -143,6 +143,10 @@ impl Service {
             }),
             (Request::Heartbeat | Request::Ping, _) => LazyResponse::Ready(Response::Acknowledged),
             (Request::GetTime, _) => LazyResponse::Ready(Response::Time(self.inputs.clock.now())),
+            (Request::GetRevocations(query), _) => {
+                let segment = self.ledger.read().await.revocation_log().get_segment(query);
+                LazyResponse::Ready(segment.map_or(Response::CatchingUp, Response::Revocations))
+            }
             // A certified version is valid whoever serves it, and a client may have no other source.
             (Request::GetDirectory { since }, None) if self.certified_directory.borrow().version() > 0 => {
                 self.wait_for_directory(since).await

@@ -28,6 +28,7 @@ use crate::certification::{CertifiedState, Checkpoint, certify_checkpoints};
 use crate::mempool::{Candidate, Mempool, Outcome, PendingOutcome};
 use crate::monitor::Metrics;
 use crate::reachability::{ProbeInputs, RelayTable, attest_reachability, test_forwarding};
+use crate::revocation_archive::RevocationArchive;
 use crate::{ValidatorError, server};
 
 /// At most 16 MiB. A forwarded transaction that does not fit is proposed by the validator that received it first.
@@ -81,6 +82,8 @@ pub(crate) struct Service {
     pub(crate) peer_handler: OnceLock<Weak<dyn PeerHandler>>,
     /// Unset if the validator has no data directory.
     pub(crate) credits_writer: OnceLock<CreditsWriter>,
+    /// The same.
+    pub(crate) revocation_archive: OnceLock<RevocationArchive>,
     /// The longest that a leader waits for a reason to make a block.
     pub(crate) max_block_delay: Duration,
     pub(crate) ledger: RwLock<Ledger>,
@@ -119,6 +122,7 @@ impl Service {
             committee,
             peer_handler: OnceLock::new(),
             credits_writer: OnceLock::new(),
+            revocation_archive: OnceLock::new(),
             max_block_delay,
             mempool: Mutex::default(),
             last_backlog_at: Mutex::default(),

@@ -41,6 +41,12 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
 
 pub(super) fn list_samples() -> Vec<Vec<u8>> {
     let silent_relays = (0..100).map(|index| RelayIndex(index * index)).collect();
-    let status = Cell::Status { time: Timestamp(0), directory_version: 1, queueing_delay_ms: 0, silent_relays };
+    let status = Cell::Status {
+        time: Timestamp(0),
+        directory_version: 1,
+        queueing_delay_ms: 0,
+        silent_relays,
+        revocations: None,
+    };
     vec![read_bytes("request_cell"), status.encode().into()]
 }

@@ -31,6 +31,8 @@ mod pending_floods;
 mod possible_holders;
 mod privacy;
 mod receive;
+mod revocation_log;
+mod revocations;
 mod rollover_clocks;
 mod slow_links;
 mod storage;

@@ -141,6 +141,19 @@ fn get_group_secret() -> blst::min_sig::SecretKey {
     blst::min_sig::SecretKey::key_gen(&[7; 32], &[]).unwrap()
 }
 
+/// Returns the certified version after `current`, with `timestamp` and after `change_directory` got it.
+pub fn certify_successor(
+    current: &DirectoryView,
+    timestamp: Timestamp,
+    change_directory: impl FnOnce(&mut Directory),
+) -> Arc<DirectoryView> {
+    let mut directory = Directory { version: current.version() + 1, timestamp, ..current.directory().clone() };
+    change_directory(&mut directory);
+    let message = directory.compute_statement().compute_message(current.network_id());
+    let signature = GroupSignature(get_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
+    current.verify_successor(CertifiedDirectory { directory, signature }).unwrap()
+}
+
 fn build_node(seed: u8) -> (NodeDescriptor, OnionSecret) {
     let identity = SigningKey::from_seed(&[seed; 32]);
     let secret = OnionSecret::derive(&identity);
@@ -213,15 +226,10 @@ impl TestNetwork {
 
     /// Certifies the next directory version, after `change_directory` got it.
     pub fn publish_version(&self, change_directory: impl FnOnce(&mut Directory)) -> Arc<DirectoryView> {
-        let current = &mut self.lock().nodes.directory;
-        let mut directory = current.directory().clone();
-        directory.version += 1;
-        directory.timestamp = self.get_time();
-        change_directory(&mut directory);
-        let message = directory.compute_statement().compute_message(current.network_id());
-        let signature = GroupSignature(get_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
-        *current = current.verify_successor(CertifiedDirectory { directory, signature }).unwrap();
-        current.clone()
+        let Nodes { directory, log, .. } = &mut self.lock().nodes;
+        *directory = certify_successor(directory, self.get_time(), change_directory);
+        log.renew_certificate(directory);
+        directory.clone()
     }
 
     /// Returns the cells that `guard` sends back for `cell`, each with its delay.
@@ -255,7 +263,9 @@ impl TestNetwork {
         {
             let NetworkState { faults, nodes, open_link_count, .. } = &mut *self.lock();
             *open_link_count += 1;
-            response_sender.unbounded_send(Ok(nodes.build_status(guard, faults, self.get_time()).encode())).unwrap();
+            response_sender
+                .unbounded_send(Ok(nodes.build_status(guard, faults, self.get_time(), true).encode()))
+                .unwrap();
         }
         tokio::spawn(async move {
             let downlink = Arc::new(tokio::sync::Mutex::new(()));

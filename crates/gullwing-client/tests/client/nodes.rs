@@ -7,16 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{BlindedToken, TokenId};
 use gullwing_protocol::voucher::Voucher;
-use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, ResponseEntry};
+use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry};
 use gullwing_transport::onion::{
     ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, ServerChannel,
 };
 
 use crate::network::{Faults, TOKEN_SIGNER};
+use crate::revocation_log::{LogFault, TestLog};
 use crate::storage::StorageState;
 
 const RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
@@ -33,6 +35,7 @@ pub struct Observation {
 
 pub struct Nodes {
     pub directory: Arc<DirectoryView>,
+    pub log: TestLog,
     pub observations: Vec<Observation>,
     pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
     pub storage: StorageState,
@@ -65,11 +68,25 @@ fn read_channel_id(layer: &[u8]) -> ChannelId {
     ChannelId(*layer.first_chunk().unwrap())
 }
 
+fn build_page_chunks(
+    request_id: u32,
+    version: u64,
+    page: &[u8],
+    chunk_length: usize,
+    first_chunk_index: u16,
+) -> Vec<(Duration, Cell)> {
+    let chunk_count = page.len().div_ceil(chunk_length) as u16;
+    let chunks = (0..).zip(page.chunks(chunk_length).map(Bytes::copy_from_slice));
+    let build_cell = |(chunk_index, bytes)| Cell::PageChunk { request_id, version, chunk_index, chunk_count, bytes };
+    chunks.skip(first_chunk_index.into()).take(64).map(|chunk| (Duration::ZERO, build_cell(chunk))).collect()
+}
+
 impl Nodes {
     pub fn new(directory: Arc<DirectoryView>, relay_secrets: Vec<OnionSecret>, issuer_secret: OnionSecret) -> Self {
         let (observations, fragments, storage, debited_tokens) = Default::default();
         Self {
             directory,
+            log: TestLog::default(),
             observations,
             fragments,
             storage,
@@ -89,13 +106,14 @@ impl Nodes {
         }
     }
 
-    pub fn build_status(&self, guard: RelayIndex, faults: &Faults, time: Timestamp) -> Cell {
+    pub fn build_status(&self, guard: RelayIndex, faults: &Faults, time: Timestamp, is_greeting: bool) -> Cell {
         let time = time + faults.clock_advances.get(&guard).copied().unwrap_or_default();
         Cell::Status {
             time,
             directory_version: faults.stale_directories.get(&guard).unwrap_or(&self.directory).version(),
             queueing_delay_ms: faults.reported_queueing_delay_ms,
             silent_relays: faults.reported_relays.iter().copied().collect(),
+            revocations: self.log.build_suffix(guard).filter(|_| is_greeting),
         }
     }
 
@@ -108,7 +126,21 @@ impl Nodes {
         time: Timestamp,
     ) -> Vec<(Duration, Cell)> {
         match cell {
-            Cell::StatusRequest => vec![(Duration::ZERO, self.build_status(guard, faults, time))],
+            Cell::StatusRequest => vec![(Duration::ZERO, self.build_status(guard, faults, time, false))],
+            Cell::SuffixRequest | Cell::SegmentRequest { .. }
+                if matches!(self.log.faults.get(&guard), Some(LogFault::Silent)) =>
+            {
+                Vec::new()
+            }
+            Cell::SuffixRequest => vec![(Duration::ZERO, Cell::Suffix(self.log.build_suffix(guard)))],
+            Cell::SegmentRequest { request_id, query, first_chunk_index } => {
+                self.log.segment_lengths.push(query.entry_count);
+                let mut segment = self.log.get_replica(guard).log().get_segment(query);
+                if let (Some(segment), Some(LogFault::ForgedSegment)) = (&mut segment, self.log.faults.get(&guard)) {
+                    segment.entries[0].0[0] ^= 1;
+                }
+                build_page_chunks(request_id, 1, &encode_value(&segment), MAX_CHUNK_LENGTH, first_chunk_index)
+            }
             Cell::DirectoryRequest { since, first_chunk_index } => {
                 self.last_directory_request = Some((guard, since));
                 self.directory_request_guards.push(guard);
@@ -127,15 +159,7 @@ impl Nodes {
             }
             Cell::PageRequest { request_id, query, length, first_chunk_index } => {
                 let page = self.directory.directory().encode_page(query, length.into());
-                let (version, chunk_count) = (self.directory.version(), page.len().div_ceil(self.chunk_length) as u16);
-                let chunks = (0..).zip(page.chunks(self.chunk_length).map(Bytes::copy_from_slice));
-                let build_cell =
-                    |(chunk_index, bytes)| Cell::PageChunk { request_id, version, chunk_index, chunk_count, bytes };
-                chunks
-                    .skip(first_chunk_index.into())
-                    .take(64)
-                    .map(|chunk| (Duration::ZERO, build_cell(chunk)))
-                    .collect()
+                build_page_chunks(request_id, self.directory.version(), &page, self.chunk_length, first_chunk_index)
             }
             Cell::ToGuard { .. } if faults.dropping_guards.contains(&guard) => Vec::new(),
             Cell::ToGuard { tag, .. } if faults.guards_refusing_sessions.contains(&guard) => {
@@ -219,6 +243,9 @@ impl Nodes {
     fn handle_request(&mut self, destination: Destination, request: Request, time: Timestamp) -> Vec<Response> {
         match (destination, request) {
             (Destination::Relay(relay), Request::Put(fragment)) => vec![self.store_fragment(relay, *fragment, time)],
+            (Destination::Relay(relay), request @ (Request::LookUpRevocation(_) | Request::PayRevocation(_))) => {
+                vec![self.handle_revocation_request(relay, request, time)]
+            }
             (Destination::Relay(relay), request) => self.handle_recipient_request(relay, request, time),
             (Destination::Issuer(_), Request::IssueTokens { voucher, blinded_tokens, .. }) => {
                 match self.voucher_refusals.iter().find(|(refused, _)| refused.secret == voucher) {

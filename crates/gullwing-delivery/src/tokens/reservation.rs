@@ -5,7 +5,7 @@ use gullwing_protocol::token::{SpendableToken, TokenId};
 use gullwing_runtime::blocking::run_blocking;
 use gullwing_runtime::store::{StoreError, Transaction};
 
-use super::{LINK_TOKENS, TOKENS, TokenWallet, delete_expired_tokens, list_valid_tokens};
+use super::{LINK_TOKENS, TOKENS, TokenError, TokenWallet, delete_expired_tokens, list_valid_tokens};
 
 /// Tokens that no other task of this client chooses until this is dropped. Another process still can, so whatever
 /// they sign must be discarded unless [`Reservation::spend_tokens`] is committed.
@@ -16,6 +16,18 @@ pub(crate) struct Reservation<'a> {
 }
 
 impl TokenWallet {
+    /// Removes `token_count` valid tokens from the store and returns them. Vouchers are redeemed only if it has too few.
+    pub async fn take_tokens(&self, token_count: usize) -> Result<Vec<SpendableToken>, TokenError> {
+        loop {
+            self.prefetch(token_count).await?;
+            if let Some(reservation) = self.reserve_tokens(self.router.get_current_epoch(), token_count)?
+                && self.store.write(|transaction| reservation.spend_tokens(transaction))?
+            {
+                return Ok(reservation.tokens.clone());
+            }
+        }
+    }
+
     /// Reserves the `token_count` oldest tokens that are valid for `epoch`, or none if fewer are available.
     pub(crate) fn reserve_tokens(
         &self,

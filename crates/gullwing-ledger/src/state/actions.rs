@@ -67,6 +67,11 @@ impl State {
                 require_condition(current != Some(checkpoint), Rejection::AlreadyApplied)?;
                 require_condition(current == previous.as_ref(), Rejection::StaleCheckpoint)
             }
+            Action::PayRevocation(payment) => {
+                let settlement = self.get_settlement(&payment.token.issuer_key_id)?;
+                require_condition(!self.suspended_issuers.contains(&settlement.issuer), Rejection::IssuerSuspended)?;
+                self.revocations.check_payment(payment, settlement, self.timestamp, parameters)
+            }
         }
     }
 
@@ -226,6 +231,10 @@ impl State {
             }
             Action::Checkpoint { checkpoint, .. } => {
                 self.issuer_checkpoints.insert(self.find_issuer(&signer).expect(CHECKED), *checkpoint);
+            }
+            Action::PayRevocation(payment) => {
+                let key_epoch = self.get_settlement(&payment.token.issuer_key_id).expect(CHECKED).key.epoch;
+                self.revocations.apply_payment(payment, key_epoch);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The step from version 1 of the snapshot and of the rules.
+//! The steps from earlier versions of the snapshot and of the rules.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use gullwing_protocol::directory::{Directory, IssuerIndex, NodeDescriptor};
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::signature::NodeId;
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::IssuerKeyId;
 
 use super::{Accounts, BeaconRounds, Committee, Registry, Settlement, State};
@@ -50,8 +50,11 @@ pub(crate) fn decode_version_1(genesis: &Genesis, bytes: &[u8]) -> io::Result<(N
 }
 
 impl State {
-    /// Adopts `rules` if they are newer than the current ones.
-    pub(crate) fn upgrade_rules(&mut self, rules: Rules) {
+    /// Adopts `rules` if they are newer than the current ones, for a block of `epoch`.
+    pub(crate) fn upgrade_rules(&mut self, rules: Rules, epoch: Epoch) {
+        if self.rules < Rules::V4 && rules >= Rules::V4 && self.height > 0 {
+            self.revocations.upgrade_epoch = Some(epoch);
+        }
         if self.rules == Rules::V1 && rules > Rules::V1 {
             let audits = self.settlements.iter().filter(|(_, other)| matches!(other.phase, Phase::Auditing { .. }));
             self.version_1_audits = audits.map(|(key_id, _)| *key_id).collect();

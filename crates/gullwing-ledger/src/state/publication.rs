@@ -3,6 +3,7 @@
 use gullwing_protocol::directory::{Directory, IssuerEntry, NetworkSettings, RelayIndex};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::placement::get_history_start;
+use gullwing_protocol::revocation_log::LogSummary;
 use gullwing_protocol::time::Timestamp;
 
 use super::State;
@@ -10,7 +11,7 @@ use super::registry::Registration;
 use super::settlement::Settlement;
 use crate::rules::Rules;
 
-/// A change of relays, issuers or keys is published after the directory interval divided by this, so that repair
+/// A change of relays, issuers, keys or revocations is published after the directory interval divided by this, so that repair
 /// starts soon after a departure.
 const EARLY_PUBLICATION_DIVISOR: u64 = 4;
 const MIN_INTERVAL_MS: u64 = 1_000;
@@ -30,6 +31,7 @@ impl State {
         let issuers = self.list_issuer_entries(current, parameters);
         let is_due = age_ms >= parameters.directory_interval_ms
             || settings.updated_at == self.timestamp
+            || self.build_log_summary().map(|summary| summary.end) != current.revocations.map(|summary| summary.end)
             || issuers.iter().any(|issuer| issuer.updated_at == self.timestamp)
             || !self.list_updated_relays(current, parameters).is_empty()
             || self.registry.has_unpublished_change(current, self.timestamp, parameters);
@@ -47,6 +49,7 @@ impl State {
             relays: current.relays.clone(),
             issuers: self.list_issuer_entries(current, parameters),
             settings: self.build_settings(&current.settings),
+            revocations: self.build_log_summary(),
         };
         self.registry.update_directory(&mut directory, parameters);
         for index in self.list_updated_relays(current, parameters) {
@@ -56,6 +59,10 @@ impl State {
         directory.prune_history();
         self.return_bonds(&directory, parameters);
         directory
+    }
+
+    fn build_log_summary(&self) -> Option<LogSummary> {
+        (self.rules >= Rules::V4).then(|| self.revocations.build_summary())
     }
 
     /// Removes the relays that retired before the history of `directory`.

@@ -135,8 +135,8 @@ fn opens_only_a_certified_file_of_its_own_network() {
         Err(DirectoryError::Certificate(_))
     ));
     assert!(matches!(DirectoryView::decode_file(&network.genesis, b"text"), Err(DirectoryError::NotDirectoryFile)));
-    file[8] = 3;
-    assert!(matches!(DirectoryView::decode_file(&network.genesis, &file), Err(DirectoryError::UnsupportedFormat(3))));
+    file[8] = 4;
+    assert!(matches!(DirectoryView::decode_file(&network.genesis, &file), Err(DirectoryError::UnsupportedFormat(4))));
 }
 
 #[test]
@@ -148,5 +148,7 @@ fn a_day_of_updates_at_fleet_churn_is_a_small_part_of_a_phones_budget() {
         (0..5).for_each(|_| apply_churn(&mut network, [0.05 / 20.0, 1.0 / 20.0], 3 * MINUTE, &mut rng));
         total_length += network.certify_directory().encode_update(since).unwrap().len();
     }
-    assert!(total_length < 50_000, "total_length={total_length}");
+    let log_length = 96 * borsh::object_length(&network.ledger.directory().directory().revocations).unwrap();
+    assert!(total_length - log_length < 50_000, "total_length={total_length} log_length={log_length}");
+    assert!(log_length < 7_500, "log_length={log_length}");
 }

@@ -12,5 +12,6 @@ mod placement;
 mod receipts;
 mod registry;
 mod restart;
+mod revocations;
 mod settlement;
 mod trie;

@@ -11,6 +11,7 @@ use super::{
     CertifiedDirectory, Directory, DirectoryError, IssuerEntry, IssuerIndex, NetworkSettings, RelayEntry, RelayIndex,
 };
 use crate::genesis::GroupSignature;
+use crate::revocation_log::LogSummary;
 use crate::time::Timestamp;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,6 +35,7 @@ pub(super) struct DirectoryUpdate {
     issuers: Vec<IssuerUpdate>,
     /// `None` if they are those of the base.
     settings: Option<NetworkSettings>,
+    revocations: Option<LogSummary>,
     signature: GroupSignature,
 }
 
@@ -66,8 +68,19 @@ impl DirectoryUpdate {
         };
         let issuers = directory.issuers.iter().map(describe_issuer).collect();
         let settings = is_new(directory.settings.updated_at).then(|| directory.settings.clone());
-        let Directory { version, timestamp, history_start, .. } = *directory;
-        Self { version, timestamp, history_start, since, relays, activity_changes, issuers, settings, signature }
+        let Directory { version, timestamp, history_start, revocations, .. } = *directory;
+        Self {
+            version,
+            timestamp,
+            history_start,
+            since,
+            relays,
+            activity_changes,
+            issuers,
+            settings,
+            revocations,
+            signature,
+        }
     }
 
     pub(super) fn apply_to(self, base: &Directory) -> Result<CertifiedDirectory, DirectoryError> {
@@ -95,6 +108,7 @@ impl DirectoryUpdate {
             relays: relays.into_values().collect(),
             issuers: issuers.ok_or(DirectoryError::WrongBase)?,
             settings: self.settings.unwrap_or_else(|| base.settings.clone()),
+            revocations: self.revocations,
         };
         directory.prune_history();
         Ok(CertifiedDirectory { directory, signature: self.signature })

@@ -22,7 +22,7 @@ use crate::time::{Epoch, Timestamp};
 use crate::token::{IssuerKey, IssuerKeyId, TokenVerifier};
 
 const FILE_MAGIC: [u8; 8] = *b"GWDIRECT";
-const FILE_FORMAT_VERSION: u32 = 2;
+const FILE_FORMAT_VERSION: u32 = 3;
 
 /// The reason that a directory update or file was not accepted.
 #[derive(Debug, thiserror::Error)]
@@ -172,6 +172,7 @@ impl DirectoryView {
         let mut body = bytes.strip_prefix(&FILE_MAGIC).ok_or(DirectoryError::NotDirectoryFile)?;
         let directory = match u32::deserialize(&mut body)? {
             1 => Directory::read_version_1(&mut body)?,
+            2 => Directory::read_version_2(&mut body)?,
             FILE_FORMAT_VERSION => Directory::deserialize(&mut body)?,
             format_version => return Err(DirectoryError::UnsupportedFormat(format_version)),
         };
@@ -213,6 +214,11 @@ impl DirectoryView {
     /// Returns the entries.
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Returns the validators' signature, unless this version is not certified.
+    pub(crate) fn signature(&self) -> Option<GroupSignature> {
+        self.signature
     }
 
     /// Returns the version number.

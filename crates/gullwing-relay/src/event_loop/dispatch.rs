@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, ResponseEntry};
+use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry};
 
 use super::EventLoop;
 use crate::context::RelayContext;
@@ -47,7 +48,7 @@ impl EventLoop {
     }
 
     fn handle_frame(&mut self, link: LinkId, frame: Bytes) {
-        let RelayContext { directory, links, now, metrics, .. } = &mut self.context;
+        let RelayContext { directory, links, now, metrics, revocations, .. } = &mut self.context;
         let peer = links.record_activity(link, directory, *now);
         let length = frame.len();
         metrics.count_received_cell(length);
@@ -66,10 +67,25 @@ impl EventLoop {
             }
             (Ok(Cell::PageRequest { request_id, query, length: page_length, first_chunk_index }), _) => {
                 if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
-                    let chunks = build_page_chunks(directory, request_id, query, page_length, first_chunk_index);
+                    let page = directory.directory().encode_page(query, page_length.into());
+                    let chunks = build_page_chunks(request_id, directory.version(), page, first_chunk_index);
                     chunks.for_each(|cell| links.send_on_link(link, cell));
                 }
             }
+            (Ok(Cell::SegmentRequest { request_id, query, first_chunk_index }), _) => {
+                if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
+                    // A segment is the same in every directory version.
+                    let page = encode_value(&revocations.get_segment(query));
+                    build_page_chunks(request_id, 1, page, first_chunk_index)
+                        .for_each(|cell| links.send_on_link(link, cell));
+                }
+            }
+            (Ok(Cell::SuffixRequest), _) => {
+                if links.admit_client_request(link, 1, length, *now) {
+                    links.send_on_link(link, Cell::Suffix(revocations.build_suffix(MAX_CHUNK_LENGTH)));
+                }
+            }
+            (Ok(Cell::Padding(_)), None) if links.admit_client_cells(link, 1, *now) => links.charge_bytes(length),
             (Ok(cell), Some(peer)) => self.handle_node_cell(peer, cell, length),
             // A new relay sends a few such cells before this relay's directory lists it.
             (Ok(cell), None) if links.admit_client_cells(link, 1, *now) => {

@@ -6,12 +6,14 @@ use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::{Direction, DirectoryView, ListedIssuerKey, OperatorClass, RelayEntry};
 use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare_put};
+use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt, verify_stored_receipt};
 use gullwing_protocol::request::{
     ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request,
 };
+use gullwing_protocol::revocation_log::RevocationPayment;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenVerifier;
 use gullwing_protocol::tombstone::Tombstone;
@@ -35,10 +37,22 @@ pub(super) struct PageBounds {
 /// A request that has passed every check except its Ed25519 equations.
 pub(super) enum Operation {
     Put(Prepared<VerifiedPut>),
-    Fetch { authorization: Authorization, bounds: PageBounds, lease_s: u16, cover: CoverRequest, form: FragmentForm },
-    Acknowledge { authorization: Authorization, envelopes: Vec<(Tombstone, Option<Receipt>)> },
+    Fetch {
+        authorization: Authorization,
+        bounds: PageBounds,
+        lease_s: u16,
+        cover: CoverRequest,
+        form: FragmentForm,
+    },
+    Acknowledge {
+        authorization: Authorization,
+        envelopes: Vec<(Tombstone, Option<Receipt>)>,
+    },
     SubmitReceipt(Prepared<VerifiedReceipt>),
     AcknowledgeCover(Authorization),
+    LookUpRevocation(RevocationId),
+    /// Not verified.
+    PayRevocation(Box<RevocationPayment>),
 }
 
 impl Operation {
@@ -104,6 +118,8 @@ impl RequestChecker<'_> {
                 let receipt = prepare_receipt(*record, &self.own_entry.node.id, verifier, self.directory.parameters())?;
                 Ok(Operation::SubmitReceipt(receipt))
             }
+            Request::LookUpRevocation(id) => Ok(Operation::LookUpRevocation(id)),
+            Request::PayRevocation(payment) => Ok(Operation::PayRevocation(payment)),
             Request::IssueTokens { .. } => Err(Refusal::Invalid),
         }
     }

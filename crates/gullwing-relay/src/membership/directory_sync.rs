@@ -127,8 +127,8 @@ mod tests {
         file.write_all_at(&[254], VERSION_OFFSET as u64).unwrap();
         assert_eq!(load_directory(&genesis, &disk).unwrap().version(), 0);
 
-        content[VERSION_OFFSET] = 3;
+        content[VERSION_OFFSET] = 4;
         file.write_all_at(&append_checksum(content), 0).unwrap();
-        assert!(load_directory(&genesis, &disk).unwrap_err().to_string().contains("format version 3"));
+        assert!(load_directory(&genesis, &disk).unwrap_err().to_string().contains("format version 4"));
     }
 }

@@ -41,7 +41,7 @@ impl Dialer<'_> {
         if has_ticket && self.shared.read_context(|context| context.links.is_resuming(self.plan.id)) {
             return Ok(link);
         }
-        let greeting = read_cell(&mut link.stream).await?;
+        let mut greeting = read_cell(&mut link.stream).await?;
         let received_at = self.shared.update_context(|context| {
             context.links.record_connection(lookup_started_at, context.now);
             context.get_clock_reading()
@@ -49,6 +49,7 @@ impl Dialer<'_> {
         if self.keeps_other_dials() {
             self.wait_for_preferred_guard(started_at).await;
         }
+        self.shared.receive_suffix(self.plan.id, &mut greeting, true);
         self.shared.update_state(|state| {
             state.handle_cell(self.plan.id, greeting, received_at);
             state.context.handle_open(&self.plan);

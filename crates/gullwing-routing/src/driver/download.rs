@@ -66,7 +66,7 @@ impl Shared {
             })
         };
         let (guard, set, round_trip_time) = get_link(link_id)?;
-        sleep(Timers::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time.min(Timers::MAX_STEP_TIMEOUT / 2)).await;
+        sleep(Timers::get_download_hedge_delay(round_trip_time)).await;
         let (mut asked_guards, mut confirmation_count) = (vec![guard], 0);
         for _ in 0..HEDGE_COUNT {
             let status = self.wait_for_other_status(set, 1, &asked_guards, |_, _| true).await.ok()?;
@@ -87,13 +87,11 @@ impl Shared {
         if status.directory_version <= base.version() {
             return Ok(());
         }
-        let (sender, mut receiver) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
         let source =
             self.read_context(|context| context.links.get_link(status.link_id).map(|link| (link.guard, link.epoch)));
         let source @ (_, epoch) = source.ok_or(RoutingError::Timeout)?;
+        let mut receiver = self.register_download(status.link_id);
         let served_timestamp = self.update_state(|state| {
-            state.downloads.retain(|(_, sender)| sender.strong_count() > 0);
-            state.downloads.push((status.link_id, sender.downgrade()));
             state.served_timestamps.retain(|&(_, other_epoch), _| other_epoch >= epoch);
             state.served_timestamps.remove(&source)
         });
@@ -110,7 +108,7 @@ impl Shared {
             })
         };
         let result = timeout(get_download_timeout(&base, self.clock.now()), download).await;
-        self.update_state(|state| state.downloads.retain(|(link_id, _)| *link_id != status.link_id));
+        self.unregister_download(status.link_id);
         let (directory, update) = match result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))? {
             Err(error @ RoutingError::Directory(_)) => {
                 log.clear_pages()?;
@@ -122,8 +120,22 @@ impl Shared {
         Ok(self.install_directory(directory, update)?)
     }
 
+    /// Returns the receiver of the chunks that arrive on link `link_id`, until it is dropped.
+    pub(super) fn register_download(&self, link_id: LinkId) -> mpsc::Receiver<Cell> {
+        let (sender, receiver) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
+        self.update_state(|state| {
+            state.downloads.retain(|(_, sender)| !sender.is_closed());
+            state.downloads.push((link_id, sender));
+        });
+        receiver
+    }
+
+    pub(super) fn unregister_download(&self, link_id: LinkId) {
+        self.update_state(|state| state.downloads.retain(|(other_id, _)| *other_id != link_id));
+    }
+
     /// Sends `cell`, and returns the time allowed for each chunk, unless the link is closed.
-    fn request_chunks(&self, link_id: LinkId, cell: Cell) -> Option<Duration> {
+    pub(super) fn request_chunks(&self, link_id: LinkId, cell: Cell) -> Option<Duration> {
         self.update_context(|context| {
             let link = context.links.get_link_mut(link_id)?;
             link.send_cell(cell, context.now);
@@ -132,7 +144,11 @@ impl Shared {
     }
 
     /// Returns the chunks of `receiver`, until none is left and link `link_id` is closed.
-    fn receive_chunks(&self, link_id: LinkId, receiver: &mut mpsc::Receiver<Cell>) -> impl Stream<Item = Cell> + Unpin {
+    pub(super) fn receive_chunks(
+        &self,
+        link_id: LinkId,
+        receiver: &mut mpsc::Receiver<Cell>,
+    ) -> impl Stream<Item = Cell> + Unpin {
         let mut closure =
             Box::pin(maybe_done(self.wait_until(move |context| context.links.get_link(link_id).is_none())));
         stream::poll_fn(move |context| match receiver.poll_recv(context) {
@@ -189,7 +205,7 @@ impl Shared {
     }
 
     /// Closes the link of a guard that served an invalid or endless update, and returns `error`.
-    fn reject_guard(&self, link_id: LinkId, error: RoutingError) -> RoutingError {
+    pub(super) fn reject_guard(&self, link_id: LinkId, error: RoutingError) -> RoutingError {
         self.update_context(|context| {
             context.links.fail_link(link_id, context.now);
             context.has_changed = true;

@@ -64,9 +64,10 @@ async fn transfer_cells(
     save_changes(shared);
     let read_cells = async {
         loop {
-            let cell = read_cell(&mut stream).await?;
+            let mut cell = read_cell(&mut stream).await?;
+            let is_greeting = shared.read_context(|context| context.links.is_resuming(plan.id));
+            shared.receive_suffix(plan.id, &mut cell, is_greeting);
             shared.update_state(|state| {
-                let is_greeting = state.context.links.is_resuming(plan.id);
                 state.handle_cell(plan.id, cell, state.context.get_clock_reading());
                 if is_greeting {
                     state.context.handle_open(&plan);

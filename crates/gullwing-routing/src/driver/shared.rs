@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     /// Signals [`Context::has_changed`].
     pub changes: Notify,
+    /// Signals that a watched id has become revoked.
+    pub revocation_arrivals: Notify,
     pub download_lock: tokio::sync::Mutex<()>,
     pub spawner: TaskSpawner,
 }

@@ -35,6 +35,7 @@ const MAX_ACCEPT_LENGTH: usize = AMPLIFICATION_FACTOR * CLIENT_HELLO_LENGTH;
 const ACCEPT_FRAMING_LENGTH: usize = 14 + 5;
 /// The longest greeting that fits that response. A longer one follows the handshake, which costs a round trip.
 const MAX_EARLY_GREETING_LENGTH: usize = MAX_ACCEPT_LENGTH - ACCEPT_FRAMING_LENGTH - RESPONSE_OVERHEAD_LENGTH;
+const _: () = assert!(MAX_EARLY_GREETING_LENGTH == crate::cell::MAX_GREETING_LENGTH);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Handshakes that wait for their client, under 1 MB.
 const MAX_HANDSHAKE_COUNT: usize = 1024;

@@ -23,7 +23,7 @@ pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + super::session:
 /// a cell needs.
 pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;
 /// A third of the guard's flight with the longest status.
-pub(super) const CLIENT_HELLO_LENGTH: usize = 176;
+pub(super) const CLIENT_HELLO_LENGTH: usize = 216;
 /// The most hellos that a client sends, and that a guard answers, for one session.
 pub(super) const MAX_HELLO_COUNT: u8 = 8;
 

@@ -104,23 +104,31 @@ impl KnownCommittee {
         }
     }
 
+    /// Returns the network on which relays are asked. A relay would route its cells for this node to a link that has
+    /// the node's identity.
+    pub(super) fn get_anonymous_network(&self) -> Option<Arc<dyn Network>> {
+        self.network.without_identity()
+    }
+
+    /// Returns random relays, active ones first.
+    pub(super) fn draw_relays(&self) -> Vec<NodeDescriptor> {
+        let directory = Arc::clone(&self.directory.lock());
+        let mut relays: Vec<_> = directory.directory().relays.iter().collect();
+        relays.shuffle(&mut *self.search_rng.lock());
+        relays.sort_by_key(|relay| !relay.is_active());
+        relays.iter().take(MAX_QUERIED_RELAY_COUNT).map(|relay| relay.node.clone()).collect()
+    }
+
     /// Asks random relays for a directory with another committee, unless the last search was recent.
     pub(super) async fn search_relays(&self) {
-        // A relay would route its cells for this node to a link that has the node's identity.
-        let Some(network) = self.network.without_identity() else { return };
+        let Some(network) = self.get_anonymous_network() else { return };
         let mut next_search = self.next_search.lock().await;
         if Instant::now() < *next_search {
             return;
         }
         let (base, connections) = (Arc::clone(&self.directory.lock()), self.get_connections());
-        let mut relays: Vec<_> = base.directory().relays.iter().collect();
-        relays.shuffle(&mut *self.search_rng.lock());
-        relays.sort_by_key(|relay| !relay.is_active());
-        let requests: Vec<_> = relays
-            .iter()
-            .take(MAX_QUERIED_RELAY_COUNT)
-            .map(|relay| self.query_relay(&*network, &base, &relay.node))
-            .collect();
+        let relays = self.draw_relays();
+        let requests: Vec<_> = relays.iter().map(|relay| self.query_relay(&*network, &base, relay)).collect();
         let search = async {
             let (mut results, mut response_count) =
                 (stream::iter(requests).buffer_unordered(CONCURRENT_REQUEST_COUNT), 0);

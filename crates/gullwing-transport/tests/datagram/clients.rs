@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt as _, StreamExt as _, TryStreamExt as _, stream};
+use gullwing_protocol::revocation_log::LogSuffix;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
-use gullwing_transport::cell::{Cell, Congestion, MAX_CELL_LENGTH, RelaySet};
+use gullwing_transport::cell::{Cell, Congestion, MAX_CELL_LENGTH, MAX_GREETING_LENGTH, RelaySet};
 use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
 use gullwing_transport::datagram::stream::{MAX_RESPONSE_WAIT, PathSummary, ReliableStream, SegmentBudget};
 use gullwing_transport::link::{DatagramLink, Greeting, Link, SessionOptions};
@@ -265,10 +266,16 @@ async fn rejects_a_flight_whose_greeting_was_cut_off() {
 #[tokio::test(start_paused = true)]
 async fn sends_an_unvalidated_address_at_most_three_times_its_bytes() {
     let silent_relays = RelaySet::default();
-    let status = Cell::Status { time: Timestamp(0), directory_version: 0, queueing_delay_ms: 0, silent_relays };
-    let max_status_length = status.encode().len() + RelaySet::MAX_LENGTH;
+    let status = Cell::Status {
+        time: Timestamp(0),
+        directory_version: 0,
+        queueing_delay_ms: 0,
+        silent_relays,
+        revocations: None,
+    };
+    let max_status_length = status.encode().len() + RelaySet::MAX_LENGTH + LogSuffix::MAX_OVERHEAD_LENGTH;
     for (greeting_length, round_trip_count) in
-        [(20, 1), (max_status_length, 1), (461, 1), (462, 2), (MAX_CELL_LENGTH, 2)]
+        [(20, 1), (max_status_length, 1), (MAX_GREETING_LENGTH, 1), (MAX_GREETING_LENGTH + 1, 2), (MAX_CELL_LENGTH, 2)]
     {
         let ((path, _guard), start) = (Path::start(build_greeting(greeting_length)).await, Instant::now());
         let mut session = path.connect_client().await.unwrap();

@@ -16,6 +16,7 @@ use gullwing_ledger::api::{Request, Response};
 use gullwing_ledger::report::CertifiedCredits;
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::revocation_log::LogSuffix;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::ledger_client::ValidatorConnection;
@@ -52,6 +53,10 @@ enum PeerRequest {
     Credits,
     /// Answered by the time of the last restart of the validator's history.
     RestartTime,
+    /// Answered by the optional suffix of the certified revocation log.
+    Revocations {
+        start_length: u32,
+    },
 }
 
 async fn send_request(connection: &ValidatorConnection, request: &PeerRequest) -> io::Result<Vec<u8>> {
@@ -89,7 +94,12 @@ impl PeerHandler for Node {
             },
             PeerRequest::RestartOffer => Ok(encode_value(&*self.restart_offer.lock()).into()),
             PeerRequest::RestartTime => Ok(encode_value(&self.get_restart_time().await).into()),
-            PeerRequest::Credits if !self.is_peer(&peer) => Err(io::Error::other("the validator is unknown")),
+            PeerRequest::Credits | PeerRequest::Revocations { .. } if !self.is_peer(&peer) => {
+                Err(io::Error::other("the validator is unknown"))
+            }
+            PeerRequest::Revocations { start_length } => {
+                Ok(encode_value(&self.read_archive(start_length).await).into())
+            }
             PeerRequest::Credits => {
                 Ok(self.credits_file.get_credits().as_deref().map(encode_value).unwrap_or_default().into())
             }
@@ -130,6 +140,13 @@ impl Node {
     pub(super) async fn fetch_credits(&self, peer: ValidatorEntry) -> Option<CertifiedCredits> {
         let response = send_request(&self.create_connection(peer), &PeerRequest::Credits).await.ok()?;
         self.service.decode_credits(&response)
+    }
+
+    /// Returns the unverified entries of the archive of `peer` after the first `start_length`.
+    pub(super) async fn fetch_archive(&self, peer: ValidatorEntry, start_length: u32) -> Option<LogSuffix> {
+        let response =
+            send_request(&self.create_connection(peer), &PeerRequest::Revocations { start_length }).await.ok()?;
+        borsh::from_slice(&response).ok()?
     }
 
     /// Returns the first verified handover after `current_chain` that any peer delivers.

@@ -1,0 +1,106 @@
+//! What a client knows of the revocation log.
+//!
+//! A client stores a *cursor*, which is the newest certified head that it has processed, and the status of each id that
+//! it *watches*. Every status holds as of the cursor. It stores the entries only while the whole log is short.
+
+pub(crate) mod confirmation;
+pub(crate) mod cursor;
+mod lookup;
+mod submission;
+
+use gullwing_protocol::identity::RevocationId;
+use gullwing_protocol::revocation_log::LogHead;
+use gullwing_protocol::time::Epoch;
+use gullwing_runtime::store::{StoreError, Table, Transaction};
+
+const CURSOR: Table<(), LogHead> = Table::backed_up("revocation_cursor");
+/// Every entry, while the cursor is at most at [`cursor::MAX_DOWNLOAD_LENGTH`].
+const WHOLE_LOG: Table<(), Vec<RevocationId>> = Table::backed_up("revocation_log");
+const WATCHED_IDS: Table<RevocationId, RevocationStatus> = Table::backed_up("watched_revocations");
+/// The watched ids whose status is [`RevocationStatus::Unknown`].
+const UNKNOWN_IDS: Table<RevocationId, ()> = Table::backed_up("unknown_revocations");
+/// The watched ids that are revoked, until [`take_new_revocations`] returns them.
+const NEW_IDS: Table<RevocationId, ()> = Table::backed_up("new_revocations");
+
+/// Whether the revocation log has an id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub enum RevocationStatus {
+    /// It has. The status of a watched id never changes again.
+    Revoked,
+    /// It had not at the cursor. [`crate::Router::confirm_revocations`] advances that.
+    NotRevoked,
+    /// The id may be among the entries that this client has not seen. [`crate::Router::look_up_revocation`] decides.
+    Unknown,
+}
+
+impl RevocationStatus {
+    fn from_presence(is_present: bool) -> Self {
+        if is_present { Self::Revoked } else { Self::NotRevoked }
+    }
+}
+
+/// Returns the status of `id`, watched or not.
+pub fn get_revocation_status(
+    transaction: &mut dyn Transaction,
+    id: &RevocationId,
+) -> Result<RevocationStatus, StoreError> {
+    if let Some(status) = WATCHED_IDS.get(transaction, id)? {
+        return Ok(status);
+    }
+    let entries = WHOLE_LOG.get(transaction, &())?;
+    Ok(entries.map_or(RevocationStatus::Unknown, |entries| RevocationStatus::from_presence(entries.contains(id))))
+}
+
+/// Keeps the status of `id` from now on, and returns it.
+pub fn watch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) -> Result<RevocationStatus, StoreError> {
+    let status = get_revocation_status(transaction, id)?;
+    set_status(transaction, id, status).map(|_| status)
+}
+
+/// Deletes every record of `id`.
+pub fn unwatch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) -> Result<(), StoreError> {
+    WATCHED_IDS.delete(transaction, id)?;
+    UNKNOWN_IDS.delete(transaction, id)?;
+    NEW_IDS.delete(transaction, id).map(drop)
+}
+
+/// Returns the watched ids whose status has become [`RevocationStatus::Revoked`] since the last call.
+pub fn take_new_revocations(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
+    NEW_IDS.delete_matching(transaction, |_, ()| true)
+}
+
+/// Returns whether [`take_new_revocations`] would return an id. It needs no write transaction.
+pub fn has_new_revocations(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(!NEW_IDS.list_first(transaction, 1)?.is_empty())
+}
+
+/// Returns the watched ids whose status is [`RevocationStatus::Unknown`].
+pub fn list_unknown_revocations(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
+    Ok(UNKNOWN_IDS.list(transaction)?.into_iter().map(|(id, ())| id).collect())
+}
+
+/// Returns the last epoch in which an earlier release can have sealed an envelope. It is `None` if the network was
+/// founded with the log, and until the log is first confirmed.
+pub fn get_upgrade_epoch(transaction: &mut dyn Transaction) -> Result<Option<Epoch>, StoreError> {
+    Ok(CURSOR.get(transaction, &())?.and_then(|cursor| cursor.upgrade_epoch))
+}
+
+/// Watches `id` with `status`, unless it is watched and revoked. Returns whether it has become revoked.
+fn set_status(
+    transaction: &mut dyn Transaction,
+    id: &RevocationId,
+    status: RevocationStatus,
+) -> Result<bool, StoreError> {
+    let old_status = WATCHED_IDS.get(transaction, id)?;
+    if old_status.is_some_and(|old_status| [status, RevocationStatus::Revoked].contains(&old_status)) {
+        return Ok(false);
+    }
+    WATCHED_IDS.put(transaction, id, &status)?;
+    UNKNOWN_IDS.delete(transaction, id)?;
+    match status {
+        RevocationStatus::Revoked => NEW_IDS.put(transaction, id, &())?,
+        RevocationStatus::Unknown => UNKNOWN_IDS.put(transaction, id, &())?,
+        RevocationStatus::NotRevoked => {}
+    }
+    Ok(status == RevocationStatus::Revoked)
+}

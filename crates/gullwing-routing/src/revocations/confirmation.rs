@@ -1,0 +1,107 @@
+//! Whether the cursor is recent enough for a seal: it must have every entry that was certified two minutes earlier.
+//!
+//! A certified head shows that by its timestamp, whatever guard has served it. While the validators are down there is no
+//! such head, and only the guard can state that nothing is newer.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::Direction;
+use gullwing_protocol::revocation_log::{LogHead, LogSegment};
+use gullwing_protocol::time::Timestamp;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::clock::ClockReading;
+use crate::context::Context;
+use crate::guard_link::{GuardLink, LinkId};
+use crate::guard_set::GuardSet;
+
+/// The age up to which a head proves that. The rest of the two minutes is for the errors of this clock and the ledger's.
+const MAX_HEAD_AGE: Duration = Duration::from_secs(105);
+/// For how long any guard's response counts. It bounds the effect of a wrong clock.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(90);
+/// For how long a response counts once the head is older. That leaves a connected guard 90 s to obtain an entry: it asks
+/// other relays if the validators have served it nothing for 75 s.
+const MAX_UNPROVEN_CONFIRMATION_AGE: Duration = Duration::from_secs(30);
+
+/// A guard's verified suffix.
+pub(crate) struct Offer {
+    pub link_id: LinkId,
+    pub received_at: ClockReading,
+    pub head: LogHead,
+    pub segment: LogSegment,
+}
+
+#[derive(Default)]
+pub(crate) struct Confirmation {
+    /// When the cursor last had every entry that a guard offered.
+    confirmed_at: Option<ClockReading>,
+    /// The timestamp of the newest head whose entries the cursor has, if the network is known to have a log.
+    head_timestamp: Option<Timestamp>,
+    /// The newest verified head that the cursor has not reached.
+    pending_head: Option<LogHead>,
+    /// When a spare guard was last asked because of an overdue head.
+    pub spare_asked_at: Option<Instant>,
+    /// Downloads the entries between the cursor and a guard's suffix.
+    pub download_task: Option<AbortOnDropHandle<()>>,
+}
+
+impl Confirmation {
+    /// Records that a guard has offered `head`, which the cursor has not reached.
+    pub fn record_offer(&mut self, head: LogHead) {
+        self.pending_head = self.pending_head.filter(|other| other.timestamp > head.timestamp).or(Some(head));
+    }
+
+    /// Records that the cursor has reached the log that a guard offered at `time`, and `head` if there is one.
+    pub fn record_response(&mut self, time: ClockReading, head: Option<LogHead>) {
+        self.confirmed_at = self.confirmed_at.filter(|other| other.instant > time.instant).or(Some(time));
+        if let Some(head) = head {
+            self.head_timestamp = self.head_timestamp.max(Some(head.timestamp));
+            self.pending_head.take_if(|other| other.timestamp <= head.timestamp || other.end == head.end);
+        }
+    }
+}
+
+impl Context {
+    /// Returns whether a guard has recently offered nothing beyond the cursor.
+    pub fn has_recent_suffix(&self) -> bool {
+        let max_age = match self.get_head_age() {
+            Some(age) if age < MAX_HEAD_AGE => MAX_CONFIRMATION_AGE,
+            // A guard's statement that nothing is newer is refuted.
+            _ if self.revocations.pending_head.is_some() => Duration::ZERO,
+            _ => MAX_UNPROVEN_CONFIRMATION_AGE,
+        };
+        self.revocations.confirmed_at.is_some_and(|time| {
+            self.now < time.instant + max_age && !self.get_clock_reading().has_jumped_since(&time, self.calendar())
+        })
+    }
+
+    fn get_head_age(&self) -> Option<Duration> {
+        Some(self.get_time().saturating_duration_since(self.revocations.head_timestamp?))
+    }
+
+    /// Returns whether a send must ask a spare guard, because the validators had made a newer head by the last response
+    /// unless they were down. A poll asks spares for the directory, and gets their suffixes with it.
+    pub fn needs_spare_suffix(&self, direction: Direction) -> bool {
+        let max_age = MAX_HEAD_AGE.max(self.directory.parameters().directory_interval() * 7 / 4);
+        let is_overdue = match self.get_head_age().zip(self.revocations.confirmed_at) {
+            Some((age, time)) => age >= max_age + (self.now - time.instant),
+            None => self.directory.directory().revocations.is_some(),
+        };
+        let was_asked = self.revocations.spare_asked_at.is_some_and(|time| self.now < time + MAX_CONFIRMATION_AGE);
+        direction == Direction::Send && is_overdue && !was_asked
+    }
+
+    pub fn is_log_confirmed(&self, direction: Direction) -> bool {
+        self.has_recent_suffix() && !self.needs_spare_suffix(direction)
+    }
+
+    /// Unless a suffix is recent, asks the open links of `set` for one. A new link's greeting has one.
+    pub fn request_suffixes(&mut self, set: GuardSet) {
+        if !self.has_recent_suffix() && self.revocations.download_task.is_none() {
+            let now = self.now;
+            let is_selected = |link: &&mut GuardLink| link.set == set && link.opened_at.is_some() && !link.is_resuming;
+            self.links.iter_mut().filter(is_selected).for_each(|link| link.request_suffix(now));
+        }
+    }
+}
