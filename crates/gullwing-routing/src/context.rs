@@ -19,6 +19,7 @@ use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
 use crate::refusals::Refusals;
+use crate::revocations::confirmation::{Confirmation, Offer};
 use crate::sample::Samples;
 use crate::suspension::is_task_suspended;
 use crate::timers::Timers;
@@ -41,6 +42,8 @@ pub(crate) enum Task {
     CompareClocks,
     /// Downloads the announced directory.
     Synchronize(UpdateSources),
+    /// Downloads the entries of the revocation log between the cursor and an offer.
+    DownloadRevocations(Box<Offer>),
     /// Dials up to this many other relays and mirrors for the directory.
     RecoverDirectory(usize),
 }
@@ -61,6 +64,8 @@ pub(crate) struct Context {
     pub rng: StdRng,
     pub directory: Arc<DirectoryView>,
     pub clock_offset: ClockOffset,
+    /// When a guard last sent its time.
+    pub clock_checked_at: Option<ClockReading>,
     /// When several guards last agreed with the clock.
     pub clock_confirmed_at: Option<ClockReading>,
     pub samples: Samples,
@@ -71,6 +76,7 @@ pub(crate) struct Context {
     /// Whether a guard has responded, and agreed with the clock, since a message was last sealed without waiting for
     /// one.
     pub may_seal_early: bool,
+    pub revocations: Confirmation,
     pub circuits: CircuitTable,
     pub contacts: ContactLog,
     /// The epoch and the time of the last delivery that came from a phase that might carry the next send.
@@ -112,6 +118,7 @@ impl Context {
 
     pub fn stop_tasks(&mut self) {
         self.links.close_matching(|_| true);
+        self.revocations.download_task = None;
         (self.clock_task, self.synchronization_task, self.recovery_task, self.has_changed) = (None, None, None, true);
     }
 
@@ -143,6 +150,7 @@ impl Context {
 
     /// Starts a synchronization if `status` contradicts the clock or announces a newer directory.
     pub fn handle_status(&mut self, status: GuardStatus) {
+        self.clock_checked_at = Some(status.received_at);
         self.may_seal_early = !self.is_clock_disputed(&status);
         if !self.is_directory_stale() {
             let min_budget_ms = MIN_DIAL_COUNT * self.get_dial_interval_ms();
@@ -177,6 +185,11 @@ impl Context {
         })
     }
 
+    /// Returns whether a guard has sent its time since the device's clock last jumped.
+    pub fn is_clock_checked(&self) -> bool {
+        self.clock_checked_at.is_some_and(|time| !self.get_clock_reading().has_jumped_since(&time, self.calendar()))
+    }
+
     pub fn is_clock_disputed(&self, status: &GuardStatus) -> bool {
         !self.agrees_with_clock(status) && !self.is_clock_confirmed(status)
     }
@@ -187,6 +200,8 @@ impl Context {
         let samples: Vec<_> = statuses.iter().map(|status| status.clock_sample).collect();
         let offset = self.clock_offset.compute_median(&samples, self.calendar());
         if std::mem::replace(&mut self.clock_offset, offset) != offset {
+            // That was for the old offset, and would apply again if the device's clock were set back to its old time.
+            self.clock_confirmed_at = None;
             return Some(offset);
         }
         let is_confirmed = statuses.iter().filter(|status| self.agrees_with_clock(status)).count() > 1;

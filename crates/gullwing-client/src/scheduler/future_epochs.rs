@@ -31,7 +31,7 @@ pub(super) async fn verify_epoch_opening(client: &Client, epoch: Epoch) -> Resul
 fn has_epoch_opened(client: &Client, epoch: Epoch) -> Result<bool, StoreError> {
     let lag_ms = client.store().read(|transaction| CERTIFIED_CLOCK_LAG.get(transaction, &()))?.unwrap_or_default();
     let time = (client.clock().now() + Duration::from_millis(lag_ms)).max(client.router().get_directory().timestamp());
-    Ok(epoch <= client.parameters().calendar.get_newest_open_epoch(time))
+    Ok(epoch <= client.parameters().calendar.get_newest_saveable_epoch(time))
 }
 
 /// Records a save under `epoch`.
@@ -55,7 +55,7 @@ pub(super) fn record_save_epoch(
 /// Call it only after a relay has answered, so that the clock is corrected.
 pub(super) fn repeat_future_saves(client: &Client) -> Result<(), StoreError> {
     let router = client.router();
-    let newest_epoch = client.parameters().calendar.get_newest_open_epoch(router.now());
+    let newest_epoch = client.parameters().calendar.get_newest_saveable_epoch(router.now());
     if client.store().read(|transaction| NEWEST_SAVE_EPOCH.get(transaction, &()))? <= Some(newest_epoch)
         || router.is_correcting_clock()
     {
