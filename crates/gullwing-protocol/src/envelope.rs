@@ -157,16 +157,26 @@ pub fn seal_envelope(
     token: &SpendableToken,
     rng: &mut impl CryptoRng,
 ) -> Result<Vec<Fragment>, SealError> {
-    let SealInput { coding, epoch, recipient, .. } = *input;
-    validate_coding(coding)?;
-    check_condition(input.part.is_valid(coding.body_capacity()), SealError::InvalidPart)?;
+    validate_coding(input.coding)?;
+    check_condition(input.part.is_valid(input.coding.body_capacity()), SealError::InvalidPart)?;
     let signer = (input.sender_route.certificate(), input.sender_route.endorsement());
     check_condition(signer == (input.sender.certificate(), input.sender.endorsement()), SealError::ForeignRoute)?;
+    seal_encoded_envelope(input, token, rng, |info| encode_plaintext(input, info))
+}
+
+/// Like [`seal_envelope`], with the plaintext that `encode` returns for the HPKE `info`, such as one of another format.
+pub fn seal_encoded_envelope(
+    input: &SealInput<'_>,
+    token: &SpendableToken,
+    rng: &mut impl CryptoRng,
+    encode: impl FnOnce(&[u8; 32]) -> Option<Vec<u8>>,
+) -> Result<Vec<Fragment>, SealError> {
+    let SealInput { coding, epoch, recipient, .. } = *input;
     let address = recipient.derive_address(input.network_id, epoch);
     let info = compute_info(token.token(), epoch, &address);
     let advertised_key = input.recipient_key.filter(|advertised| advertised.is_valid_in(epoch));
     let key = advertised_key.map_or(*recipient.encryption_key(), |advertised| advertised.key);
-    let plaintext = encode_plaintext(input, &info).ok_or(SealError::InvalidPart)?;
+    let plaintext = encode(&info).ok_or(SealError::InvalidPart)?;
     let (envelope, envelope_secret) =
         seal_plaintext(&key, &info, &plaintext, rng).map_err(|_| SealError::InvalidKey)?;
 
