@@ -214,3 +214,6 @@ fn record_envelope(
     }
     Ok(false)
 }
+
+#[cfg(test)]
+mod tests;

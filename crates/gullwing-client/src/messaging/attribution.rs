@@ -192,7 +192,10 @@ fn relate_legacy_mailbox(
         former_mailboxes.push(FormerMailbox { id: keys.into(), last_epoch: epoch, last_sequence });
         let certificate = Certificate::from_mailbox(keys);
         if let Some(contact) = contacts::find_by_former_mailbox(transaction, keys.into())? {
-            return Ok((stranger, Relation::Claimant(contact.into())));
+            // A proof is repeated in later envelopes and epochs.
+            let is_known = stranger.as_ref().is_some_and(|stranger| stranger.id == contact.id)
+                || contact.former_mailboxes.iter().any(|former| former.id == sender_id);
+            return Ok((stranger, if is_known { Relation::Same } else { Relation::Claimant(contact.into()) }));
         }
         if let Some(contact) = find_owner(transaction, &certificate)? {
             // Following a notice in another mailbox would show that both have one owner.

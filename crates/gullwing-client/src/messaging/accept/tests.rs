@@ -1,0 +1,205 @@
+//! The moves in envelopes of the formats 1 to 3. No current code seals one, so these tests start from converted content.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize as _;
+use gullwing_protocol::envelope::{EnvelopeContent, OpenedEnvelope};
+use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::identity::{RevocationId, SignedRoute};
+use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
+use gullwing_protocol::message::{
+    ConversationHeader, MessageId, MessageKind, MessageReference, MessageSeed, PartFormat, split_message,
+};
+use gullwing_protocol::receipt::ReceiptSigner;
+use gullwing_protocol::revocation_log::{LogHead, RevocationLog};
+use gullwing_routing::revocations::unwatch_revocation;
+use gullwing_runtime::clock::SystemClock;
+use gullwing_transport::socket::SystemSockets;
+use gullwing_transport::tls::TlsNetwork;
+use itertools::Itertools as _;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
+
+use super::*;
+use crate::ContactChangeReason::{self, Conflict, Moved};
+use crate::store::MemoryStore;
+use crate::{Client, ContactLink, DirectoryCache, Environment, Genesis, RoutingOptions};
+
+/// An envelope from the mailbox with the first index, which proves the moves from the others, the latest first.
+#[derive(Clone, Copy)]
+struct LegacyEnvelope {
+    mailboxes: &'static [u8],
+    /// That of its message, or 0 for a notice.
+    sequence: u32,
+    previous_sequence: u32,
+    epoch_offset: u32,
+}
+
+fn build_notice(mailboxes: &'static [u8], previous_sequence: u32) -> LegacyEnvelope {
+    LegacyEnvelope { mailboxes, sequence: 0, previous_sequence, epoch_offset: 0 }
+}
+
+fn build_message(mailboxes: &'static [u8], sequence: u32) -> LegacyEnvelope {
+    LegacyEnvelope { mailboxes, sequence, previous_sequence: sequence - 1, epoch_offset: 0 }
+}
+
+fn derive_keys(index: u8) -> MailboxKeys {
+    *MailboxSecret::from_bytes([index; 32]).keys()
+}
+
+/// Returns a client that has the mailbox 0 as `bob`, on a network that is upgraded in the next epoch.
+fn create_client(revoked_ids: &[RevocationId]) -> Client {
+    let genesis =
+        Genesis::from_toml(include_str!("../../../../gullwing-ledger/tests/fixtures/network-v1.toml")).unwrap();
+    let client = Client::new(Environment {
+        clock: Arc::new(SystemClock),
+        network: Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets::default()))),
+        store: Arc::new(MemoryStore::default()),
+        rng: StdRng::seed_from_u64(0),
+        routing_options: RoutingOptions::default(),
+        directory_cache: DirectoryCache::new(Arc::new(genesis)),
+    });
+    let (client, link) = (client.unwrap(), ContactLink::from_mailbox(&derive_keys(0)));
+    let upgrade_epoch = Some(client.router().get_current_epoch() + 1);
+    let end = RevocationLog::from_entries(revoked_ids).build_summary(1, upgrade_epoch).end;
+    let store_log = |transaction: &mut dyn Transaction| {
+        let head = LogHead { timestamp: client.router().now(), end, upgrade_epoch };
+        transaction.put_record("revocation_cursor", &[], &encode_value(&head))?;
+        transaction.put_record("revocation_log", &[], &encode_value(&revoked_ids))?;
+        unwatch_revocation(transaction, &link.certificate().revocation_id())
+    };
+    client.store().write(store_log).unwrap();
+    client.add_contact("bob", &link).unwrap();
+    client
+}
+
+/// Lets the default mailbox of `client` accept `envelopes`. Returns the changes, and whether Bob wrote each message.
+fn accept_envelopes(client: &Client, envelopes: &[LegacyEnvelope]) -> (Vec<ContactChangeReason>, Vec<bool>) {
+    let (router, link, mut events) = (client.router(), client.get_link(None).unwrap(), Vec::new());
+    for &LegacyEnvelope { mailboxes, sequence, previous_sequence, epoch_offset } in envelopes {
+        let (seed, coding) = (MessageSeed(rand::random()), client.parameters().coding);
+        let kind = if sequence == 0 { MessageKind::CONTROL } else { MessageKind::TEXT };
+        let mut part = split_message(seed, kind, router.now(), &[], coding).unwrap().remove(0);
+        let previous = MessageReference { sequence: previous_sequence, id: MessageId([0; 16]) };
+        let previous = (previous_sequence > 0).then_some(previous);
+        (part.format, part.header) =
+            (PartFormat::Legacy, ConversationHeader { sequence, previous, ..Default::default() });
+        let route = SignedRoute::from_mailbox(&derive_keys(mailboxes[0]));
+        let content = EnvelopeContent {
+            certificate: *route.certificate(),
+            endorsement: None,
+            route_revision: 0,
+            route: Some(route),
+            recipient_id: link.certificate().identity_id(),
+            former_senders: mailboxes[1..].iter().copied().map(derive_keys).collect(),
+            advertised_key: None,
+            part,
+        };
+        let receipt_signer = ReceiptSigner::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        let (content, epoch) = (&OpenedEnvelope { content, receipt_signer }, router.get_current_epoch() + epoch_offset);
+        let received = ReceivedEnvelope { id: EnvelopeId(rand::random()), epoch, content };
+        let accept = |transaction: &mut dyn Transaction| {
+            accept_envelope(router, transaction, link.mailbox().into(), &received, &mut events)
+        };
+        client.store().write(accept).unwrap();
+    }
+    let (mut reasons, mut has_name) = (Vec::new(), Vec::new());
+    for event in events {
+        match event {
+            Event::ContactChanged(change) => reasons.push(change.reason),
+            Event::Delivered(delivery) => has_name.push(delivery.message.contact == "bob"),
+            _ => {}
+        }
+    }
+    (reasons, has_name)
+}
+
+fn is_bob_at(client: &Client, index: u8) -> bool {
+    client.list_recipients("bob").unwrap()[0].link == Some(ContactLink::from_mailbox(&derive_keys(index)))
+}
+
+#[test]
+fn follows_two_moves_and_keeps_the_name_of_the_messages_between_them_in_every_order() {
+    let envelopes = [
+        build_message(&[0], 1),
+        build_notice(&[1, 0], 1),
+        build_message(&[1, 0], 2),
+        build_notice(&[2, 1, 0], 2),
+        build_message(&[2, 1, 0], 3),
+    ];
+    for envelopes in envelopes.into_iter().permutations(envelopes.len()) {
+        let client = create_client(&[]);
+        let (reasons, has_name) = accept_envelopes(&client, &envelopes);
+        assert!(is_bob_at(&client, 2) && !reasons.contains(&Conflict), "reasons={reasons:?}");
+        assert_eq!(has_name, [true; 3]);
+        let repeated_notice = LegacyEnvelope { epoch_offset: 1, ..build_notice(&[1, 0], 3) };
+        assert_eq!(accept_envelopes(&client, &[repeated_notice]).0, []);
+    }
+}
+
+#[test]
+fn a_former_mailbox_writes_as_a_stranger_and_its_move_is_a_conflict() {
+    let client = create_client(&[]);
+    let later_message = LegacyEnvelope { epoch_offset: 1, ..build_message(&[0], 1) };
+    let envelopes = [build_notice(&[1, 0], 1), build_message(&[0], 2), later_message, build_message(&[2, 0], 2)];
+    assert_eq!(accept_envelopes(&client, &envelopes), (vec![Moved, Conflict], vec![false; 3]));
+    assert!(is_bob_at(&client, 1));
+    client.add_contact("bob", &ContactLink::from_mailbox(&derive_keys(2))).unwrap();
+    assert!(!client.list_recipients("bob").unwrap()[0].has_conflict);
+    assert_eq!(client.list_history(Some("bob")).unwrap().len(), 1);
+}
+
+#[test]
+fn no_move_counts_after_the_upgrade_or_from_a_revoked_device() {
+    let late_message = LegacyEnvelope { epoch_offset: 2, ..build_message(&[1, 0], 1) };
+    assert_eq!(accept_envelopes(&create_client(&[]), &[late_message]), (vec![], vec![false]));
+    let client = create_client(&[ContactLink::from_mailbox(&derive_keys(0)).certificate().revocation_id()]);
+    assert_eq!(accept_envelopes(&client, &[build_message(&[1, 0], 1)]), (vec![Conflict], vec![false]));
+    assert!(is_bob_at(&client, 0));
+}
+
+#[test]
+fn a_move_joins_the_stranger_that_has_overtaken_it_and_outlasts_a_block() {
+    let client = create_client(&[]);
+    assert_eq!(accept_envelopes(&client, &[build_message(&[1], 1), build_notice(&[1, 0], 0)]).0, [Moved]);
+    assert_eq!((client.list_contacts().unwrap().len(), client.list_history(Some("bob")).unwrap().len()), (1, 1));
+    client.block_contact("bob").unwrap();
+    let envelopes = [build_message(&[2, 1], 2), build_message(&[1], 3), build_message(&[0], 4)];
+    assert_eq!(accept_envelopes(&client, &envelopes), (vec![], vec![]));
+    assert!(is_bob_at(&client, 2));
+}
+
+#[test]
+fn a_stranger_that_repeats_the_proof_of_its_move_is_no_claimant() {
+    let envelopes = [build_message(&[5], 1), build_notice(&[6, 5], 1), build_message(&[6, 5], 2)];
+    let client = create_client(&[]);
+    assert_eq!(accept_envelopes(&client, &envelopes).0, [Moved]);
+    assert_eq!(client.list_contacts().unwrap().len(), 2);
+}
+
+/// Format 1 proves each move from the last acknowledged mailbox, which is what a thief's move looks like.
+#[test]
+#[should_panic(expected = "the second move was not followed")]
+fn follows_the_second_of_two_moves_that_a_version_1_contact_began() {
+    let client = create_client(&[]);
+    accept_envelopes(&client, &[build_notice(&[1, 0], 0), build_notice(&[2, 0], 0)]);
+    assert!(is_bob_at(&client, 2), "the second move was not followed");
+}
+
+/// Format 2 proves only the latest move.
+#[test]
+#[should_panic(expected = "the second move was not followed")]
+fn follows_two_version_2_moves_whose_notices_are_opened_in_reverse_order() {
+    let client = create_client(&[]);
+    accept_envelopes(&client, &[build_notice(&[2, 1], 0), build_notice(&[1, 0], 0)]);
+    assert!(is_bob_at(&client, 2), "the second move was not followed");
+}
+
+/// Format 2 also put the proof in a message that was pending at the move, which then seems to be the last before it.
+#[test]
+#[should_panic(expected = "a message from before the move is a stranger's")]
+fn announces_a_message_from_before_a_version_2_move_under_its_senders_name() {
+    let (_, has_name) = accept_envelopes(&create_client(&[]), &[build_message(&[1, 0], 1), build_message(&[0], 2)]);
+    assert_eq!(has_name, [true; 2], "a message from before the move is a stranger's");
+}
