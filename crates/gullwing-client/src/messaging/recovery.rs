@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::contact_link::ContactLink;
-use gullwing_protocol::identity::{Credentials, RecoveryCode, Revocation};
+use gullwing_protocol::identity::{Credentials, Endorsement, RecoveryCode, Revocation, Route, SignedRoute};
 use gullwing_protocol::mailbox::MailboxSecret;
 
 use super::{announcements, lifecycle, moves, revocations, routes};
 use crate::ClientError;
-use crate::contacts::{self, ContactRecord, RouteStatus};
+use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
 use crate::identities::{self, Binding, IdentityRecord, MailboxRecord, Retirement};
 use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
@@ -231,12 +231,36 @@ pub(crate) fn replace_keys(
         successor_ids.extend(successor.as_ref().map(|successor| (mailbox.id, successor.id)));
         moves::retire_mailbox(router, transaction, mailbox, successor, retirement)?;
     }
+    let new_identities = identities::list_identities(transaction)?;
     for mut contact in contacts::list_contacts(transaction)? {
         // The thief of a mailbox can have forged the keys that arrived in it.
         contact.conversations.iter_mut().for_each(|conversation| conversation.advertised_key = None);
+        update_own_contact(transaction, &mut contact, &new_identities)?;
         contacts::save_contact(transaction, &contact)?;
     }
     Ok(announce_certificates(router, transaction, |id| scope.identity_ids.contains(&id), false)?)
+}
+
+/// Gives `contact` its new route if it is one of `own_identities`. No announcement can reach it at the revoked one.
+fn update_own_contact(
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    own_identities: &[IdentityRecord],
+) -> Result<(), StoreError> {
+    let SenderKey::Identity(id) = contact.sender else { return Ok(()) };
+    let Some(identity) = own_identities.iter().find(|identity| identity.has_public_id(id)) else { return Ok(()) };
+    for index in 0..contact.conversations.len() {
+        if let Some(&route) = contact.conversations[index].peer.last_route().map(SignedRoute::route)
+            && let Some(successor_id) = identities::get_successor(transaction, (&route.mailbox).into())?
+            && let Some(secrets) = identities::get_secrets(transaction, successor_id)?
+        {
+            let route = identity.credentials.sign_route(Route { mailbox: *secrets.secret.keys(), ..route });
+            contact.merge_peer_state(index, route.into());
+            contact.sender = SenderKey::Identity(route.certificate().identity_id());
+            contact.predecessor = route.endorsement().map(Endorsement::predecessor);
+        }
+    }
+    Ok(())
 }
 
 fn insert_mailbox(

@@ -267,3 +267,15 @@ async fn a_restore_replaces_the_route_of_a_move_that_its_backup_lacks() {
     alice.save_text("bob", "reply").await;
     assert_eq!(bob.receive_texts(Full).await, ["reply"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn messages_to_oneself_continue_after_a_recovery() {
+    let (_network, _alice, phone) = create_mutual_contacts();
+    phone.add_contact("me", &phone.get_link(None).unwrap()).unwrap();
+    let backup = phone.copy_identity(3);
+    let bob = backup.recover_identity(&phone.create_recovery_code().unwrap(), 4).await;
+    sleep(REVOCATION_DELAY).await;
+    bob.save_text("me", "note").await;
+    let message = receive_message(&bob).await;
+    assert!(message.contact == "me" && message.mailbox == "default" && !get_contact(&bob, "me").has_conflict);
+}
