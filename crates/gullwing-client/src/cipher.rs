@@ -9,7 +9,7 @@ use itertools::Itertools as _;
 use unicode_normalization::UnicodeNormalization as _;
 use zeroize::Zeroizing;
 
-use crate::store::StoreError;
+use gullwing_runtime::store::StoreError;
 
 /// The second recommended Argon2id option of RFC 9106, section 4, which a phone can run.
 const MEMORY_KIB: u32 = 64 * 1024;

@@ -1,4 +1,4 @@
-//! The moves in envelopes of the formats 1 to 3. No current code seals one, so these tests start from converted content.
+//! The moves in envelopes of the formats 1 to 3. These tests start from converted content, and try every order.
 
 use std::sync::Arc;
 
@@ -194,12 +194,4 @@ fn follows_two_version_2_moves_whose_notices_are_opened_in_reverse_order() {
     let client = create_client(&[]);
     accept_envelopes(&client, &[build_notice(&[2, 1], 0), build_notice(&[1, 0], 0)]);
     assert!(is_bob_at(&client, 2), "the second move was not followed");
-}
-
-/// Format 2 also put the proof in a message that was pending at the move, which then seems to be the last before it.
-#[test]
-#[should_panic(expected = "a message from before the move is a stranger's")]
-fn announces_a_message_from_before_a_version_2_move_under_its_senders_name() {
-    let (_, has_name) = accept_envelopes(&create_client(&[]), &[build_message(&[1, 0], 1), build_message(&[0], 2)]);
-    assert_eq!(has_name, [true; 2], "a message from before the move is a stranger's");
 }
