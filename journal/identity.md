@@ -35,6 +35,19 @@ None of the options below was built and measured. Each was decided by a countere
 | A first code's second successor | A conflict that holds messages | Ignoring it: the pinned successor may be the thief's, and the two cases look the same. The price is that a copy of generation 0 can hold messages until a link is added. |
 | Which generation does `recover` issue? | The first unrevoked one after an unrevoked one | The one after the lowest that the log lacks: if an interrupted recovery left a hole, that generation is already revoked. |
 
+## Cost
+
+One run each of a test build, on an SQLite store, on a 32-core machine under other load. Times are in milliseconds.
+
+| Contacts | Add one | Remove one | List | `recovery create` | Retire with a successor | `recover`, without the network |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 | 1.0 | 8 | 4 | 17 | 19 | 65 |
+| 1,000 | 0.6 | 12 | 31 | 100 | 152 | 311 |
+| 8,000 | 0.7 | 14 | 207 | 1,051 | 1,319 | 3,019 |
+
+The estimate was a net saving of 1,550 lines, and it was wrong. The code for contacts, mailboxes and incoming envelopes went from about 3,800 lines to about 3,600, of which 650 are the new recovery.
+The rules shrank far more than that, because the indexes, pseudonyms, endorsements and moves of earlier releases are new.
+
 ## What went wrong
 
 - The first design let anyone attach an endorsement to any link, because it signs only the successor's id. Mallory could have written under Bob's name with equal safety numbers. The route's

@@ -163,7 +163,8 @@ pub(crate) fn has_pending_announcement(
     transaction: &mut dyn Transaction,
     conversation_ids: &[ConversationId],
 ) -> Result<bool, StoreError> {
-    for id in conversation_ids {
+    // This runs after each save, and the announcements are saved in their order.
+    for id in conversation_ids.iter().rev() {
         if announcements::has_pending_announcement(transaction, *id)?
             && matches!(routes::resolve_destination(transaction, *id)?, Ok(_) | Err(routes::Hold::UnknownRevocation(_)))
         {
