@@ -116,16 +116,21 @@ async fn check_order(network: &TestNetwork, alice: &User, scenario: &Scenario, c
         let report = alice.send("bob", b"secret", TIMEOUT).await.unwrap();
         let envelopes = take_envelopes(network);
         assert_eq!(envelopes.is_empty(), report.status == SendStatus::Pending, "{context}");
+        let mut reader_generations = Vec::new();
         for (envelope, device) in itertools::iproduct!(&envelopes, &scenario.devices) {
-            let generation = get_link(device).certificate().generation();
-            if revoked_generations.contains(&generation) || generation < highest_generation {
-                network.lock().nodes.fragments = envelope.clone();
-                let deliveries = device.copy_identity(7).run_poll(Immediate).await.delivered;
-                // A device also has the revoked mailboxes of its backup.
-                let is_unread = deliveries.iter().all(|delivery| delivery.message.may_be_forged);
-                assert!(is_unread, "sealed to generation={generation}: {context}");
+            network.lock().nodes.fragments = envelope.clone();
+            let deliveries = device.copy_identity(7).run_poll(Immediate).await.delivered;
+            // A device also has the revoked mailboxes of its backup.
+            if deliveries.iter().any(|delivery| !delivery.message.may_be_forged) {
+                reader_generations.push(get_link(device).certificate().generation());
             }
         }
+        let is_current =
+            |generation: &u16| !revoked_generations.contains(generation) && *generation >= highest_generation;
+        assert!(
+            reader_generations.len() == usize::from(!envelopes.is_empty()) && reader_generations.iter().all(is_current),
+            "reader_generations={reader_generations:?}, {context}"
+        );
         alice.delete_message(report.id).unwrap();
     }
     get_contact(alice, "bob")
