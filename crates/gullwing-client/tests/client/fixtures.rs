@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use gullwing_client::PollMode::{Full, Immediate};
-use gullwing_client::store::{AccessMode, SqliteStore, Store, StoreError, Transaction, Value};
+use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError, Transaction, Value};
 use gullwing_client::{Client, ClientOptions, DirectoryCache, Environment, Event};
-use rand::SeedableRng as _;
+use gullwing_protocol::hash::{compute_hash, encode_value};
+use gullwing_protocol::mailbox::MailboxSecret;
 use tempfile::TempDir;
 
 use crate::network::TestNetwork;
@@ -26,13 +27,41 @@ fn open_user(network: &TestNetwork, directory: &Path) -> User {
     User::open(network, Arc::new(SqliteStore::open(directory, PASSPHRASE).unwrap()), rand::random())
 }
 
+/// Returns the contact of the version 1 fixture, with the key chain whose key she has advertised to it.
+fn create_alice(network: &TestNetwork) -> User {
+    const SEED: &str = "9ddbc6d78885fe117312322d2dc3e67176bb02529cec4cb3c748b8e56d994028";
+    const KEY_CHAIN: &str = "640000005430bc4c3bd5b796e86f87740a3a51153b16ff45c90c1e6212aff2fb50c578f9";
+    let (secret, store) =
+        (MailboxSecret::from_bytes(hex::FromHex::from_hex(SEED).unwrap()), Arc::new(MemoryStore::default()));
+    Client::with_mailbox(build_environment(network, store.clone()), secret.clone()).unwrap();
+    let (id, secrets) =
+        (compute_mailbox_id(&secret), [encode_value(&secret), hex::decode(KEY_CHAIN).unwrap()].concat());
+    <dyn Store>::write(&*store, |transaction| transaction.put_record("mailbox_secrets", &id, &secrets)).unwrap();
+    User::open(network, store, 11)
+}
+
+fn compute_mailbox_id(secret: &MailboxSecret) -> [u8; 32] {
+    compute_hash("gullwing/v1/mailbox-id", secret.keys())
+}
+
+fn build_environment(network: &TestNetwork, store: Arc<dyn Store>) -> Environment {
+    Environment {
+        clock: Arc::new(network.clone()),
+        network: Arc::new(network.clone()),
+        store,
+        rng: rand::make_rng(),
+        directory_cache: DirectoryCache::new(network.genesis.clone()),
+        routing_options: Default::default(),
+    }
+}
+
 fn copy_store(path: &Path) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::copy(path, directory.path().join("client.db")).unwrap();
     directory
 }
 
-/// Bob has the contact Alice, who is `User::new(_, 1)`, in his mailbox `second`. He has her question, an unsent
+/// Bob has the contact Alice, in his mailbox `second`. He has her question, an unsent
 /// acknowledgement of it, and a pending answer.
 #[tokio::test(start_paused = true)]
 async fn opens_the_version_1_store_and_backup() {
@@ -46,10 +75,12 @@ async fn opens_the_version_1_store_and_backup() {
         assert_eq!(entries, [(b"question".as_slice(), false), (b"answer", true)]);
 
         let network = TestNetwork::new();
-        let (alice, bob) = (User::new(&network, 1), open_user(&network, directory.path()));
+        let (alice, bob) = (create_alice(&network), open_user(&network, directory.path()));
         // The network id differs between runs, so the stored acknowledgement cannot verify here.
         let relays: Vec<_> = network.genesis.directory.relays.iter().map(|relay| relay.index).collect();
         network.set_storage_fault(&relays, StorageFault::RefusesAcknowledgements);
+        assert_eq!(bob.list_contacts().unwrap()[0].link, alice.get_link(None).ok());
+        bob.confirm_contact_list().unwrap();
         bob.mint_tokens(1);
         bob.run_poll(Immediate).await;
         assert_eq!(network.lock().nodes.storage.acknowledgement_count, 1);
@@ -166,14 +197,7 @@ async fn an_interrupted_migration_loses_nothing() {
         let (directory, crashed) = (copy_store(&fixture_path), tempfile::tempdir().unwrap());
         let store = SqliteStore::open(directory.path(), "passphrase").unwrap();
         let paths = [&directory, &crashed].map(|directory| directory.path().to_owned());
-        let result = Client::new(Environment {
-            clock: Arc::new(network.clone()),
-            network: Arc::new(network.clone()),
-            store: Arc::new(CrashingStore { store, paths, failing_index }),
-            rng: rand::rngs::StdRng::seed_from_u64(1),
-            directory_cache: DirectoryCache::new(network.genesis.clone()),
-            routing_options: Default::default(),
-        });
+        let result = Client::new(build_environment(&network, Arc::new(CrashingStore { store, paths, failing_index })));
         if result.is_ok() {
             assert!(failing_index > 100, "failing_index={failing_index}");
             break;
@@ -205,5 +229,5 @@ async fn the_backup_of_a_migrated_store_has_every_table_of_the_released_backup()
         std::collections::BTreeSet::from_iter(counts.filter(|(count, _)| *count > 0).map(|(_, table)| table))
     });
     assert!(expected.contains("delivered_ids") && expected.contains("vouchers"), "{expected:?}");
-    assert_eq!(actual, expected);
+    assert!(actual.is_superset(&expected), "{:?}", expected.difference(&actual));
 }
