@@ -12,7 +12,7 @@ use gullwing_runtime::store::BACKUP_CATALOG;
 
 use crate::cipher::{Cipher, KeyHeader};
 use crate::store::{StoreError, Transaction};
-use crate::{event_log, migration, receive, routing, tokens};
+use crate::{event_log, migration};
 
 const MAGIC: &[u8] = b"gullwing-backup\n";
 const FORMAT_VERSION: u32 = 4;
@@ -22,20 +22,12 @@ pub(crate) type Snapshot = BTreeMap<String, Vec<(Vec<u8>, Vec<u8>)>>;
 
 /// Returns the tables that are declared as backed up.
 pub(crate) fn read_snapshot(transaction: &mut dyn Transaction) -> Result<Snapshot, StoreError> {
-    let declared_tables = BACKUP_CATALOG.list(transaction)?.into_iter().map(|(table, ())| table);
-    let read_table = |table: String| {
+    let tables = BACKUP_CATALOG.list(transaction)?;
+    let read_table = |(table, ()): (String, ())| {
         let records = transaction.list_records(&table, usize::MAX)?;
         Ok((table, records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()))
     };
-    declared_tables
-        .chain(
-            [receive::BACKUP_TABLES, routing::BACKUP_TABLES, tokens::BACKUP_TABLES]
-                .concat()
-                .into_iter()
-                .map(str::to_owned),
-        )
-        .map(read_table)
-        .collect()
+    tables.into_iter().map(read_table).collect()
 }
 
 /// Fills a new store. The first client that opens it converts the records, and separates them from the original's.

@@ -48,7 +48,7 @@ mod poll;
 mod round;
 
 pub use self::deferral::get_max_delay;
-pub use self::envelopes::{BACKUP_TABLES, count_discarded_envelopes, forget_parts};
+pub use self::envelopes::{count_discarded_envelopes, forget_parts};
 pub use self::follow::Follower;
 pub use self::poll::SEARCH_POLL_TIMEOUT;
 pub use self::progress::clear_final_responses;

@@ -22,14 +22,12 @@ use self::redemption::{BATCHES, retry_during_overload};
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
 use self::refill::{MAX_BURST_PREFETCH_COUNT, Refill};
 
-const TOKENS: Table<TokenId, SpendableToken> = Table::new("tokens");
+/// Not backed up, because a restored token may have been spent.
+const TOKENS: Table<TokenId, SpendableToken> = Table::local("tokens");
 /// The tokens from the voucher in a contact's link. They pay only for messages to a link with that voucher.
-const LINK_TOKENS: Table<TokenId, (Voucher, SpendableToken)> = Table::new("link_tokens");
+const LINK_TOKENS: Table<TokenId, (Voucher, SpendableToken)> = Table::local("link_tokens");
 /// Each voucher's quota at its issuer's last response. Other holders of the voucher may have lowered it since.
-const VOUCHERS: Table<Voucher, Option<u64>> = Table::new("vouchers");
-
-/// The tables that a backup includes. Tokens are excluded, because a restored one may have been spent.
-pub const BACKUP_TABLES: &[&str] = &[VOUCHERS.name()];
+const VOUCHERS: Table<Voucher, Option<u64>> = Table::backed_up("vouchers");
 
 /// The most rounds of one redemption. Another is needed if the quota or the issuer's key changes during one.
 const MAX_ROUND_COUNT: usize = 3;

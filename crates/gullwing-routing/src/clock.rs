@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::timers::Timers;
 
-const CLOCK_OFFSET: Table<(), ClockOffset> = Table::new("clock_offset");
+const CLOCK_OFFSET: Table<(), ClockOffset> = Table::local("clock_offset");
 
 /// The network's time minus the device's, in milliseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -9,9 +9,9 @@ use tokio::time::Instant;
 
 use crate::timers::{RoundTripEstimator, Timers};
 
-const MAY_BLOCK_DATAGRAMS: Table<(), bool> = Table::new("may_block_datagrams");
-const ROUND_TRIP_MULTIPLE: Table<(), u32> = Table::new("round_trip_multiple");
-const CONNECTION_TIMEOUT_S: Table<(), u64> = Table::new("connection_timeout_s");
+const MAY_BLOCK_DATAGRAMS: Table<(), bool> = Table::local("may_block_datagrams");
+const ROUND_TRIP_MULTIPLE: Table<(), u32> = Table::local("round_trip_multiple");
+const CONNECTION_TIMEOUT_S: Table<(), u64> = Table::local("connection_timeout_s");
 /// The connection timeout is a multiple of this, so that jitter rarely changes the stored one.
 const CONNECTION_TIMEOUT_STEP_S: u64 = 5;
 /// Bounds the effect of a guard that delays its handshake.

@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use crate::page_log::delete_obsolete_pages;
 
 /// A certified directory file.
-pub(crate) const SNAPSHOT: Table<(), Vec<u8>> = Table::new("directory_snapshot");
+pub(crate) const SNAPSHOT: Table<(), Vec<u8>> = Table::backed_up("directory_snapshot");
 /// The updates that follow the snapshot, by version.
-pub(crate) const UPDATES: Table<u64, Vec<u8>> = Table::new("directory_updates");
+pub(crate) const UPDATES: Table<u64, Vec<u8>> = Table::backed_up("directory_updates");
 /// The version to which the snapshot and the updates lead. Earlier releases and backups lack it.
-const VERSION: Table<(), u64> = Table::new("directory_version");
+const VERSION: Table<(), u64> = Table::local("directory_version");
 
 /// The most updates stored after a snapshot. Each costs one signature verification when the client opens.
 const MAX_STORED_UPDATE_COUNT: usize = 24;

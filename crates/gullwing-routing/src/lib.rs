@@ -54,6 +54,3 @@ pub use self::overlap::Overlap;
 pub use self::refusals::Priority;
 pub use self::request::{Event, EventKind, RequestId};
 pub use self::router::{Environment, PushRequirement, Router};
-
-/// The tables that a backup includes. The clock offset is excluded, because it belongs to the device.
-pub const BACKUP_TABLES: &[&str] = &[sample::SAMPLES.name(), directory::SNAPSHOT.name(), directory::UPDATES.name()];

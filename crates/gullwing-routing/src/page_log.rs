@@ -11,7 +11,7 @@ use gullwing_runtime::store::{Store, StoreError, Table, Transaction};
 use crate::error::RoutingError;
 
 /// The pages by their pass and query. An empty one records that the update in place of its pass was slow.
-const PAGES: Table<(PageSource, u32, PageQuery), Vec<u8>> = Table::new("directory_pages");
+const PAGES: Table<(PageSource, u32, PageQuery), Vec<u8>> = Table::local("directory_pages");
 /// Bounds what one guard can make a client store. It is twice the longest update.
 const MAX_TOTAL_LENGTH: usize = 22_000_000;
 /// What a page counts towards that bound at least.

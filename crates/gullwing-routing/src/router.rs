@@ -33,9 +33,9 @@ use crate::state::State;
 use crate::timers::Timers;
 
 /// A copy of [`Context::late_delivery`].
-const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::new("late_delivery");
+const LATE_DELIVERY: Table<(), (Epoch, Timestamp)> = Table::local("late_delivery");
 /// When a catch-up last asked each operator, by the start of its key.
-const POLLED_OPERATORS: Table<u64, Timestamp> = Table::new("polled_operators");
+const POLLED_OPERATORS: Table<u64, Timestamp> = Table::local("polled_operators");
 
 /// The dependencies of a client or [`Router`], for a load generator or simulator that substitutes them.
 pub struct Environment {

@@ -21,7 +21,7 @@ use crate::circuit_id::CircuitId;
 use crate::guard_set::GuardSet;
 use crate::timers::Timers;
 
-pub(crate) const SAMPLES: Table<(), Samples> = Table::new("relay_samples");
+pub(crate) const SAMPLES: Table<(), Samples> = Table::backed_up("relay_samples");
 
 /// The number of active relays in a sample that has not grown.
 pub(crate) const SAMPLE_LENGTH: usize = 5;

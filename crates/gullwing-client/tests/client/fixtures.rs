@@ -6,14 +6,16 @@ mod waiting_envelopes;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use gullwing_client::PollMode::{Full, Immediate};
-use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError, Transaction, Value};
+use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError};
 use gullwing_client::{Client, ClientOptions, DirectoryCache, Environment, Event};
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_protocol::mailbox::MailboxSecret;
 use tempfile::TempDir;
 
+use crate::indexes::observed_store::ObservedStore;
 use crate::network::TestNetwork;
 use crate::storage::StorageFault;
 use crate::store::{PASSPHRASE, restore_backup};
@@ -124,65 +126,6 @@ async fn opens_the_version_2_store_and_backup_and_recovers_a_divided_message() {
     }
 }
 
-/// Fails the write with the number `failing_index`, after it has copied the files as a power loss would leave them.
-struct CrashingStore {
-    store: SqliteStore,
-    paths: [PathBuf; 2],
-    failing_index: usize,
-}
-
-struct CrashingTransaction<'a> {
-    inner: Box<dyn Transaction + 'a>,
-    store: &'a CrashingStore,
-    write_count: usize,
-}
-
-impl CrashingTransaction<'_> {
-    fn count_write(&mut self) -> Result<(), StoreError> {
-        self.write_count += 1;
-        if self.write_count <= self.store.failing_index {
-            return Ok(());
-        }
-        let [source, target] = &self.store.paths;
-        for name in ["client.db", "client.db-wal"] {
-            fs::copy(source.join(name), target.join(name)).unwrap();
-        }
-        Err(StoreError::Backend("interrupted".into()))
-    }
-}
-
-impl Store for CrashingStore {
-    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
-        Ok(Box::new(CrashingTransaction { inner: self.store.begin_transaction(mode)?, store: self, write_count: 0 }))
-    }
-}
-
-impl Transaction for CrashingTransaction<'_> {
-    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
-        self.inner.get_record(table, key)
-    }
-
-    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        self.count_write().and_then(|()| self.inner.put_record(table, key, value))
-    }
-
-    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
-        self.count_write().and_then(|()| self.inner.delete_record(table, key))
-    }
-
-    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
-        self.inner.list_records(table, limit)
-    }
-
-    fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
-        self.inner.count_records(table)
-    }
-
-    fn commit(self: Box<Self>) -> Result<(), StoreError> {
-        self.inner.commit()
-    }
-}
-
 #[tokio::test]
 async fn an_interrupted_migration_loses_nothing() {
     let fixture_path = get_fixture_path("client-v2.db");
@@ -196,8 +139,19 @@ async fn an_interrupted_migration_loses_nothing() {
     for failing_index in (0..).step_by(37) {
         let (directory, crashed) = (copy_store(&fixture_path), tempfile::tempdir().unwrap());
         let store = SqliteStore::open(directory.path(), "passphrase").unwrap();
-        let paths = [&directory, &crashed].map(|directory| directory.path().to_owned());
-        let result = Client::new(build_environment(&network, Arc::new(CrashingStore { store, paths, failing_index })));
+        let ([source, target], write_count) =
+            ([&directory, &crashed].map(|other| other.path().to_owned()), AtomicUsize::new(0));
+        // The copies are the files that a power loss would leave.
+        let store = ObservedStore::new(Arc::new(store), move |mode, _, _| {
+            if mode == AccessMode::Read || write_count.fetch_add(1, Ordering::Relaxed) < failing_index {
+                return Ok(());
+            }
+            for name in ["client.db", "client.db-wal"] {
+                fs::copy(source.join(name), target.join(name)).unwrap();
+            }
+            Err(StoreError::Backend("interrupted".into()))
+        });
+        let result = Client::new(build_environment(&network, Arc::new(store)));
         if result.is_ok() {
             assert!(failing_index > 100, "failing_index={failing_index}");
             break;

@@ -1,5 +1,8 @@
 //! Partitioned tables and indexes, in both stores.
 
+mod command_costs;
+pub mod observed_store;
+
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds as _};
 

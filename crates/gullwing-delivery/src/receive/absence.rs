@@ -6,9 +6,9 @@ use gullwing_runtime::store::{StoreError, Table};
 
 use super::receiver::Receiver;
 
-const POLL_HISTORY: Table<(), PollHistory> = Table::new("routine_poll_history");
+const POLL_HISTORY: Table<(), PollHistory> = Table::local("routine_poll_history");
 /// Whether the last [`super::Follower`] was too brief for a deferred visit.
-const WAS_FOLLOW_BRIEF: Table<(), bool> = Table::new("was_follow_brief");
+const WAS_FOLLOW_BRIEF: Table<(), bool> = Table::local("was_follow_brief");
 
 /// After this many consecutive polls that were each the first of their epoch, a device counts as polling rarely.
 const MAX_ISOLATED_POLL_COUNT: u8 = 3;

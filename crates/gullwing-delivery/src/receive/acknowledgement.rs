@@ -11,7 +11,8 @@ use gullwing_runtime::store::Table;
 use super::address::AddressId;
 use super::retry_schedule::RetrySchedule;
 
-pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgement> = Table::new("acknowledgements");
+pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgement> =
+    Table::backed_up("acknowledgements");
 
 /// Marks the assemblies and acknowledgements of cover envelopes. No hash has this value.
 pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);

@@ -19,7 +19,7 @@ use super::address::AddressId;
 use super::plan::Plan;
 use super::receiver::Receiver;
 
-pub(super) const COVER_PROGRESS: Table<AddressId, CoverProgress> = Table::new("cover_progress");
+pub(super) const COVER_PROGRESS: Table<AddressId, CoverProgress> = Table::local("cover_progress");
 
 /// Arrivals form bursts, as one side of a conversation does. A guard would discount cover that never did.
 const FOLLOW_UP_PROBABILITY: f64 = 0.375;

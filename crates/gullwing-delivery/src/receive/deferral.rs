@@ -18,7 +18,7 @@ use super::address::AddressId;
 use super::receiver::ReceiveState;
 use super::receiver::Receiver;
 
-pub(super) const DEFERRALS: Table<AddressId, Deferral> = Table::new("deferrals");
+pub(super) const DEFERRALS: Table<AddressId, Deferral> = Table::local("deferrals");
 
 /// With shorter epochs the delay shrinks quadratically, to at most 2.3 s for an epoch of one minute.
 const FULL_DELAY_EPOCH_DURATION: Duration = Duration::from_mins(16);

@@ -24,18 +24,12 @@ use super::superseded::{self, IncompleteSeal};
 use super::{cover, withheld_parts};
 use crate::inbox::{Acceptance, EnvelopeSink, PendingMessage, ReceivedEnvelope};
 
-const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::new("envelopes");
+/// Backed up like the acknowledgements and the withheld parts, so that a restored client pays for nothing twice, and
+/// erases no part of an incomplete message.
+const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::backed_up("envelopes");
 /// A cache of verified manifests, without which a late or repeated compact fragment would need the full form.
-pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::new("manifests");
-const DISCARDED_COUNT: Table<(), u64> = Table::new("discarded_count");
-
-/// The tables that a backup needs in order to pay for nothing twice, and to erase no part of an incomplete message.
-pub const BACKUP_TABLES: &[&str] = &[
-    ENVELOPES.name(),
-    ACKNOWLEDGEMENTS.name(),
-    withheld_parts::LONG_MESSAGES.name(),
-    withheld_parts::WITHHELD_ENVELOPES.name(),
-];
+pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::local("manifests");
+const DISCARDED_COUNT: Table<(), u64> = Table::local("discarded_count");
 
 /// An opened envelope, remembered until it expires so that a late or stale fragment is only acknowledged.
 #[derive(BorshSerialize, BorshDeserialize)]

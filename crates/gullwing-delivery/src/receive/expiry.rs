@@ -7,7 +7,7 @@ use super::receiver::Receiver;
 use super::{acknowledgement, cover, deferral, envelopes, progress, redirection};
 
 /// The epoch before which all receive state and keys have been erased.
-const OLDEST_EPOCH: Table<(), Epoch> = Table::new("oldest_epoch");
+const OLDEST_EPOCH: Table<(), Epoch> = Table::local("oldest_epoch");
 
 impl Receiver<'_> {
     /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.

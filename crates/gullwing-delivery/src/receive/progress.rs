@@ -18,7 +18,7 @@ use crate::inbox::PendingMessage;
 
 /// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final response
 /// without the fragments that it served.
-pub(crate) const PROGRESS: Table<AddressId, Progress> = Table::new("receive_progress");
+pub(crate) const PROGRESS: Table<AddressId, Progress> = Table::local("receive_progress");
 
 /// The fewer than k fragments of one envelope, each with the relay that served it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -15,7 +15,7 @@ use super::withheld_parts::list_released_acknowledgements;
 
 /// For each envelope, how many of its acknowledgements named inactive relays when it was last redirected. Those stay
 /// queued, because a relay that returns has earned its receipt.
-pub(super) const REDIRECTIONS: Table<EnvelopeId, (Epoch, usize)> = Table::new("acknowledgement_redirections");
+pub(super) const REDIRECTIONS: Table<EnvelopeId, (Epoch, usize)> = Table::local("acknowledgement_redirections");
 
 /// Queues a tombstone for the first n relays of the list, for each envelope that has lost k more unacknowledged holders.
 pub(super) fn redirect_acknowledgements(receiver: &Receiver<'_>) -> Result<(), StoreError> {

@@ -28,17 +28,17 @@ const MAX_KEY_COUNT: u16 = 4096;
 const MAX_SEAL_COUNT: usize = 2048;
 
 /// A ring buffer per mailbox of the keys of delivered messages, each with the newest epoch of its message.
-const TAG_KEYS: Table<(MailboxId, u16), (Epoch, SealTagKey)> = Table::new("tag_keys");
-const NEXT_KEY_INDEXES: Table<MailboxId, (Epoch, u16)> = Table::new("next_tag_key_indexes");
+const TAG_KEYS: Table<(MailboxId, u16), (Epoch, SealTagKey)> = Table::local("tag_keys");
+const NEXT_KEY_INDEXES: Table<MailboxId, (Epoch, u16)> = Table::local("next_tag_key_indexes");
 /// The indexes of the opened parts, by mailbox, key and part count, until the key moves to [`TAG_KEYS`]. Unlike the
 /// inbox's partial messages, this includes a message that another mailbox has already delivered.
-const OPENED_PARTS: Table<(MailboxId, SealTagKey, u16), (Epoch, BTreeSet<u16>)> = Table::new("opened_parts");
+const OPENED_PARTS: Table<(MailboxId, SealTagKey, u16), (Epoch, BTreeSet<u16>)> = Table::local("opened_parts");
 /// The pending envelopes of each address, also after it is closed. Their number bounds the hashes for one delivery.
-const INCOMPLETE_SEALS: Table<AddressId, Vec<IncompleteSeal>> = Table::new("incomplete_seals");
+const INCOMPLETE_SEALS: Table<AddressId, Vec<IncompleteSeal>> = Table::local("incomplete_seals");
 /// The incomplete seals that version 2 has reported as missing.
-const LOST_ENVELOPES: Table<EnvelopeId, Epoch> = Table::new("lost_envelopes");
+const LOST_ENVELOPES: Table<EnvelopeId, Epoch> = Table::local("lost_envelopes");
 /// The incomplete seals of expired addresses, until a complete poll has searched for later seals of their messages.
-const EXPIRED_SEALS: Table<EnvelopeId, (Epoch, TokenId, SealTag)> = Table::new("expired_seals");
+const EXPIRED_SEALS: Table<EnvelopeId, (Epoch, TokenId, SealTag)> = Table::local("expired_seals");
 
 /// What recognizing and deleting an unopened envelope needs.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -19,11 +19,11 @@ use super::address::AddressId;
 use crate::inbox::MailboxId;
 
 /// By mailbox, key and part count. A record outlives its last part, so that a repeated part is acknowledged at once.
-pub(super) const LONG_MESSAGES: Table<(MailboxId, SealTagKey, u16), LongMessage> = Table::new("long_messages");
-pub(super) const WITHHELD_ENVELOPES: Table<EnvelopeId, AddressId> = Table::new("withheld_envelopes");
+pub(super) const LONG_MESSAGES: Table<(MailboxId, SealTagKey, u16), LongMessage> = Table::backed_up("long_messages");
+pub(super) const WITHHELD_ENVELOPES: Table<EnvelopeId, AddressId> = Table::backed_up("withheld_envelopes");
 /// Where the next listing of an address resumes. The relays keep serving the withheld parts, so polls that are too short
 /// for a whole listing would otherwise never get past them.
-pub(super) const LISTING_CURSORS: Table<AddressId, TokenPrefix> = Table::new("listing_cursors");
+pub(super) const LISTING_CURSORS: Table<AddressId, TokenPrefix> = Table::local("listing_cursors");
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct LongMessage {

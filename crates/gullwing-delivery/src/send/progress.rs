@@ -10,7 +10,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Table, Transaction};
 
-pub(super) const PROGRESS: Table<MessageId, Progress> = Table::new("send_progress");
+pub(super) const PROGRESS: Table<MessageId, Progress> = Table::local("send_progress");
 
 /// The acknowledgements of a message.
 #[derive(Debug, Clone, PartialEq, Eq)]

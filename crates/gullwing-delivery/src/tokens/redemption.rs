@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep};
 use super::{LINK_TOKENS, TokenError, TokenWallet, VOUCHERS, put_tokens};
 
 /// The unanswered batches, by a random id.
-pub(super) const BATCHES: Table<BatchId, Batch> = Table::new("token_batches");
+pub(super) const BATCHES: Table<BatchId, Batch> = Table::local("token_batches");
 
 type BatchId = u128;
 

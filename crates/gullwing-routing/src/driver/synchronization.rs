@@ -11,7 +11,7 @@ use crate::guard_link::GuardStatus;
 use crate::guard_set::GuardSet;
 
 /// The directory version with which the first spares were asked, unless the remaining ones were asked since.
-const OVERDUE_VERSION: Table<(), Option<u64>> = Table::new("overdue_directory_version");
+const OVERDUE_VERSION: Table<(), Option<u64>> = Table::local("overdue_directory_version");
 /// The most spares that one poll asks for the directory. Each of them learns the time of that poll.
 const SPARE_QUERY_COUNT: usize = 2;
 

@@ -34,11 +34,6 @@ impl<K: Record, V: Record> Table<K, V> {
         Self { name, is_backed_up: false, record: PhantomData }
     }
 
-    /// Declares the table `name`, which a backup includes only if the client lists it.
-    pub const fn new(name: &'static str) -> Self {
-        Self::local(name)
-    }
-
     /// Returns the table's name.
     pub const fn name(&self) -> &'static str {
         self.name

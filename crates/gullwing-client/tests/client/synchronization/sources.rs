@@ -131,7 +131,7 @@ async fn an_older_directory_does_not_replace_the_stored_one_of_another_process()
 
 #[tokio::test(start_paused = true)]
 async fn reads_the_stored_updates_of_the_first_release() {
-    const UPDATES: Table<u64, Vec<u8>> = Table::new("directory_updates");
+    const UPDATES: Table<u64, Vec<u8>> = Table::backed_up("directory_updates");
     let network = TestNetwork::new();
     let device = Device::new(&network, 0);
     for version in 1..=3 {
