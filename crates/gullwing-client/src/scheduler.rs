@@ -4,6 +4,7 @@ mod attempt;
 mod follow;
 mod future_epochs;
 mod inbox;
+mod outbox_task;
 mod poll;
 mod poll_report;
 mod reports;

@@ -132,7 +132,7 @@ impl ReceivedLog {
         self.edit_stream(transaction, conversation_id, |_, _| Ok(()))
     }
 
-    /// Makes `message` the end of an acknowledged range if it has arrived, and stores the updates.
+    /// Makes `message` the end of an acknowledged range once it has arrived, and stores the updates.
     pub(crate) fn answer_query(
         &mut self,
         transaction: &mut dyn Transaction,
@@ -140,6 +140,7 @@ impl ReceivedLog {
         message: MessageReference,
     ) -> Result<(), StoreError> {
         if !self.has_message(transaction, message)? {
+            self.updates.push(StreamUpdate::Queried(message));
             return self.flush_updates(transaction, conversation_id);
         }
         let key = self.key;
@@ -180,6 +181,20 @@ impl ReceivedLog {
 fn compute_detached_key(identity_id: Option<LocalIdentityId>, stream_id: StreamId) -> Option<[u8; 32]> {
     let identity_id = identity_id.filter(|_| stream_id != StreamId::LEGACY)?;
     Some(compute_hash("gullwing/v4/detached-stream", &(identity_id, stream_id)))
+}
+
+/// Records that the identity `identity_id` has discarded the messages up to `sequence` of a stream that has no
+/// conversation, so that a later one does not miss them.
+pub(crate) fn ignore_detached_messages(
+    transaction: &mut dyn Transaction,
+    identity_id: LocalIdentityId,
+    stream_id: StreamId,
+    sequence: u32,
+) -> Result<(), StoreError> {
+    let Some(key) = compute_detached_key(Some(identity_id), stream_id).filter(|_| sequence > 0) else { return Ok(()) };
+    let mut stream = DETACHED_STREAMS.get(transaction, &key)?.unwrap_or_default();
+    stream.apply_update(&StreamUpdate::Ignored(sequence));
+    DETACHED_STREAMS.put(transaction, &key, &stream)
 }
 
 /// Returns the conversations in which a complete poll that starts at `time` can report a missing message, each with

@@ -8,7 +8,9 @@ use super::outbox::{
 use super::reports::queue_report;
 use super::routes::{get_peer_version, is_accepted};
 use super::sent_messages::build_delivery_event;
-use crate::conversations::{Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage};
+use crate::conversations::{
+    Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage, ignore_detached_messages,
+};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
 use crate::model::ids::ConversationId;
@@ -27,8 +29,19 @@ pub(crate) fn apply_header(
     received: &AttributedEnvelope<'_>,
     events: &mut Vec<Event>,
 ) -> Result<bool, StoreError> {
-    let Some(id) = received.conversation_id else { return Ok(false) };
-    let (mut log, header) = (ConversationLog::load(transaction, id)?, &received.envelope.part.header);
+    let header = &received.envelope.part.header;
+    let Some(id) = received.conversation_id else {
+        if received.attribution == Attribution::Blocked {
+            ignore_detached_messages(
+                transaction,
+                received.identity_id,
+                header.stream_id,
+                get_highest_sequence(header),
+            )?;
+        }
+        return Ok(false);
+    };
+    let mut log = ConversationLog::load(transaction, id)?;
     let is_verified = matches!(received.attribution, Attribution::Contact | Attribution::Stranger);
     if !is_verified && !log.has_room_for_stream(header.stream_id) {
         return Ok(false);
@@ -42,6 +55,10 @@ pub(crate) fn apply_header(
         apply_acknowledgements(router, transaction, &mut log, received, events)?;
     }
     log.save(transaction).map(|()| is_forked)
+}
+
+fn get_highest_sequence(header: &ConversationHeader) -> u32 {
+    header.saved_ranges.iter().map(|range| *range.end()).fold(header.sequence, u32::max)
 }
 
 /// Records what the header says about its sender's streams. If it is not `is_verified`, only its message counts.
@@ -71,8 +88,7 @@ fn record_own_stream(
     let (message, mut is_forked) = (MessageReference { sequence, id: part.seed.derive_id() }, false);
     let previous = previous.filter(|previous| sequence == 0 || previous.sequence < sequence);
     if received.attribution == Attribution::Blocked {
-        let saved_sequence = part.header.saved_ranges.iter().map(|range| *range.end()).max();
-        stream.push_update(StreamUpdate::Ignored(sequence.max(saved_sequence.unwrap_or(0))));
+        stream.push_update(StreamUpdate::Ignored(get_highest_sequence(&part.header)));
     } else if sequence > 0 && received.is_complete && part.kind.is_content() {
         is_forked = stream.insert_message(transaction, message, previous)?;
     }

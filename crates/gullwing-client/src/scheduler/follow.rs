@@ -8,8 +8,8 @@ use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::ClientInbox;
+use super::outbox_task::run_outbox_task;
 use super::poll::{receive_messages, retry_revocations};
-use super::retry::run_outbox_task;
 use crate::messaging::reports::count_due_conclusions;
 use crate::messaging::revocations::{apply_new_revocations, prepare_poll};
 use crate::store::StoreError;

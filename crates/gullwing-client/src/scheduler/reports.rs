@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_delivery::receive::{count_lost_envelopes, take_lost_envelopes};
 use gullwing_protocol::time::Timestamp;
+use gullwing_routing::revocations::has_new_revocations;
 use tokio::time::Instant;
 
 use super::poll_report::PollReport;
@@ -74,8 +75,10 @@ pub(super) fn record_complete_poll(
     let has_pending_envelopes = !report.pending.is_empty() || report.is_directory_overdue;
     let search = Search { start_time: now - start_time.elapsed(), has_pending_envelopes };
     record_answered_poll(client, Some(search.start_time))?;
-    if mode == PollMode::Routine && client.store().read(|transaction| count_due_conclusions(router, transaction))? == 0
-    {
+    let has_conclusions = |transaction: &mut dyn Transaction| {
+        Ok::<_, StoreError>(has_new_revocations(transaction)? || count_due_conclusions(router, transaction)? > 0)
+    };
+    if mode == PollMode::Routine && !client.store().read(has_conclusions)? {
         return if report.is_directory_overdue { Ok(()) } else { record_complete_visit(client) };
     }
     let events = client.store().write(|transaction| {

@@ -1,17 +1,12 @@
-//! When the messages of the outbox are attempted. Sends, polls and followers share one loop.
+//! When the messages of the outbox are attempted. Sends, polls and followers share one function.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::StreamExt as _;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
-use gullwing_delivery::compute_deadline;
 use gullwing_protocol::message::MessageId;
 use gullwing_runtime::backoff::Backoff;
-use rand::RngExt as _;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::attempt::{AttemptOutcome, attempt_message};
 use crate::messaging::active_sends::ActiveSend;
@@ -23,10 +18,7 @@ use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, SendReport, SendStatus};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-
-/// How often a follower lists the outbox, and how long it leaves a new message to the process that queued it.
-const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Which failures end the attempts for a message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,12 +27,12 @@ pub(crate) enum RetryPolicy {
     Send,
     /// All.
     Poll,
-    /// None.
+    /// All. Unlike a poll, a follower waits for another call's attempt, and logs each reason only once.
     Follow,
 }
 
 /// Returns whether an attempt failed because its message has left the outbox.
-fn is_withdrawal(error: &ClientError) -> bool {
+pub(super) fn is_withdrawal(error: &ClientError) -> bool {
     matches!(error, ClientError::UnknownMessage(_) | ClientError::BlockedContact(_))
 }
 
@@ -72,28 +64,6 @@ pub(crate) async fn attempt_messages(
     Ok(try_join_all(attempts).await?.into_iter().flatten().collect())
 }
 
-/// Retries each pending message on its own backoff, so that one that keeps failing does not delay the others.
-pub(super) async fn run_outbox_task(client: &Client) -> Result<Infallible, StoreError> {
-    let (mut retries, mut scan_time) = (FuturesUnordered::new(), Instant::now());
-    loop {
-        tokio::select! {
-            biased;
-            Some(_) = retries.next() => continue,
-            () = sleep_until(scan_time) => {}
-        }
-        for (id, record) in list_released_records(client)? {
-            if !client.active_sends().contains(id) {
-                let (delay, deadline) =
-                    (record.get_delay(client.router()).max(SCAN_INTERVAL), compute_deadline(Duration::MAX));
-                retries.push(async move {
-                    run_attempts(client, id, RetryPolicy::Follow, delay, deadline, &Notify::new()).await
-                });
-            }
-        }
-        scan_time = Instant::now() + SCAN_INTERVAL.mul_f64(client.router().fork_rng().random_range(1.0..1.25));
-    }
-}
-
 /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes. For
 /// [`RetryPolicy::Send`], each saved envelope of the calls that share `group_progress` restarts the time until `deadline`.
 pub(crate) async fn run_attempts(
@@ -105,8 +75,7 @@ pub(crate) async fn run_attempts(
     group_progress: &Notify,
 ) -> Result<SendReport, ClientError> {
     let (send, mut last_error) = (client.active_sends().join_send(id), None);
-    let min_delay = if policy == RetryPolicy::Follow { SCAN_INTERVAL } else { MIN_RETRY_DELAY };
-    let mut backoff = Backoff::new(min_delay, MAX_RETRY_DELAY);
+    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     let idle_timeout = if policy == RetryPolicy::Send { deadline - Instant::now() } else { Duration::ZERO };
     let attempts = async {
         loop {
@@ -117,7 +86,6 @@ pub(crate) async fn run_attempts(
                 (Err(ClientError::Send(error)), RetryPolicy::Send) if error.is_retriable() => {
                     last_error = Some(ClientError::from(error).to_string());
                 }
-                (Err(error), RetryPolicy::Follow) if !is_withdrawal(&error) => {}
                 (result, _) => return result.inspect(|_| group_progress.notify_waiters()),
             }
             delay = backoff.next_delay(&mut client.router().fork_rng());

@@ -167,7 +167,7 @@ async fn a_rolled_back_sender_gets_no_false_confirmation() {
     restored.save_text("bob", "3").await;
     assert_eq!(bob.run_poll(Full).await.missing.len(), 1);
     bob.save_text("alice", "I have 1, 2 and 3").await;
-    restored.mint_tokens(1);
+    restored.mint_tokens(3);
     restored.run_poll(Full).await;
     assert_eq!(list_delivery_states(&restored)[1..], [Unconfirmed, Confirmed]);
     sleep(HOUR).await;

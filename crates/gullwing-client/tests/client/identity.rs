@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::StoreError;
-use gullwing_client::{ClientError, Message, Retirement, SendStatus};
+use gullwing_client::{ClientError, ContactLink, Message, Retirement, SendStatus};
 use gullwing_protocol::envelope::{SealInput, open_envelope, seal_envelope};
 use gullwing_protocol::fragment::{VerifiedFragment, verify_fragment};
 use gullwing_protocol::identity::{Credentials, SignedRoute};
@@ -68,10 +68,20 @@ pub fn store_part(
     part: &MessagePart,
     fragment_count: usize,
 ) {
+    store_part_for_link(network, sender, &recipient.get_link(Some(mailbox)).unwrap(), part, fragment_count);
+}
+
+/// Like [`store_part`], for the identity and the mailbox of `link`.
+pub fn store_part_for_link(
+    network: &TestNetwork,
+    sender: &User,
+    link: &ContactLink,
+    part: &MessagePart,
+    fragment_count: usize,
+) {
     let secret = &read_stored_keys(sender)[0].0;
-    let (network_id, parameters) = (&recipient.network_id(), &network.genesis.parameters);
+    let (network_id, parameters) = (&sender.network_id(), &network.genesis.parameters);
     let epoch = parameters.calendar.get_epoch(network.get_time());
-    let link = recipient.get_link(Some(mailbox)).unwrap();
     let recipient = link.mailbox();
     let group = compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
     let input = SealInput {

@@ -54,7 +54,7 @@ async fn acknowledges_the_parts_of_an_abandoned_seal_once_its_epoch_is_closed() 
     let (network, alice, bob) = create_conversation();
     let coding = network.genesis.parameters.coding;
     let body = vec![b'x'; 2 * coding.body_capacity()];
-    let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::TEXT, network.get_time(), &body, coding).unwrap();
     store_part(&network, &alice, &bob, "default", &parts[0], 5);
     assert!(bob.run_poll(Full).await.is_complete);
     assert_eq!(network.lock().nodes.count_fragments(), 5);
@@ -97,7 +97,7 @@ async fn a_message_that_is_saved_after_the_erasure_of_its_first_part_arrives() {
         let coding = network.genesis.parameters.coding;
         let text = "x".repeat(2 * coding.body_capacity());
         let (seed, time) = (MessageSeed([1; 16]), network.get_time());
-        let parts = split_message(seed, MessageKind::Content, time, text.as_bytes(), coding).unwrap();
+        let parts = split_message(seed, MessageKind::TEXT, time, text.as_bytes(), coding).unwrap();
         store_part(&network, &alice, &bob, "default", &parts[0], 5);
         assert_eq!(bob.run_poll(Full).await.pending.len(), 1);
         if removes_contact { bob.remove_contact("alice") } else { bob.delete_conversation("alice").map(drop) }.unwrap();
@@ -112,7 +112,7 @@ async fn open_first_part() -> (TestNetwork, User, User, MessagePart) {
     let (network, alice, bob) = create_mutual_contacts();
     let coding = network.genesis.parameters.coding;
     let body = vec![b'x'; 2 * coding.body_capacity()];
-    let parts = split_message(MessageSeed([1; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap();
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::TEXT, network.get_time(), &body, coding).unwrap();
     store_part(&network, &alice, &bob, "default", &parts[0], 5);
     assert_eq!(bob.run_poll(Full).await.pending.len(), 1);
     (network, alice, bob, parts[1].clone())

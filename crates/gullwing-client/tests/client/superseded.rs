@@ -11,8 +11,8 @@ use itertools::{Itertools as _, iproduct};
 use tokio::time::sleep;
 
 use crate::delivery::lose_text;
-use crate::identity::store_part;
-use crate::moves::flush_outbox;
+use crate::identity::{store_part, store_part_for_link};
+use crate::moves::{flush_outbox, get_contact};
 use crate::network::{DAY, HOUR, TOKEN_SIGNER, TestNetwork};
 use crate::receive::assert_acknowledged;
 use crate::user::{User, create_conversation, create_mutual_contacts};
@@ -20,7 +20,7 @@ use crate::user::{User, create_conversation, create_mutual_contacts};
 fn build_parts(network: &TestNetwork, seed: u8, part_count: usize) -> Vec<MessagePart> {
     let coding = network.genesis.parameters.coding;
     let body = vec![b'x'; coding.body_capacity() * part_count];
-    split_message(MessageSeed([seed; 16]), MessageKind::Content, network.get_time(), &body, coding).unwrap()
+    split_message(MessageSeed([seed; 16]), MessageKind::TEXT, network.get_time(), &body, coding).unwrap()
 }
 
 /// Polls twice, and returns the numbers of deliveries, of pending reports and of fragments on the relays.
@@ -135,12 +135,12 @@ async fn deletes_an_abandoned_seal_only_in_the_mailbox_from_which_its_sender_was
         bob.move_contact("alice", "replacement").unwrap();
         flush_outbox(&bob).await;
         alice.run_poll(Full).await;
+        let mut seals = [(get_contact(&alice, "bob").link.unwrap(), 5), (bob.get_link(Some("default")).unwrap(), 2)];
         let (sender, part) =
             (if is_moved_sender { alice } else { User::new(&network, 3) }, &build_parts(&network, 1, 1)[0]);
-        let mut seals = [("replacement", 5), ("default", 2)];
         seals.rotate_left(is_seal_first.into());
-        for (mailbox, fragment_count) in seals {
-            store_part(&network, &sender, &bob, mailbox, part, fragment_count);
+        for (link, fragment_count) in seals {
+            store_part_for_link(&network, &sender, &link, part, fragment_count);
             bob.run_poll(Full).await;
         }
         bob.run_poll(Full).await;

@@ -15,7 +15,6 @@ use gullwing_runtime::store::{StoreError, Table, Transaction};
 use rand::RngExt as _;
 
 use super::address::AddressId;
-use super::receiver::ReceiveState;
 use super::receiver::Receiver;
 
 pub(super) const DEFERRALS: Table<AddressId, Deferral> = Table::local("deferrals");

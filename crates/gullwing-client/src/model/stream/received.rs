@@ -67,6 +67,8 @@ pub(crate) enum StreamUpdate {
     Received { message: MessageReference, previous: Option<MessageReference> },
     /// The sender has saved the messages of `ranges`. If they include `named_message`, it has not arrived so far.
     Saved { ranges: Vec<RangeInclusive<u32>>, named_message: Option<MessageReference>, absence: Absence },
+    /// A query has named a message that has not arrived so far.
+    Queried(MessageReference),
     /// These numbers of [`StreamId::LEGACY`] belong to no message.
     Withdrawn(RangeInclusive<u32>),
     /// The messages up to this number are neither missing nor to be repeated, as after a block.
@@ -83,6 +85,8 @@ pub(crate) struct ReceivedStream {
     /// The numbers that are received, withdrawn or ignored.
     settled: SequenceSet,
     ignored_sequence: u32,
+    /// The messages of the latest queries, each of which ends a range once it has arrived.
+    queried_messages: Vec<MessageReference>,
     absent_sequences: SequenceMap<Absence>,
     /// The absent messages whose ids are known. Another copy's message may have settled their numbers.
     absent_messages: BTreeMap<MessageReference, Absence>,
@@ -104,6 +108,7 @@ impl ReceivedStream {
             StreamUpdate::Saved { ref ranges, named_message, absence } => {
                 self.record_saved_messages(ranges, named_message, absence);
             }
+            StreamUpdate::Queried(message) => self.record_query(message),
             StreamUpdate::Withdrawn(ref sequences) => self.discard_sequences(sequences.clone()),
             StreamUpdate::Ignored(sequence) => self.ignore_messages(sequence),
         }
@@ -119,14 +124,15 @@ impl ReceivedStream {
 
     /// Adds `range`, and joins it to the ranges that it continues or precedes.
     pub(crate) fn insert_range(&mut self, mut range: ReceivedRange) {
+        self.settle_sequences(range.first_sequence..=range.last_message.sequence);
+        self.absent_messages.remove(&range.last_message);
         let join_ranges = |lower: ReceivedRange, upper: ReceivedRange| {
             let id_checksum = lower.id_checksum ^ upper.id_checksum;
             (upper.previous == Some(lower.last_message)
+                && !self.queried_messages.contains(&lower.last_message)
                 && lower.last_message.sequence.checked_add(1) == Some(upper.first_sequence))
             .then_some(ReceivedRange { last_message: upper.last_message, id_checksum, ..lower })
         };
-        self.settle_sequences(range.first_sequence..=range.last_message.sequence);
-        self.absent_messages.remove(&range.last_message);
         if let Some(previous) = range.previous
             && let Some(joined_range) = self.ranges.get(&previous).and_then(|lower| join_ranges(*lower, range))
         {
@@ -187,6 +193,12 @@ impl ReceivedStream {
         }
     }
 
+    fn record_query(&mut self, message: MessageReference) {
+        self.queried_messages.retain(|other| *other != message);
+        self.queried_messages.truncate(MAX_BRANCH_COUNT - 1);
+        self.queried_messages.insert(0, message);
+    }
+
     /// Makes the received `message` the end of a range, which answers a query. `get_previous` returns the predecessor
     /// of a received message.
     pub(crate) fn split_range<E>(
@@ -194,8 +206,11 @@ impl ReceivedStream {
         message: MessageReference,
         mut get_previous: impl FnMut(MessageReference) -> Result<Option<MessageReference>, E>,
     ) -> Result<(), E> {
-        let candidates = self.ranges.range(message..).map(|(_, range)| *range).take(MAX_BRANCH_COUNT);
-        for range in Vec::from_iter(candidates.filter(|range| range.first_sequence <= message.sequence)) {
+        self.record_query(message);
+        let candidates = self.ranges.range(message..).map(|(_, range)| *range);
+        for range in
+            Vec::from_iter(candidates.filter(|range| range.first_sequence <= message.sequence).take(MAX_BRANCH_COUNT))
+        {
             let (mut cursor, mut id_checksum) = (Some(range.last_message), 0);
             while let Some(upper_message) = cursor.filter(|cursor| cursor.sequence > message.sequence) {
                 id_checksum ^= upper_message.id.get_checksum_term();
@@ -230,17 +245,18 @@ impl ReceivedStream {
             }
             self.absent_sequences.insert(sequences, absence);
         }
-        let named_messages = self.ranges.values().filter_map(|range| range.previous);
-        let mut ids = BTreeMap::from_iter(named_messages.map(|message| (message.sequence, message.id)));
-        let mut other_gaps = Vec::new();
+        let (mut ids, mut other_gaps) = (BTreeMap::new(), Vec::new());
         for (message, absence) in &mut self.absent_messages {
-            if !absence.record_search(search) {
-                continue;
+            if absence.record_search(search)
+                && !(due_sequences.contains_key(&message.sequence)
+                    && *ids.entry(message.sequence).or_insert(message.id) == message.id)
+            {
+                other_gaps.push(vec![Some(message.id)]);
             }
-            match due_sequences.contains_key(&message.sequence) {
-                true => _ = ids.insert(message.sequence, message.id),
-                false => other_gaps.push(vec![Some(message.id)]),
-            }
+        }
+        // A message that was pending when its successor named it has no entry in `absent_messages`.
+        for message in self.ranges.values().filter_map(|range| range.previous) {
+            ids.entry(message.sequence).or_insert(message.id);
         }
         let build_report = |(sequences, ()): (&RangeInclusive<u32>, _)| {
             let first_sequence = sequences.end().saturating_sub(MAX_GAP_LENGTH as u32 - 1).max(*sequences.start());
