@@ -33,5 +33,24 @@ cost 33 tokens, but cannot block it.
 ## What remains
 
 - A token that is reused for another mailbox usually reaches other relays, which cannot notice.
-- Inventories are keyed by token. While two envelopes of one token wait in one group, each hides the other's missing indexes
-  from repair. Both still survive n − k losses, and repair resumes once either is delivered.
+
+## Keying the store by envelope
+
+A relay held one envelope of a token, so each envelope's holders were unavailable for the other's repair. Two envelopes fill a list of ten. In
+simulator seeds 3479 and 4319, four or five members were blocked in that way.
+
+| Option | Result |
+| --- | --- |
+| Hash token and envelope into one 64-bit key | Tombstones, mailbox pages and stored grants are found by the token's prefix, so three formats would change |
+| Accept any envelope from senders too | A restored sender would never learn that its tokens are spent, and its relays would go unpaid |
+| **Key by the pair, and let only repair add a second envelope** | The slot and the index file already have both parts, so no stored format changes |
+
+The pair replaced the probe's random choice among a token's envelopes, its list of holders of the others, and the scan's sum over envelopes.
+The simulator's checker no longer excuses members that hold another envelope. A probe and a gap are 4 bytes longer, and a probe's response 4 shorter.
+
+Two places had relied on one envelope per relay. A page dropped the second fragment with the same token and index, and so did the client for compact
+fragments, which name no envelope. On five relays that would have hidden a whole message. The client now asks that relay for the full form.
+
+Reservations of an index stay keyed by token. They only refuse senders, who are refused beside another envelope anyway.
+
+Tests: the relay's module `token_reuse`, and `delivers_both_envelopes_of_a_token_that_repair_has_moved_to_the_same_relays`.

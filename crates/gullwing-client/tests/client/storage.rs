@@ -64,6 +64,8 @@ pub struct StorageState {
     pub forged_pages: BTreeMap<RelayIndex, Vec<Vec<Fragment>>>,
     /// The time of the newest hint, at every relay and for every mailbox.
     pub hint_time: Option<Timestamp>,
+    /// The repair time that every relay reports, whatever it stores.
+    pub repair_time: Option<Timestamp>,
 }
 
 fn compute_token_id(fragment: &Fragment) -> TokenId {
@@ -156,9 +158,10 @@ impl Nodes {
             .or_default()
             .iter()
             .filter(|fragment| fragment.manifest.private.address == mailbox.address);
-        let sorted: BTreeMap<_, _> =
-            stored.map(|fragment| ((compute_token_id(fragment), fragment.index), fragment)).collect();
-        let mut remainder = sorted.range((start.to_lower_bound(), 0)..).map(|(_, fragment)| *fragment);
+        let get_key =
+            |fragment: &Fragment| (compute_token_id(fragment), fragment.manifest.public.private_hash, fragment.index);
+        let sorted: BTreeMap<_, _> = stored.map(|fragment| (get_key(fragment), fragment)).collect();
+        let mut remainder = sorted.range((start.to_lower_bound(), [0; _], 0)..).map(|(_, fragment)| *fragment);
         let mut page: Vec<_> = remainder.by_ref().take(limit).cloned().collect();
         page.retain(|fragment| compute_token_id(fragment).0[0] <= last_byte);
         let mut next_start = remainder.next().map(compute_token_id).map(TokenPrefix::from);
@@ -233,6 +236,6 @@ impl Nodes {
             let mut fragments = fragments.iter().filter(|fragment| fragment.manifest.private.address == *address);
             (!fragments.all(is_repaired)).then(|| Timestamp(time.0 - 1))
         });
-        departure_times.min().unwrap_or(self.directory.timestamp())
+        self.storage.repair_time.or(departure_times.min()).unwrap_or(self.directory.timestamp())
     }
 }

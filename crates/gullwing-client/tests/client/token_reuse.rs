@@ -56,6 +56,27 @@ async fn delivers_both_envelopes_of_a_token_whose_reuse_no_relay_reported() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn delivers_both_envelopes_of_a_token_that_repair_has_moved_to_the_same_relays() {
+    for (mode, index_offset) in itertools::iproduct!([Routine, Full], 0..2) {
+        let (network, alice, bob) = create_conversation();
+        let token = mint_tokens(1).remove(0);
+        let mut holders = save_with_token(&network, &alice, &token, "first").await;
+        network.set_silent_relays(&holders);
+        let other_holders = save_with_token(&network, &alice, &token, "second").await;
+        network.set_silent_relays(&[]);
+        holders.rotate_left(index_offset);
+        for (source, target) in std::iter::zip(other_holders, holders) {
+            let fragments = &mut network.lock().nodes.fragments;
+            let moved_fragments = fragments.remove(&source).unwrap();
+            fragments.entry(target).or_default().extend(moved_fragments);
+        }
+        let mut texts = bob.receive_texts(mode).await;
+        texts.sort();
+        assert_eq!(texts, ["first", "second"], "mode={mode:?}, index_offset={index_offset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn signs_a_queued_tombstone_of_version_1_again() {
     let (network, alice, bob) = create_conversation();
     let token = mint_tokens(1).remove(0);

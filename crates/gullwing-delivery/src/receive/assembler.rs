@@ -18,8 +18,8 @@ use super::progress::{PendingEnvelope, count_distinct};
 /// fetches them again.
 const MAX_ASSEMBLY_COUNT: usize = 2048;
 
-/// The most envelopes of one token in memory from one relay. An honest relay accepts one, but the owner of a token can
-/// sign any number.
+/// The most envelopes of one token in memory from one relay. An honest relay accepts one and may repair another, but
+/// the owner of a token can sign any number.
 const MAX_ENVELOPES_PER_TOKEN: usize = 2;
 
 /// The id of an envelope whose manifest is unknown. No hash has this value.
@@ -180,12 +180,21 @@ impl Assembler {
         self.assemblies.entry((token_id.into(), id)).or_insert_with(|| Assembly::new(id, token_id))
     }
 
-    pub(crate) fn add_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment, search_start: Instant) {
+    /// Returns false if `relay` has served another fragment with the same token and index. Only the manifests can tell
+    /// the envelopes of a reused token apart.
+    pub(crate) fn add_compact_fragment(
+        &mut self,
+        relay: RelayIndex,
+        fragment: CompactFragment,
+        search_start: Instant,
+    ) -> bool {
         let assembly = self.get_or_insert_assembly(UNVERIFIED_ID, fragment.token_prefix.to_lower_bound());
-        if !assembly.has_fragment(relay, fragment.index) {
-            assembly.compact_fragments.push(fragment);
-            assembly.record_relay(relay, Some(search_start));
+        if assembly.has_fragment(relay, fragment.index) {
+            return assembly.relays.iter().zip(&assembly.compact_fragments).contains(&(&relay, &fragment));
         }
+        assembly.compact_fragments.push(fragment);
+        assembly.record_relay(relay, Some(search_start));
+        true
     }
 
     /// Returns the manifest of a verified envelope with `prefix`.

@@ -38,7 +38,9 @@ impl Visit<'_> {
                 source.arrival_times.push(Instant::now());
             }
             let search_start = get_search_start(&self.plan, source, fragment.token_prefix);
-            self.assembler.add_compact_fragment(relay, fragment, search_start);
+            if !self.assembler.add_compact_fragment(relay, fragment, search_start) {
+                self.restart_sources(vec![relay]);
+            }
         } else {
             source.record_fragment(None);
         }
