@@ -1,7 +1,6 @@
 //! Assembles a relay from its inputs and supervises its tasks.
 
 mod hand_over;
-mod stranding_reports;
 
 use std::sync::Arc;
 
@@ -266,13 +265,7 @@ impl Node {
             catch_up: self.catch_up.clone(),
             metrics: ReplicationMetrics::register(&mut self.registry),
             retirement: self.inputs.retirement.clone(),
-            stranding_detected: Arc::default(),
         };
-        self.tasks.spawn(stranding_reports::report_strandings(
-            context.identity.clone(),
-            self.ledger.clone(),
-            Arc::clone(&context.stranding_detected),
-        ));
         let mut membership = self.membership_status.subscribe();
         let (identity, ledger, directory) = (context.identity.clone(), self.ledger.clone(), self.directory.subscribe());
         let replication = (self.inputs.run_replication)(context);

@@ -1,7 +1,7 @@
 //! Anti-entropy, repair, catch-up and hand-over among the storage relays of each placement group.
 //!
 //! A relay runs a *round* for each group in which it stores anything. A round asks the group's other relays for
-//! digests, fetches the tombstones that this relay lacks, finds the tokens that lack an index, and rebuilds those that
+//! digests, fetches the tombstones that this relay lacks, finds the envelopes that lack an index, and rebuilds those that
 //! are this relay's to rebuild. A relay only ever changes its own store, so there is no coordinator to trust.
 
 mod audit;
@@ -24,7 +24,6 @@ mod round;
 mod rpc;
 mod scheduler;
 mod server;
-mod stranding;
 mod tombstones;
 pub mod wire;
 
@@ -36,7 +35,7 @@ use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
 use rand::rngs::StdRng;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::catch_up::CatchUpStatus;
@@ -69,8 +68,6 @@ pub struct ReplicationContext {
     pub metrics: ReplicationMetrics,
     /// Starts the hand-over. From then on the caller must refuse puts.
     pub retirement: CancellationToken,
-    /// Notified when departures that look repaired to a client have left an envelope with fewer than k indexes.
-    pub stranding_detected: Arc<Notify>,
 }
 
 /// Maintains the store and replicates its content. Returns when, after `context.retirement` is cancelled, other

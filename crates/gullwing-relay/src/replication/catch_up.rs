@@ -61,8 +61,6 @@ impl CatchUpStatus {
 pub(super) struct CatchUp<'a> {
     node: &'a Node,
     status: CatchUpStatus,
-    process_start_time: Timestamp,
-    started_at: Instant,
     /// When the relay first found itself in its directory.
     listed_at: Option<Instant>,
     pending_groups: BTreeSet<GroupId>,
@@ -75,8 +73,6 @@ impl<'a> CatchUp<'a> {
         Self {
             node,
             status,
-            process_start_time: node.clock.now(),
-            started_at: Instant::now(),
             listed_at: None,
             pending_groups: BTreeSet::new(),
             has_peer_fragments: false,
@@ -134,7 +130,7 @@ impl<'a> CatchUp<'a> {
     /// Waits for a certified directory, because a clock that is behind would date the store too early.
     fn initialize_intact_epoch(&self, entry: &RelayEntry, directory: &DirectoryView) {
         if directory.version() > 0 {
-            let start_time = self.process_start_time.max(directory.timestamp() - self.started_at.elapsed());
+            let start_time = self.node.estimate_start_time(directory);
             // An unlisted relay gets puts only from senders that are partitioned with it, while they have tokens.
             let parameters = &self.node.parameters;
             let token_duration = parameters.calendar.epoch_duration() * (parameters.token_lifetime_epochs + 1);

@@ -12,6 +12,7 @@ use itertools::Itertools as _;
 use parking_lot::Mutex;
 
 use super::group_view::GroupView;
+use super::repair_time::PartialEnvelopes;
 use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
 use crate::store::{Digest, EnvelopeKey, Inventory, InventoryEntry, KeyRange};
 
@@ -42,8 +43,6 @@ pub(super) struct IndexScan {
     pub incomplete_keys: Vec<EnvelopeKey>,
     /// Those of them that would lack k indexes even if each member that gave no listing had one.
     pub unrecoverable_keys: Vec<EnvelopeKey>,
-    /// The incomplete envelopes that lack k indexes, and did not at the last scan that saw them, each with its age.
-    pub newly_spare_envelopes: Vec<(EnvelopeKey, u8)>,
     /// The member indexes of the candidates that could repair a defect.
     pub candidate_positions: BTreeSet<usize>,
     /// Whether an envelope that may be recoverable would lose an index with this relay, or the scan could not tell.
@@ -70,12 +69,26 @@ struct Search<'a> {
     /// the scan; the probe before each repair corrects that for an honest one.
     failed_positions: Mutex<BTreeSet<usize>>,
     scan: Mutex<IndexScan>,
+    partial_envelopes: Mutex<&'a mut PartialEnvelopes>,
 }
 
 /// Visits the ranges in descending order from `start_key`, and wraps around. So defects that cannot be repaired do not
 /// keep every scan from reaching the others.
-pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool, start_key: u64) -> IndexScan {
-    let search = Search { group_view, is_exhaustive, failed_positions: Mutex::default(), scan: Mutex::default() };
+pub(super) async fn scan_indexes(
+    group_view: &GroupView<'_>,
+    is_exhaustive: bool,
+    start_key: u64,
+    partial_envelopes: &mut PartialEnvelopes,
+) -> IndexScan {
+    partial_envelopes.start_scan();
+    let partial_envelopes = Mutex::new(partial_envelopes);
+    let search = Search {
+        group_view,
+        is_exhaustive,
+        failed_positions: Mutex::default(),
+        scan: Mutex::default(),
+        partial_envelopes,
+    };
     // Tombstones may have erased local fragments since the group view's summaries.
     let local_digest = group_view.node.replica().compute_digest(group_view.group, Inventory::Fragments, KeyRange::ALL);
     let digests =
@@ -139,7 +152,11 @@ impl Search<'_> {
     fn needs_visit(&self, digests: &[Digest]) -> bool {
         let counted_digests = self.group_view.members.iter().zip(digests).filter(|(member, _)| member.is_counted);
         let sum = counted_digests.map(|(_, digest)| digest.sum).fold(0, u64::wrapping_add);
-        (self.is_exhaustive || sum != 0) && self.estimate_envelope_count(digests) > 0
+        match self.is_exhaustive {
+            // Fewer than k members may be all that is left of an envelope's holders.
+            true => digests.iter().any(|digest| digest.count > 0),
+            false => sum != 0 && self.estimate_envelope_count(digests) > 0,
+        }
     }
 
     /// Sends `request` to the members that have anything in its range, and returns the results by member index.
@@ -247,7 +264,7 @@ impl Search<'_> {
         if let Some((local_position, local_entry)) = holders.iter().find(|(position, _)| members[*position].is_local) {
             let primary = counted_holders.iter().find(|(_, entry)| entry.index == local_entry.index);
             let is_duplicate = primary.is_some_and(|(position, _)| position < local_position);
-            let is_changed = node.replica().set_spare(
+            node.replica().set_spare(
                 group,
                 key,
                 is_duplicate || (!is_recoverable_with(0) && has_repair_age(local_entry)),
@@ -270,13 +287,18 @@ impl Search<'_> {
                 && is_recoverable_with(absent_count + count_sole_indexes(holders));
             if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_keys.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_keys.push(key);
-                if is_changed && !is_recoverable_with(0) {
-                    scan.newly_spare_envelopes.push((key, local_entry.age_s));
-                }
                 if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {
                     scan.unrecoverable_keys.push(key);
                 }
             }
+        }
+        let mut partial_envelopes = self.partial_envelopes.lock();
+        if is_recoverable_with(0) {
+            partial_envelopes.record_recoverable_envelope(key);
+        } else {
+            let is_settled = holders.iter().any(|(position, _)| members[*position].is_local)
+                && holders.iter().all(|(_, entry)| has_repair_age(entry));
+            partial_envelopes.record_partial_envelope(key, count_indexes(holders.iter()), is_settled);
         }
         let is_repairable =
             count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count();

@@ -22,6 +22,7 @@ use super::gaps::Gaps;
 use super::helper::HelperState;
 use super::hint_table::HintTable;
 use super::repair::RepairLimiter;
+use super::repair_time::find_unconfirmed_loss;
 use super::rpc::Rpc;
 use super::wire::{Header, Summary};
 use super::{ReplicationContext, ReplicationMetrics};
@@ -71,7 +72,6 @@ pub(super) struct Node {
     pub metrics: ReplicationMetrics,
     pub retirement: CancellationToken,
     pub retirement_started_at: OnceLock<Instant>,
-    pub stranding_detected: Arc<Notify>,
     pub hints: HintTable,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
@@ -84,6 +84,8 @@ pub(super) struct Node {
     /// Notified after an erasure that nothing else commits.
     pub maintenance_requested: Notify,
     directory: watch::Receiver<Arc<DirectoryView>>,
+    /// The start of the process, by the calendar clock and by the monotonic one.
+    process_start: (Timestamp, Instant),
 }
 
 impl Node {
@@ -101,7 +103,6 @@ impl Node {
             metrics: context.metrics.clone(),
             retirement: context.retirement.clone(),
             retirement_started_at: OnceLock::new(),
-            stranding_detected: Arc::clone(&context.stranding_detected),
             hints: context.catch_up.hints().clone(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
@@ -112,6 +113,7 @@ impl Node {
             round_requested: Notify::new(),
             maintenance_requested: Notify::new(),
             directory: context.directory.clone(),
+            process_start: (context.clock.now(), Instant::now()),
         }
     }
 
@@ -123,6 +125,12 @@ impl Node {
 
     pub(crate) fn get_directory(&self) -> Arc<DirectoryView> {
         Arc::clone(&self.directory.borrow())
+    }
+
+    /// Returns when the process started. `directory` corrects a clock that was behind.
+    pub(crate) fn estimate_start_time(&self, directory: &DirectoryView) -> Timestamp {
+        let (start_time, started_at) = self.process_start;
+        start_time.max(directory.timestamp() - started_at.elapsed())
     }
 
     pub(crate) fn replica(&self) -> &dyn Replica {
@@ -169,6 +177,7 @@ impl Node {
             suspects,
             gaps: gaps.list_reported(group),
             has_unreadable_fragments: self.replica().may_have_unreadable_fragments(group.epoch),
+            has_lost_store: find_unconfirmed_loss(self, &self.get_directory(), group).is_some(),
             repair_time: Some(self.replica().get_repair_time(group)).filter(|time| time.0 > 0),
         }
     }

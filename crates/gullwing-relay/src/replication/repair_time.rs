@@ -1,20 +1,96 @@
 //! The evidence that lets a poll be complete without the members that have left.
 //!
-//! A group's *repair time* is the last departure after which a scan found no envelope that lacked an index. That scan
-//! proves something only if at most n-k members were absent whose fragments the previous repair time does not cover:
-//! every saved envelope then still had k indexes, and so was a defect until it had n.
+//! **Invariant.** Every envelope that was saved before a group's *repair time* has had n indexes since then.
+//!
+//! A member is *absent* from a scan if it gave no listing, or has lost its store, unless the repair time covers that.
+//! With `a` absent members, a saved envelope still has n - a indexes. So a scan that finds no envelope with n - a to n - 1
+//! indexes advances the time, provided that a < n: an envelope without any holder looks like none at all.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
+use tokio::time::Instant;
 
 use super::group_view::{GroupView, Member};
 use super::index_scan::IndexScan;
 use super::node::Node;
 use super::probe::CORROBORATION_COUNT;
-use crate::store::GroupId;
+use crate::store::{EnvelopeKey, GroupId};
+
+/// The most abandoned seals of a group that are remembered, at about 30 bytes each.
+const MAX_ABANDONED_COUNT: usize = 256;
+/// The most round intervals between two exhaustive scans that a partial envelope keeps from confirming.
+const MAX_RETRY_INTERVAL_COUNT: u32 = 16;
+
+/// The envelopes with fewer than k indexes. Each is an abandoned seal, or a saved envelope whose other holders are absent.
+#[derive(Default)]
+pub(super) struct PartialEnvelopes {
+    /// Those of the last confirming scan, which therefore were not saved, unless a later scan saw k indexes.
+    abandoned_keys: BTreeSet<EnvelopeKey>,
+    /// Those of the current scan that this relay holds, and whose puts have ended. Only a holder keeps scanning the group,
+    /// and so notices a sender's later attempt.
+    current_keys: BTreeSet<EnvelopeKey>,
+    /// The most indexes of one in the current scan that is not among `abandoned_keys`.
+    max_index_count: usize,
+}
+
+impl PartialEnvelopes {
+    pub(crate) fn start_scan(&mut self) {
+        (self.current_keys, self.max_index_count) = Default::default();
+    }
+
+    /// Records an envelope with fewer than k indexes. It `is_settled` if this relay has one, and no fragment is new.
+    pub(crate) fn record_partial_envelope(&mut self, key: EnvelopeKey, index_count: usize, is_settled: bool) {
+        if !self.abandoned_keys.contains(&key) {
+            self.max_index_count = self.max_index_count.max(index_count);
+        }
+        if is_settled && self.current_keys.len() < MAX_ABANDONED_COUNT {
+            self.current_keys.insert(key);
+        }
+    }
+
+    pub(crate) fn record_recoverable_envelope(&mut self, key: EnvelopeKey) {
+        self.abandoned_keys.remove(&key);
+    }
+}
+
+/// What a relay remembers of its attempts to advance one group's repair time.
+#[derive(Default)]
+pub(super) struct Confirmation {
+    pub partial_envelopes: PartialEnvelopes,
+    /// The consecutive scans that a partial envelope has kept from confirming, and the time of the last.
+    failures: Option<(u32, Instant)>,
+}
+
+impl Confirmation {
+    /// Returns whether an exhaustive scan is due that could advance the repair time.
+    pub(crate) fn is_scan_due(&self, group_view: &GroupView<'_>) -> bool {
+        let interval = group_view.node.timers.round_interval;
+        self.failures.is_none_or(|(count, time)| time.elapsed() >= interval * (count - 1).min(MAX_RETRY_INTERVAL_COUNT))
+            && find_confirmable_time(group_view, 0).is_some()
+    }
+
+    /// Advances the repair time, if `scan` shows that every saved envelope has n indexes. The scan must be exhaustive: a
+    /// holder that reaches too few others omits its fragment from its digest.
+    pub(crate) fn confirm_repairs(&mut self, group_view: &GroupView<'_>, scan: &IndexScan) {
+        if !scan.defects.is_empty() || scan.next_start_key.is_some() {
+            return;
+        }
+        let Some((time, min_index_count)) = find_confirmable_time(group_view, scan.failed_members.len()) else {
+            return;
+        };
+        let partial_envelopes = &mut self.partial_envelopes;
+        if partial_envelopes.max_index_count >= min_index_count {
+            self.failures = Some((self.failures.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
+            return;
+        }
+        (partial_envelopes.abandoned_keys, self.failures) = (std::mem::take(&mut partial_envelopes.current_keys), None);
+        group_view.node.replica().advance_repair_time(group_view.group, time);
+    }
+}
 
 /// Returns the inactive members of `group` that have left since its epoch opened, each with the time.
 fn list_departures(directory: &DirectoryView, group: GroupId) -> Vec<(RelayIndex, Timestamp)> {
@@ -35,9 +111,28 @@ pub(crate) fn extend_repair_time(directory: &DirectoryView, group: GroupId, repa
     first_time.map_or(directory.timestamp(), |time| Timestamp(time.0 - 1))
 }
 
+/// Returns a time at which this relay had lost a store of `group`, if it has, and the repair time precedes that. The store
+/// does not record the time of its creation, so it is the start of this process.
+pub(super) fn find_unconfirmed_loss(node: &Node, directory: &DirectoryView, group: GroupId) -> Option<Timestamp> {
+    if node.replica().is_epoch_intact(group.epoch) {
+        return None;
+    }
+    let first_active_at = *directory.find_relay(&node.id)?.activity_changes.first()?;
+    Some(node.estimate_start_time(directory))
+        .filter(|&time| time > first_active_at.max(node.replica().get_repair_time(group)))
+}
+
+/// Returns the last departure from `group`, or loss of this relay's store, that its repair time does not cover.
+fn find_unconfirmed_time(node: &Node, directory: &DirectoryView, group: GroupId) -> Option<Timestamp> {
+    let departure_times = list_departures(directory, group).into_iter().map(|(_, time)| time);
+    let last_time = departure_times.max().filter(|&time| time > node.replica().get_repair_time(group));
+    // A later time would cover departures that `directory` lacks.
+    last_time.max(find_unconfirmed_loss(node, directory, group).filter(|&time| time <= directory.timestamp()))
+}
+
 /// Returns whether `group` needs rounds even if it is empty.
-pub(super) fn has_unconfirmed_departure(node: &Node, directory: &DirectoryView, group: GroupId) -> bool {
-    list_departures(directory, group).iter().any(|&(_, time)| time > node.replica().get_repair_time(group))
+pub(super) fn needs_confirmation(node: &Node, directory: &DirectoryView, group: GroupId) -> bool {
+    find_unconfirmed_time(node, directory, group).is_some()
 }
 
 /// Returns whether this relay's repair time of `group` covers a member that is still absent.
@@ -58,26 +153,18 @@ pub(super) fn inherit_repair_time(group_view: &GroupView<'_>) {
     group_view.node.replica().advance_repair_time(group_view.group, time);
 }
 
-/// Returns the last unconfirmed departure, unless too many members are absent, of which `failed_count` gave a summary.
-pub(super) fn find_confirmable_time(group_view: &GroupView<'_>, failed_count: usize) -> Option<Timestamp> {
-    let GroupView { node, group, ref directory, .. } = *group_view;
+/// Returns the time to confirm, and the fewest indexes that a saved envelope can have, unless that is zero. Of the absent
+/// members, `failed_count` gave a summary.
+fn find_confirmable_time(group_view: &GroupView<'_>, failed_count: usize) -> Option<(Timestamp, usize)> {
+    let GroupView { node, group, ref directory, ref members, .. } = *group_view;
+    let time = find_unconfirmed_time(node, directory, group)?;
     let mut departures = list_departures(directory, group);
-    departures.retain(|&(_, time)| time > node.replica().get_repair_time(group));
-    let last_time = departures.iter().map(|&(_, time)| time).max()?;
-    departures.retain(|&(relay, _)| group_view.members.iter().all(|member| member.index != relay));
-    let absent_count = departures.len() + group_view.absent_count + failed_count;
-    (absent_count + node.required_count() <= node.fragment_count().into()).then_some(last_time)
-}
-
-/// Advances the repair time to the last departure, if `scan` shows that every saved envelope has n indexes. The scan must
-/// be exhaustive: a holder that reaches too few others omits its fragment from its digest.
-pub(super) fn confirm_repairs(group_view: &GroupView<'_>, scan: &IndexScan) {
-    if scan.defects.is_empty()
-        && scan.next_start_key.is_none()
-        && let Some(time) = find_confirmable_time(group_view, scan.failed_members.len())
-    {
-        group_view.node.replica().advance_repair_time(group_view.group, time);
-    }
+    departures.retain(|&(relay, time)| {
+        time > node.replica().get_repair_time(group) && members.iter().all(|member| member.index != relay)
+    });
+    let lost_count = members.iter().filter(|member| member.summary.has_lost_store).count();
+    let absent_count = departures.len() + group_view.absent_count + failed_count + lost_count;
+    Some((time, usize::from(node.fragment_count()).checked_sub(absent_count).filter(|&count| count > 0)?))
 }
 
 /// Returns the candidates that must inherit the repair time of a retiring relay, or `None` if enough members have it.

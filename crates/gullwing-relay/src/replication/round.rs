@@ -15,8 +15,7 @@ use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_envelope;
 use super::repair::{DefectTimes, repair_defects};
-use super::repair_time::{confirm_repairs, find_confirmable_time, inherit_repair_time, list_lagging_successors};
-use super::stranding::StrandedTokens;
+use super::repair_time::{Confirmation, inherit_repair_time, list_lagging_successors};
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::wire::{Gap, Request};
 use crate::store::{EnvelopeKey, GroupId, KeyRange};
@@ -51,8 +50,7 @@ pub(super) struct GroupHistory {
     pub has_sole_copy: bool,
     /// See [`IndexScan::next_start_key`].
     scan_start_key: Option<u64>,
-    last_scan_started_at: Option<Instant>,
-    stranded_envelopes: StrandedTokens,
+    confirmation: Confirmation,
     rounds_since_audit: u32,
     fetched_digests: FetchedDigests,
     defect_times: DefectTimes,
@@ -248,10 +246,10 @@ async fn restore_redundancy(
     history.is_exhaustive |= history.update_uncounted_holders(group_view);
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
     // While a defect remains, the listings would be in vain.
-    let is_confirming = history.unfinished_round_count == 0 && find_confirmable_time(group_view, 0).is_some();
-    let previous_scan_started_at = history.last_scan_started_at.replace(Instant::now());
-    let mut scan =
-        scan_indexes(group_view, is_exhaustive || is_confirming, history.scan_start_key.unwrap_or(u64::MAX)).await;
+    let is_confirming = history.unfinished_round_count == 0 && history.confirmation.is_scan_due(group_view);
+    let (start_key, partial_envelopes) =
+        (history.scan_start_key.unwrap_or(u64::MAX), &mut history.confirmation.partial_envelopes);
+    let mut scan = scan_indexes(group_view, is_exhaustive || is_confirming, start_key, partial_envelopes).await;
     history.scan_start_key = scan.next_start_key;
     history.has_sole_copy = scan.has_sole_copy;
     undecided_holder_count += history.record_scan_failures(node, &scan);
@@ -260,12 +258,10 @@ async fn restore_redundancy(
     for &key in &scan.unrecoverable_keys {
         node.metrics.erased_stale_fragments.inc_by(node.replica().apply_version_1_tombstone(group, key).into());
     }
-    let stranded_keys = list_stranded_envelopes(node, &scan, previous_scan_started_at);
-    history.stranded_envelopes.update_envelopes(group_view, &stranded_keys).await;
     let erased_keys: BTreeSet<_> = scan.incomplete_keys.extract_if(.., |key| !node.has_fragment(group, *key)).collect();
     scan.defects.retain(|defect| !erased_keys.contains(&defect.key));
     if is_exhaustive || is_confirming {
-        confirm_repairs(group_view, &scan);
+        history.confirmation.confirm_repairs(group_view, &scan);
     }
     scan.defects.retain(|defect| defect.missing_count > undecided_holder_count);
 
@@ -295,20 +291,6 @@ async fn restore_redundancy(
     history.is_exhaustive |= scan.defects.is_empty() && node.gaps.lock().has_corroborated_gap(group);
     history.is_exhaustive |= node.rng.lock().random_ratio(1, EXHAUSTIVE_PERIOD);
     scan.defects.is_empty() && undecided_holder_count == 0
-}
-
-/// Returns the envelopes that have lost their k-th index since the previous scan. One that was too young for that scan
-/// is more likely an abandoned seal.
-fn list_stranded_envelopes(
-    node: &Node,
-    scan: &IndexScan,
-    previous_scan_started_at: Option<Instant>,
-) -> Vec<EnvelopeKey> {
-    let Some(started_at) = previous_scan_started_at else { return Vec::new() };
-    // Ages and the elapsed time are rounded down, and ages saturate.
-    let min_age_s = (started_at.elapsed().as_secs() + u64::from(node.timers.min_repair_age_s) + 2).min(u8::MAX.into());
-    let envelopes = scan.newly_spare_envelopes.iter().filter(|&&(_, age_s)| u64::from(age_s) >= min_age_s);
-    envelopes.map(|&(key, _)| key).collect()
 }
 
 /// Returns a missing index of the first defect of which this relay has a fragment.

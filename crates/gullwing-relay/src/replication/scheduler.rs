@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::catch_up::CatchUp;
 use super::node::Node;
-use super::repair_time::{has_confirmed_departure, has_unconfirmed_departure};
+use super::repair_time::{has_confirmed_departure, needs_confirmation};
 use super::round::{GroupHistory, RoundOutcome, run_round};
 use crate::store::GroupId;
 
@@ -136,7 +136,7 @@ impl<'a> Scheduler<'a> {
     /// Returns whether a round of this relay could advance the repair time of `group`.
     fn can_confirm_repairs(&self, directory: &DirectoryView, group: GroupId) -> bool {
         directory.find_relay(&self.node.id).is_some_and(|entry| self.node.is_counted(group, entry))
-            && has_unconfirmed_departure(self.node, directory, group)
+            && needs_confirmation(self.node, directory, group)
     }
 
     fn update_group(&mut self, directory: &DirectoryView, group: GroupId, needs_round: bool) {

@@ -122,6 +122,8 @@ pub struct Summary {
     pub gaps: Vec<Gap>,
     /// Whether the relay may have further fragments, which its disk cannot read now.
     pub has_unreadable_fragments: bool,
+    /// Whether it may have lost a store with fragments of the group since `repair_time`.
+    pub has_lost_store: bool,
     /// The directory time up to which it knows the members' departures to be repaired.
     pub repair_time: Option<Timestamp>,
 }

@@ -24,7 +24,11 @@ impl Metadata {
     }
 
     pub(crate) fn is_final(&self, epoch: Epoch) -> bool {
-        self.is_closed(epoch) && self.first_intact_epoch.is_some_and(|first| first <= epoch)
+        self.is_closed(epoch) && self.is_intact(epoch)
+    }
+
+    pub(crate) fn is_intact(&self, epoch: Epoch) -> bool {
+        self.first_intact_epoch.is_some_and(|first| first <= epoch)
     }
 
     pub(crate) fn close_epochs(&mut self, mut first: Epoch, mut last: Epoch) {

@@ -124,6 +124,9 @@ pub trait Replica: Send + Sync {
     /// before this call and the next [`Replica::run_maintenance`].
     fn initialize_intact_epoch(&self, epoch: Epoch);
 
+    /// Returns whether the store is known not to replace a lost one that had fragments of `epoch`.
+    fn is_epoch_intact(&self, epoch: Epoch) -> bool;
+
     /// Records that no slot that was unreadable at the store's opening has a fragment of an epoch that opened after
     /// `start_time`. The greatest value applies. Before the first call, such a slot may have one of any epoch.
     fn update_start_time(&self, start_time: Timestamp);
@@ -278,6 +281,10 @@ impl Replica for SlotStore {
 
     fn initialize_intact_epoch(&self, epoch: Epoch) {
         self.state.lock().metadata.first_intact_epoch.get_or_insert(epoch);
+    }
+
+    fn is_epoch_intact(&self, epoch: Epoch) -> bool {
+        self.state.lock().metadata.is_intact(epoch)
     }
 
     fn update_start_time(&self, start_time: Timestamp) {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -108,8 +108,6 @@ pub struct Relay {
 pub struct Cluster {
     /// The running relays, by rank.
     pub relays: BTreeMap<usize, Relay>,
-    /// Shared by all relays.
-    pub stranding_detected: Arc<Notify>,
     directory: watch::Sender<Arc<DirectoryView>>,
     clock: Arc<WorldClock>,
     links: Arc<Mutex<Links>>,
@@ -135,7 +133,6 @@ impl Cluster {
         let mut registry = Registry::default();
         let mut cluster = Self {
             relays: BTreeMap::new(),
-            stranding_detected: Arc::default(),
             directory: watch::Sender::new(DirectoryView::from_genesis(&GENESIS)),
             clock: Arc::new(WorldClock::new(GENESIS.directory.timestamp)),
             links: Arc::default(),
@@ -152,6 +149,10 @@ impl Cluster {
         for rank in placement.preference_list.iter().copied().map(get_rank) {
             if !self.links.lock().inboxes.contains_key(&rank) {
                 self.start_relay(rank, MemoryDisk::default()).await;
+                if self.get_directory().version() > 0 {
+                    // It stands for a relay that has been running since the genesis, and has lost no disk.
+                    self.relays[&rank].store.replica().initialize_intact_epoch(EPOCH);
+                }
             }
         }
     }
@@ -178,7 +179,6 @@ impl Cluster {
             catch_up: catch_up.clone(),
             metrics: self.metrics.clone(),
             retirement: retirement.clone(),
-            stranding_detected: Arc::clone(&self.stranding_detected),
         })));
         self.relays.insert(rank, Relay { disk, store, catch_up, retirement, task });
     }

@@ -655,26 +655,6 @@ async fn a_member_beyond_the_list_repairs_after_five_successive_holders_have_bee
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
 }
 
-async fn is_stranding_detected(cluster: &Cluster) -> bool {
-    tokio::time::timeout(Duration::from_secs(600), cluster.stranding_detected.notified()).await.is_ok()
-}
-
-#[tokio::test(start_paused = true)]
-async fn reports_a_stranded_envelope_only_if_its_holders_left_apart_without_a_repair() {
-    for (is_repair_blocked, interval_s, is_expected) in [(true, 600, true), (true, 0, false), (false, 600, false)] {
-        let (mut cluster, _envelopes) = Cluster::start_with_envelopes(1).await;
-        // An abandoned seal has never had k indexes.
-        cluster.put_fragments(&seal_envelopes(2, 1), 0, 4).await;
-        drop_term_requests_above_rank(&cluster, if is_repair_blocked { 4 } else { usize::MAX });
-        for rank in 0..3 {
-            sleep_seconds(interval_s).await;
-            cluster.stop_relay(rank);
-            cluster.toggle_activity(rank).await;
-        }
-        assert_eq!(is_stranding_detected(&cluster).await, is_expected, "{is_repair_blocked}, interval_s={interval_s}");
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_retiring_relay_whose_clock_jumps_past_the_expiry_keeps_its_fragments() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;

@@ -137,7 +137,6 @@ async fn only_the_first_start_after_an_upgrade_assumes_earlier_repairs() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a lost envelope was taken for an abandoned seal")]
 async fn confirms_no_departure_after_an_unrepaired_loss_of_a_disk() {
     let (mut cluster, _envelopes) = Cluster::start_with_envelopes(1).await;
     block_repairs(&cluster, true);
@@ -146,4 +145,102 @@ async fn confirms_no_departure_after_an_unrepaired_loss_of_a_disk() {
     unlist_relay(&mut cluster, 1).await;
     let time = unlist_relay(&mut cluster, 2).await;
     assert_eq!(count_confirmations(&cluster, time), 0, "a lost envelope was taken for an abandoned seal");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_disk_stops_counting_once_its_fragments_are_repaired() {
+    for envelope_count in [0, 1] {
+        let (mut cluster, _envelopes) = Cluster::start_with_envelopes(envelope_count).await;
+        // The relays learn that they have lost their disks only from their peers' fragments.
+        cluster.put_fragments(&seal_envelopes(2, 1), 0, 9).await;
+        for rank in 0..6 {
+            cluster.stop_relay(rank);
+            cluster.start_relay(rank, Default::default()).await;
+            sleep_seconds(10).await;
+            cluster.publish_directory(|_| {}).await;
+            sleep_seconds(130).await;
+        }
+        let time = unlist_together(&mut cluster, &[6, 7]).await;
+        assert_eq!(count_confirmations(&cluster, time), 10, "envelope_count={envelope_count}");
+    }
+}
+
+/// Returns the time of the departures.
+async fn unlist_together(cluster: &mut Cluster, ranks: &[usize]) -> Timestamp {
+    ranks.iter().for_each(|&rank| drop(cluster.stop_relay(rank)));
+    sleep_seconds(90).await;
+    for &rank in ranks {
+        cluster.toggle_activity(rank).await;
+    }
+    sleep_seconds(150).await;
+    cluster.get_directory().timestamp()
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirms_joint_departures_only_if_no_envelope_can_have_been_lost() {
+    let cases: [(&[usize], usize, bool); 7] = [
+        (&[0, 1, 5], 1, true),
+        (&[0, 1, 5, 6], 1, true),
+        (&[0, 1, 2], 1, false),
+        (&[0, 1, 2, 3], 1, false),
+        (&[0, 1, 2, 3, 4], 1, false),
+        (&[0, 1, 2, 3], 0, true),
+        (&[0, 1, 2, 3, 4], 0, false),
+    ];
+    for (ranks, envelope_count, is_confirmed) in cases {
+        let (mut cluster, _envelopes) = Cluster::start_with_envelopes(envelope_count).await;
+        let time = unlist_together(&mut cluster, ranks).await;
+        let expected_count = if is_confirmed { 10 } else { 0 };
+        assert_eq!(
+            count_confirmations(&cluster, time),
+            expected_count,
+            "ranks={ranks:?}, envelope_count={envelope_count}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_seal_does_not_prevent_a_confirmation_unless_it_was_completed() {
+    for is_completed in [false, true] {
+        let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+        for index in 0..2 {
+            cluster.put_fragments(&envelopes, index, index).await;
+        }
+        unlist_relay(&mut cluster, 9).await;
+        for index in (2..5).filter(|_| is_completed) {
+            cluster.put_fragments(&envelopes, index, index).await;
+        }
+        sleep_seconds(61).await;
+        let time = unlist_together(&mut cluster, &[2, 3, 4]).await;
+        assert_eq!(
+            count_confirmations(&cluster, time),
+            if is_completed { 0 } else { 10 },
+            "is_completed={is_completed}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirms_no_departure_after_any_sequence_of_losses_that_leaves_an_envelope_incomplete() {
+    for seed in 0..24 {
+        let (mut cluster, envelopes) = (Cluster::start_with_seed(seed).await, seal_envelopes(1, 1));
+        let mut rng = StdRng::seed_from_u64(seed);
+        cluster.put_envelopes(&envelopes).await;
+        sleep_seconds(61).await;
+        for step in 0..5 {
+            block_repairs(&cluster, rng.random_bool(0.6));
+            // A relay cannot notice the loss of the last fragment that any member has.
+            let holders = cluster.find_holders(&envelopes[0]);
+            if let Some(&rank) = holders.keys().choose(&mut rng).filter(|_| holders.len() > 1 && rng.random_bool(0.5)) {
+                cluster.stop_relay(rank);
+                cluster.start_relay(rank, Default::default()).await;
+                sleep_seconds(rng.random_range(1..90)).await;
+            }
+            let departure_count = rng.random_range(1..4);
+            let ranks = cluster.relays.keys().copied().take(8).sample(&mut rng, departure_count);
+            let time = unlist_together(&mut cluster, &ranks).await;
+            let is_repaired = cluster.count_indexes(&envelopes[0], &[]) == 5;
+            assert!(is_repaired || count_confirmations(&cluster, time) == 0, "seed={seed}, step={step}");
+        }
+    }
 }
