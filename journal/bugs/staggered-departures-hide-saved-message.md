@@ -31,6 +31,5 @@ A whole timestamp in `FetchEnd` exceeded the shortest layer and raised a followe
 **Its tests.** `a_poll_is_incomplete_after_staggered_departures_without_repair`,
 `the_first_poll_receives_from_running_holders_that_were_unlisted_apart_without_repair`, and the module `repair_times`.
 
-**Still open.** If repair is blocked and a listed holder has lost its disk, n − k departures leave what looks like an abandoned seal, and are
-confirmed. False listings have the same effect. Only the report covers that. Refusing to confirm beside any such seal would stop every busy
-group, and no relay knows whether a seal was saved. `confirms_no_departure_after_an_unrepaired_loss_of_a_disk` is expected to fail.
+**Third fix.** If repair was blocked and a listed holder had lost its disk, n − k departures left what looked like an abandoned seal, and were
+confirmed. Such a holder now counts as absent, and the reports are gone: see [complete polls](../complete-polls.md).

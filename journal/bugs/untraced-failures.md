@@ -2,9 +2,6 @@
 
 Models found each of these. None has a fix, so none has a cost.
 
-- Simulator: [The failing seeds](../../docs/simulation.md) at 9d554b0 were not replayed. `unrepaired` resembles the known limits of repair. `unsaved` may come from
-  [the outbox's hold](outbox-overtakes-unfetched-notice.md) or from the stored index assignments. It is unknown whether a `lost` message is late or gone.
-  At 4df0ece, seeds 350 to 4,349 had one `unrepaired` and one [`lost`](lossy-poll-outlasts-two-rollbacks.md), so `unsaved` and `late_deletion` may be regressions.
 - At f8d6914, seed 20072 has `lost` after three of four indexes were destroyed within 18 s, which exceeds n − k. Seed 20003 has `unrepaired`.
   Seeds 20001 and 20290 have `unpaid_claim` by about one bond. The unconfirmed guess is that the simulator reads balances before relays.
 - Lost phone: Bob makes a backup, Alice moves and queues a message, and Bob restores and retires his mailbox while three holders of the notice are paused.

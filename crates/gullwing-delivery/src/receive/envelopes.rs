@@ -197,7 +197,7 @@ pub fn forget_parts(transaction: &mut dyn Transaction, ids: &BTreeSet<EnvelopeId
         ENVELOPES.delete(transaction, &id)?;
         if let Some(mut progress) = PROGRESS.get(transaction, &address)? {
             progress.final_relays.clear();
-            progress.last_full_poll = None;
+            (progress.last_full_poll, progress.final_listing_time) = (None, None);
             PROGRESS.put(transaction, &address, &progress)?;
         }
     }

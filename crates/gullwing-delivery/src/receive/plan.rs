@@ -6,7 +6,7 @@ use std::time::Duration;
 use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::mailbox::EpochKey;
-use gullwing_protocol::placement::{Placement, compute_placement_group};
+use gullwing_protocol::placement::{Placement, REPAIR_DURATION, compute_placement_group};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Transaction};
 use rand::RngExt as _;
@@ -14,7 +14,7 @@ use rand::RngExt as _;
 use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
-use super::departures::{Departures, find_departures};
+use super::departures::{Departures, find_departures, has_returned_holders};
 use super::progress::{PROGRESS, Progress, Query, QueryResult};
 use super::receiver::Receiver;
 use super::report::PollMode;
@@ -155,7 +155,7 @@ impl Plan {
             self.is_renewal = is_renewal && self.is_subscription();
         }
         let is_retry_due = self.is_explicit || self.progress.pending_retry.is_due(self.now);
-        self.is_exhaustive = (self.needs_retry() && is_retry_due) || self.has_changed_unread_members();
+        self.is_exhaustive = self.needs_retry() && is_retry_due;
         self.acknowledgements.retain(|entry| self.is_explicit || entry.retry.is_due(self.now));
         self.scope = self.select_scope(full_poll_interval);
         if is_deferral_due && !self.is_idle() {
@@ -169,17 +169,6 @@ impl Plan {
             self.placement.members.iter().filter(|&&relay| !is_relay_active(&self.directory, relay));
         !self.progress.pending.is_empty()
             || (self.departures.may_hide_messages && !inactive_members.all(|&relay| self.is_postponed(relay)))
-    }
-
-    /// Returns whether k members without a final response have left or returned since the last full poll. They can
-    /// have repaired an unseen envelope at relays with one.
-    fn has_changed_unread_members(&self) -> bool {
-        let members = self.placement.members.iter().filter(|&&relay| !self.has_final_response(relay));
-        let has_changed = |entry: &&RelayEntry| {
-            entry.activity_changes.iter().skip(1).next_back() > self.progress.last_full_poll.as_ref()
-        };
-        let changed_members = members.filter_map(|&relay| self.directory.get_relay(relay)).filter(has_changed);
-        self.is_listed() && changed_members.count() >= self.coding().required_count.into()
     }
 
     /// Returns whether a single visit since the cutoff has had enough final responses to see every saved envelope.
@@ -227,19 +216,25 @@ impl Plan {
         self.directory.timestamp() < self.get_put_cutoff()
     }
 
-    /// Examines the inactive members that have no final response, and are not `is_listed`.
+    /// Examines the inactive members that are not `is_listed`. `repair_time` is absent until a member has reported it.
     pub(super) fn find_departures(
         &self,
         is_listed: impl Fn(RelayIndex) -> bool,
         is_silent: impl Fn(RelayIndex) -> bool,
         repair_time: Option<Timestamp>,
     ) -> Departures {
-        if self.progress.is_closed {
+        // A final listing has seen every saved envelope, whatever became of it later.
+        if self.progress.is_closed || self.is_listed() {
             return Departures::default();
         }
-        let is_listed = |relay| self.has_final_response(relay) || is_listed(relay);
-        // A final listing has seen every saved envelope, whatever became of it later.
-        let repair_time = repair_time.filter(|_| !self.is_listed());
+        let repair_time = repair_time.unwrap_or_else(|| {
+            // A poll without any report is incomplete whatever it assumes, unless fewer than k members are active.
+            let active_members = self.placement.members.iter().filter(|&&relay| self.directory.is_relay_active(relay));
+            match active_members.count() >= self.coding().required_count.into() {
+                true => self.directory.timestamp() - REPAIR_DURATION,
+                false => Timestamp(0),
+            }
+        });
         // The creation time of the mailbox is from an uncorrected clock, and so excludes no departure.
         let put_opening = self.directory.parameters().calendar.get_put_opening(self.address.epoch);
         find_departures(&self.directory, &self.placement, is_listed, is_silent, put_opening, repair_time)
@@ -294,7 +289,8 @@ impl Plan {
         acknowledgements
             .retain(|entry| is_relay_active(directory, entry.relay) || entry.retry == RetrySchedule::default());
         let deferral = DEFERRALS.get(transaction, &address)?;
-        if progress.is_closed && acknowledgements.is_empty() && deferral.is_none() {
+        let is_settled = acknowledgements.is_empty() && deferral.is_none();
+        if progress.is_closed && is_settled && progress.final_listing_time.is_none() {
             return Ok(None);
         }
         let Some(secrets) = receiver.inbox.get_secrets(transaction, address.mailbox_id)? else { return Ok(None) };
@@ -324,12 +320,27 @@ impl Plan {
             progress,
             acknowledgements,
         };
-        // A member without a final response may have handed an unseen fragment over to a relay with one.
-        if plan.list_former_members().any(|relay| !plan.progress.final_relays.contains(&relay)) {
+        if plan.is_final_listing_outdated() {
+            plan.progress.is_closed = false;
             plan.progress.clear_final_responses(plan.get_put_cutoff());
+        } else if plan.progress.is_closed && is_settled {
+            return Ok(None);
         }
         plan.departures = plan.find_departures(|_| false, |_| false, plan.progress.repair_time);
         Ok(Some(plan))
+    }
+
+    /// Returns whether the directory shows possible holders that the stored final responses do not account for.
+    fn is_final_listing_outdated(&self) -> bool {
+        let Progress { is_closed, final_relays, final_listing_time, .. } = &self.progress;
+        if *is_closed {
+            return final_listing_time.is_some_and(|time| has_returned_holders(&self.directory, &self.placement, time));
+        }
+        let has_newer_candidates =
+            !self.may_have_unknown_holders() && *final_listing_time < Some(self.get_put_cutoff());
+        // A member without a final response may have handed an unseen fragment over to a relay with one.
+        self.list_former_members().any(|relay| !final_relays.contains(&relay))
+            || (self.is_listed() && has_newer_candidates && !self.progress.is_exhausted(&self.placement, self.coding()))
     }
 
     fn select_scope(&self, full_poll_interval: f64) -> Scope {
@@ -446,12 +457,14 @@ impl Plan {
     /// Stores `progress`, and closes the epoch if nothing more can arrive. Only a directory that is newer than the
     /// cutoff lists all put candidates.
     pub(crate) fn save_progress(&mut self, receiver: &Receiver<'_>, mut progress: Progress) -> Result<(), StoreError> {
-        if self.directory.timestamp() >= self.get_put_cutoff()
-            && !self.needs_deferred_visit()
-            && progress.is_exhausted(&self.placement, self.coding())
-        {
-            // A pending envelope stays so until it expires, because its sender may seal the message again.
-            progress = Progress { is_closed: true, pending: progress.pending, ..Progress::default() };
+        if !progress.is_closed && !self.may_have_unknown_holders() && !self.needs_deferred_visit() {
+            if progress.is_exhausted(&self.placement, self.coding()) {
+                // A pending envelope stays so until it expires, because its sender may seal the message again.
+                progress = Progress { is_closed: true, pending: progress.pending, ..Progress::default() };
+            } else if progress.pending.is_empty() && progress.final_listing_time >= Some(self.get_put_cutoff()) {
+                let final_listing_time = progress.final_listing_time;
+                progress = Progress { is_closed: true, final_listing_time, ..Progress::default() };
+            }
         }
         if progress != self.progress {
             receiver.store().write(|transaction| {

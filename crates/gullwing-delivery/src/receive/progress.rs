@@ -45,7 +45,7 @@ impl PendingEnvelope {
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
-    /// Whether the address is never fetched again.
+    /// Whether the address is no longer fetched.
     pub is_closed: bool,
     /// The relays that gave a final response, all of whose fragments were then delivered or in `pending`.
     ///
@@ -69,6 +69,10 @@ pub(crate) struct Progress {
     /// The repair time that the relays last reported, if inactive members may hide a message by it.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub repair_time: Option<Timestamp>,
+    /// The timestamp of the directory of the last visit that had enough final responses by itself. A closed address keeps
+    /// it if k members gave none, and opens again if k that were inactive at that time return.
+    #[borsh(deserialize_with = "deserialize_trailing_field")]
+    pub final_listing_time: Option<Timestamp>,
 }
 
 /// A fetch from one relay.
@@ -101,6 +105,7 @@ impl Progress {
     pub(crate) fn clear_final_responses(&mut self, put_cutoff: Timestamp) {
         self.final_relays.clear();
         self.last_queries.clear();
+        self.final_listing_time = None;
         self.last_full_poll.take_if(|time| *time >= put_cutoff);
     }
 

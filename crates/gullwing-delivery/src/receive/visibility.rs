@@ -71,7 +71,9 @@ pub(crate) fn list_unknown_relays(
         let old_directory = directory.trust_successor(content.clone(), None);
         let old_placement = old_directory.get_placement(epoch, group);
         let put_opening = parameters.calendar.get_put_opening(epoch);
-        let departures = find_departures(&old_directory, &old_placement, |_| false, |_| false, put_opening, None);
+        // The members may have told that poll that every departure was repaired.
+        let departures =
+            find_departures(&old_directory, &old_placement, |_| false, |_| false, put_opening, change_time);
         for &relay in &placement.members {
             let is_asked = departures.may_hide_messages || old_directory.is_relay_active(relay);
             if !(is_asked && old_placement.members.contains(&relay)) {

@@ -54,6 +54,10 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time without a response after which a visit leaves its acknowledgements to a poll that it blocks.
 const ACKNOWLEDGEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The time from the start of its listing for which a poll waits for a late holder of an opened envelope. One that
+/// has just failed prolongs the poll by as much.
+const LATE_HOLDER_TIMEOUT: Duration = Duration::from_millis(1800);
+
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 256;
 
@@ -244,7 +248,9 @@ impl<'a> Visit<'a> {
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
             let is_renewal_due =
                 self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
+            let receipt_deadline = self.find_receipt_deadline().filter(|time| *time > now);
             let is_idle = !is_commit_delayed
+                && receipt_deadline.is_none()
                 && next_search.is_none()
                 && self.acknowledgements.is_empty()
                 && !self.is_awaiting_pages();
@@ -267,8 +273,14 @@ impl<'a> Visit<'a> {
                 saved_deferral = self.plan.deferral.clone().filter(|deferral| !deferral.withholds_acknowledgements);
             }
             let deferral_time = deferral_time.filter(|time| *time > now);
-            let timers =
-                [deferral_time, next_search, batch_time, gate_check_time, self.get_fallback_time(now, deadline)];
+            let timers = [
+                deferral_time,
+                next_search,
+                receipt_deadline,
+                batch_time,
+                gate_check_time,
+                self.get_fallback_time(now, deadline),
+            ];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
             let older_listings = is_commit_delayed.then(|| self.order.wait_for_older_listings());
             let event = async {
@@ -402,6 +414,13 @@ impl<'a> Visit<'a> {
             assembly.count_indexes() == fragment_count
                 || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
         });
+        // Cover counts too, or a middle could recognize a message by delaying one page.
+        for assembly in assemblies.iter().filter(|assembly| assembly.count_indexes() < fragment_count) {
+            for source in self.sources.iter_mut().filter(|source| source.is_likely_holder && source.may_serve(assembly))
+            {
+                source.may_earn_receipt = true;
+            }
+        }
         self.acknowledge_assemblies(assemblies);
         let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
         self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, is_paging, now);
@@ -432,6 +451,14 @@ impl<'a> Visit<'a> {
     fn get_stall_time(&self) -> Option<Instant> {
         let is_acknowledging = !self.plan.is_subscription() && !self.is_awaiting_pages();
         is_acknowledging.then(|| self.last_response_at.unwrap_or(self.opened_at) + ACKNOWLEDGEMENT_STALL_TIMEOUT)
+    }
+
+    /// Returns until when a poll waits for late holders. Their peers' tombstones erase their fragments before the next
+    /// poll, and a relay gets a receipt only for a fragment that it has served. A subscription receives the page anyway.
+    fn find_receipt_deadline(&self) -> Option<Instant> {
+        let late_sources = self.sources.iter().filter(|source| source.is_late() && source.may_earn_receipt);
+        let start_time = late_sources.filter_map(|source| source.started_at).max()?;
+        (!self.plan.is_subscription()).then(|| start_time + LATE_HOLDER_TIMEOUT)
     }
 
     /// Returns whether a listing is unfinished. Late relays are awaited only if their responses could change the result.
@@ -501,10 +528,7 @@ impl<'a> Visit<'a> {
                 && directory.get_relay(source.relay).is_some_and(|entry| has_just_returned(directory, entry))
         });
         let repair_time = self.find_repair_time();
-        if sources.clone().chain(silent_sources.clone()).next().is_none()
-            && self.planned_repair_time.is_none()
-            && repair_time.is_none_or(|time| Some(time) >= self.plan.departures.last_time)
-        {
+        if sources.clone().chain(silent_sources.clone()).next().is_none() && repair_time == self.planned_repair_time {
             return self.plan.departures;
         }
         self.plan.find_departures(
@@ -533,7 +557,7 @@ impl<'a> Visit<'a> {
     }
 
     fn count_unlisted_candidates(&self) -> usize {
-        self.find_departures().recent_count
+        self.find_departures().unconfirmed_count
             + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
     }
 

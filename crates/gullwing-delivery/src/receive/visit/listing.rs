@@ -45,7 +45,7 @@ impl Visit<'_> {
                 // k failures would otherwise stop the retries of every client.
                 let is_listing = self.sources.iter().any(Source::is_responsive);
                 let limit = if is_listing { coding.required_count } else { coding.fragment_count };
-                self.count_sources(is_unlisted) + self.find_departures().recent_count < limit.into()
+                self.count_sources(is_unlisted) + self.find_departures().unconfirmed_count < limit.into()
             }
         };
         has_enough_listings

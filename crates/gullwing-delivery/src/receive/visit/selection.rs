@@ -85,7 +85,7 @@ impl Visit<'_> {
         let is_due = |source: &Source| source.is_candidate && !source.is_postponed;
         self.query_sources(usize::MAX, |source| is_due(source) && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
-            let unlisted_count = self.plan.departures.recent_count
+            let unlisted_count = self.plan.departures.unconfirmed_count
                 + self.count_sources(|source| source.is_candidate && !source.is_usable());
             let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
             self.query_sources(excess_count, |source| is_due(source) && source.overlap == Some(overlap));
@@ -97,7 +97,8 @@ impl Visit<'_> {
 
     /// Returns whether the responses of the postponed sources would make the poll complete, or the listing final.
     fn needs_postponed_sources(&self) -> bool {
-        let tolerated_count = usize::from(self.plan.coding().required_count) - 1 - self.find_departures().recent_count;
+        let tolerated_count =
+            usize::from(self.plan.coding().required_count) - 1 - self.find_departures().unconfirmed_count;
         let candidates = self.sources.iter().filter(|source| source.is_candidate);
         let is_unlisted = |source: &&Source| !(source.is_deferred() || source.is_postponed || source.is_finished());
         let lacks_final_response = |source: &&Source| {

@@ -90,6 +90,10 @@ pub(crate) struct Source {
     pub is_silent: bool,
     /// Whether it is worth asking only to give it a receipt and a tombstone.
     pub is_likely_holder: bool,
+    /// Whether it may have a fragment of an envelope whose search has ended without it.
+    pub may_earn_receipt: bool,
+    /// When its listing started.
+    pub started_at: Option<Instant>,
     /// Whether it has sent a page or a refusal.
     pub has_responded: bool,
     /// The age of its newest hint that a relay outside the first n has a fragment.
@@ -135,6 +139,8 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         is_first_choice: rank < fragment_count && is_active(relay),
         is_silent: exchange.is_silent(relay),
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && is_active(relay) && !exchange.is_silent(relay),
+        may_earn_receipt: false,
+        started_at: None,
         has_responded: false,
         hint_age: None,
         group_status: None,
@@ -159,7 +165,7 @@ impl Source {
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
         self.cancel_requests(exchange, SourceState::Asked);
         (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
-        self.has_refused_range = false;
+        (self.has_refused_range, self.started_at) = (false, Some(Instant::now()));
     }
 
     fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {

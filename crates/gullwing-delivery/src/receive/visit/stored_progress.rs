@@ -101,7 +101,10 @@ impl Visit<'_> {
             progress.final_relays.extend(plan.list_former_members());
         }
         let departures = self.find_departures();
-        !departures.may_hide_messages && unlisted_count + departures.recent_count < plan.coding().required_count.into()
+        let is_final = !departures.may_hide_messages
+            && unlisted_count + departures.unconfirmed_count < plan.coding().required_count.into();
+        progress.final_listing_time = is_final.then(|| plan.directory.timestamp());
+        is_final
     }
 
     /// Updates the `last_queries` of `progress`.
