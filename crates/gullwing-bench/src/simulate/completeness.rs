@@ -245,3 +245,19 @@ impl Device {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn polls_are_complete_and_ask_no_closed_epoch_under_churn() {
+        let options = CompletenessOptions { seed: 1, relay_count: 30, device_count: 3, hours: 36, compression: 12 };
+        let counts = measure_completeness(options).unwrap().counts;
+        assert!(
+            counts.departures > 30 && counts.saved > 0 && counts.incomplete_polls < counts.full_polls / 4,
+            "{counts:?}"
+        );
+        assert_eq!((counts.false_complete_polls, counts.polls_of_closed_epochs), (0, 0), "{counts:?}");
+    }
+}
