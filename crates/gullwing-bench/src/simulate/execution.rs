@@ -307,10 +307,6 @@ impl Execution {
                 tracing::debug!(?result, "the subscription ended");
             }),
             Operation::Suspend => client.suspend(),
-            Operation::RetryOutbox => self.world.spawn_task(machine, async move {
-                let result = client.retry_outbox(OPERATION_TIMEOUT).await;
-                tracing::debug!(result = ?result.map(|reports| reports.len()), "the retry ended");
-            }),
         }
         Ok(())
     }

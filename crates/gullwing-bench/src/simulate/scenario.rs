@@ -41,7 +41,6 @@ pub(super) enum Operation {
     Poll(PollMode),
     Follow(Duration),
     Suspend,
-    RetryOutbox,
 }
 
 /// Everything that happens in one run.

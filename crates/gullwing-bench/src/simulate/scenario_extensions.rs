@@ -14,7 +14,7 @@ use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
 
 use super::fault::{DiskState, Fault, FaultKind, Targets};
-use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, ORIGIN, Operation, Scenario, choose_item, draw_range};
+use super::scenario::{DRAIN_S, LOAD_S, ORIGIN, Operation, Scenario, choose_item, draw_range};
 use super::world::World;
 use crate::node::byzantine_responses::ByzantineStrategy;
 use crate::random::{ScheduleRng, Stream, derive_rng, draw_uniform};
@@ -69,22 +69,8 @@ impl Scenario {
         if let Some(add_extension) = membership_extension {
             add_extension(self, &world, membership_rng);
         }
-        if has_default_epochs {
-            self.add_retries_of_held_messages();
-        }
         self.operations.sort_by_key(|(time, ..)| *time);
         Ok(())
-    }
-
-    /// Retries each outbox explicitly if k relays leave permanently. They can hold a message for an hour, which outlasts
-    /// the drain.
-    fn add_retries_of_held_messages(&mut self) {
-        let replacements = self.faults.iter().filter(|fault| fault.kind == FaultKind::PowerLoss(DiskState::Replaced));
-        let replaced_count: usize = replacements.map(|fault| fault.targets.relays.len()).sum();
-        if replaced_count >= self.plan.parameters.coding.required_count.into() {
-            let time = Time::from_seconds(LOAD_S + DRAIN_S - OPERATION_TIMEOUT.as_secs_f64());
-            self.operations.extend((0..self.plan.client_count).map(|device| (time, device, Operation::RetryOutbox)));
-        }
     }
 
     /// Gives some operators several relays in half of the seeds. Returns one of the extensions with retirements in two

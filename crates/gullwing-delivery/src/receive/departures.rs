@@ -20,8 +20,8 @@ pub(super) struct Departures {
     pub unconfirmed_count: usize,
     /// Whether so many left without a repair that a saved message may be invisible, whatever the other relays answer.
     pub may_hide_messages: bool,
-    /// When the last one left, if that was after the first use of the address.
-    pub last_time: Option<Timestamp>,
+    /// Whether any has left since the first use of the address, so that the repair time matters.
+    pub needs_repair_time: bool,
 }
 
 /// Examines the members of `placement` that are not `is_listed`, for an address that nobody used before `first_use`.
@@ -43,7 +43,7 @@ pub(super) fn find_departures(
         unconfirmed_count: unconfirmed_count.min(max_count),
         may_hide_messages: unconfirmed_count > max_count
             || has_partitioned_holders(directory, placement, &is_listed, is_silent, first_use),
-        last_time: times.max(),
+        needs_repair_time: times.count() > 0,
     }
 }
 

@@ -481,7 +481,9 @@ impl<'a> Visit<'a> {
 
     /// Returns the greatest repair time that two operators have reported, or that of the only one.
     fn find_repair_time(&self) -> Option<Timestamp> {
-        self.plan.departures.last_time?;
+        if !self.plan.departures.needs_repair_time {
+            return None;
+        }
         let get_operator = |source: &Source| self.plan.directory.get_relay(source.relay).map(|entry| entry.operator);
         let (calendar, epoch) = (self.plan.directory.parameters().calendar, self.plan.address.epoch);
         let reports = self
