@@ -6,12 +6,16 @@ import gullwing.Event
 import gullwing.EventHandler
 import gullwing.PollMode
 import gullwing.SendStatus
+import gullwing.generateRecoveryCode
 import kotlinx.coroutines.runBlocking
 import java.io.File
 import java.time.Duration
 import java.util.concurrent.atomic.AtomicInteger
 
 private val TIMEOUT: Duration = Duration.ofSeconds(60)
+
+/** A revocation is certified with the next directory, which takes up to a minute. */
+private val RECOVERY_TIMEOUT: Duration = Duration.ofSeconds(180)
 
 /** Counts deliveries, and throws for every event. */
 private class FailingHandler : EventHandler {
@@ -52,6 +56,24 @@ private suspend fun exchangeMessages(networkDirectory: File) {
     check(delivery == DeliveryState.CONFIRMED) { "delivery=$delivery, expected CONFIRMED" }
 }
 
+private suspend fun recoverWithoutBackup(networkDirectory: File) {
+    val (carol, lostPhone, newPhone) = listOf("carol", "lost-phone", "new-phone").map { createClient(networkDirectory, it) }
+    val recoveryCode = generateRecoveryCode()
+    lostPhone.setRecoveryCode(recoveryCode, isLinkUnused = true)
+    carol.addContact("dave", lostPhone.getLink())
+    lostPhone.addContact("carol", carol.getLink())
+
+    val report = newPhone.recover(recoveryCode, RECOVERY_TIMEOUT)
+    check(report.isCertified) { "pendingReason=${report.pendingReason}, expected a certified recovery" }
+    carol.addContact("dave", checkNotNull(report.link))
+    lostPhone.send("carol", "from the thief".toByteArray(), TIMEOUT)
+    val message = carol.poll(PollMode.FULL, TIMEOUT).delivered.single()
+    check(message.revokedContact == "dave" && message.contact != "dave") { "unexpected message=$message" }
+    carol.send("dave", "secret".toByteArray(), TIMEOUT)
+    val messageCounts = listOf(lostPhone, newPhone).map { it.poll(PollMode.FULL, TIMEOUT).delivered.size }
+    check(messageCounts == listOf(0, 1)) { "messageCounts=$messageCounts, expected [0, 1]" }
+}
+
 /** [arguments] are the path of the `gullwing` binary and a directory for the network. */
 fun main(arguments: Array<String>) {
     val (binary, networkDirectory) = arguments
@@ -60,10 +82,13 @@ fun main(arguments: Array<String>) {
     try {
         val lines = network.inputStream.bufferedReader().lineSequence()
         check("ready" in lines) { "the local network exited before it was ready" }
-        runBlocking { exchangeMessages(File(networkDirectory)) }
+        runBlocking {
+            exchangeMessages(File(networkDirectory))
+            recoverWithoutBackup(File(networkDirectory))
+        }
     } finally {
         network.destroy()
         network.waitFor()
     }
-    println("The Kotlin bindings exchanged a message and its reply.")
+    println("The Kotlin bindings exchanged a message and its reply, and recovered an identity.")
 }

@@ -26,11 +26,14 @@ from gullwing import (
     change_proxy,
     export_store_key,
     generate_passphrase,
+    generate_recovery_code,
     is_passphrase_guessable,
 )
 
 PASSPHRASE = "test passphrase"
 TIMEOUT = timedelta(seconds=60)
+# A revocation is certified with the next directory, which takes up to a minute.
+RECOVERY_TIMEOUT = timedelta(seconds=180)
 
 
 class QueueListener(EventListener):
@@ -129,6 +132,37 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([mailbox.is_retired for mailbox in restored.list_mailboxes()], [True, False])
         [message] = (await restored.poll(PollMode.FULL, TIMEOUT)).delivered
         self.assertEqual(message.body, b"hello")
+
+    async def test_recovers_from_a_backup_and_labels_the_revoked_device(self) -> None:
+        self.bob.add_contact("alice", self.alice.get_link())
+        self.assertFalse(self.bob.get_status().has_recovery_code)
+        code = self.bob.create_recovery_code()
+        await self.save_message(self.bob, "alice", b"hello")
+        await self.alice.poll(PollMode.FULL, TIMEOUT)
+        backup = await self.bob.create_backup(PASSPHRASE)
+        restored = await Client.restore_backup(str(self.directory / "restored"), PASSPHRASE, backup)
+        self.addCleanup(restored.suspend)
+        status = restored.get_status()
+        self.assertEqual((status.has_recovery_code, status.has_unchecked_contacts), (True, True))
+        self.assertEqual(restored.plan_recovery().recipients, ["alice"])
+        for wrong_code in [code.rsplit(" ", 1)[0], generate_recovery_code()]:
+            with self.assertRaisesRegex(GullwingError.InvalidArgument, "recovery code"):  # type: ignore[attr-defined]
+                await restored.recover(wrong_code, RECOVERY_TIMEOUT)
+
+        cursor = self.alice.open_event_log()
+        report = await restored.recover(code, RECOVERY_TIMEOUT)
+        self.assertEqual((report.is_certified, report.link), (True, restored.get_link()), report.pending_reason)
+        await self.alice.poll(PollMode.FULL, TIMEOUT)
+        events = [entry.event for entry in self.alice.read_event_log(cursor, 10).events]
+        self.assertIn(True, [getattr(event, "is_recovery", False) for event in events])
+        await self.save_message(self.bob, "alice", b"from the thief")
+        [message] = (await self.alice.poll(PollMode.FULL, TIMEOUT)).delivered
+        self.assertEqual(message.revoked_contact, "bob")
+        self.assertNotEqual(message.contact, "bob")
+        await self.save_message(self.alice, "bob", b"secret")
+        self.assertEqual((await self.bob.poll(PollMode.FULL, TIMEOUT)).delivered, [])
+        [message] = (await restored.poll(PollMode.FULL, TIMEOUT)).delivered
+        self.assertEqual(message.body, b"secret")
 
     async def test_survives_an_exception_in_a_callback(self) -> None:
         handler, listener = FailingHandler(), QueueListener()

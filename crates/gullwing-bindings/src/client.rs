@@ -14,7 +14,7 @@ use crate::records::{Contact, Mailbox, Message, OutboxEntry, PollReport, Recipie
 /// One identity on one network.
 #[derive(uniffi::Object)]
 pub struct Client {
-    inner: gullwing_client::Client,
+    pub(crate) inner: gullwing_client::Client,
     dispatcher: Arc<Dispatcher>,
     suspension: Notify,
 }
@@ -30,7 +30,7 @@ impl From<gullwing_client::Client> for Client {
 
 impl Client {
     /// Returns the output of `future`, or `None` if `suspend` is called first.
-    async fn run_until_suspended<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn run_until_suspended<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             () = self.suspension.notified() => None,
@@ -136,7 +136,7 @@ impl Client {
 
     /// Returns the tokens, the vouchers' quotas, the outbox and the time of the last complete poll.
     pub fn get_status(&self) -> Result<Status, GullwingError> {
-        Ok(Status::new(self.inner.get_status()?, self.list_outbox()?))
+        Ok(Status::new(self.inner.get_status()?, self.list_outbox()?, self.inner.has_unchecked_contacts()?))
     }
 
     /// Stores a voucher, from which tokens are fetched as needed.
@@ -151,6 +151,7 @@ impl Client {
     }
 
     /// Gives `name` to the owner of `link`. If `mailbox` is given, messages to the contact always come from it.
+    /// Otherwise a published link gets a new mailbox, so that two tip lines cannot recognize one source.
     #[uniffi::method(default(mailbox = None))]
     pub fn add_contact(&self, name: &str, link: &str, mailbox: Option<String>) -> Result<(), GullwingError> {
         let link = ContactLink::parse(link, &self.inner.network_id()).map_err(GullwingError::from_parse_error)?;
@@ -189,18 +190,14 @@ impl Client {
 
     /// Returns the contacts in the order in which they were added.
     pub fn list_contacts(&self) -> Result<Vec<Contact>, GullwingError> {
-        let convert_contact =
-            |gullwing_client::Contact { name, link, mailbox, is_blocked, has_conflict, has_unacknowledged_move }| {
-                Contact {
-                    name,
-                    link: link.encode(&self.inner.network_id()),
-                    mailbox,
-                    is_blocked,
-                    has_conflict,
-                    has_unacknowledged_move,
-                }
-            };
-        Ok(self.inner.list_contacts()?.into_iter().map(convert_contact).collect())
+        let network_id = self.inner.network_id();
+        Ok(self.inner.list_contacts()?.into_iter().map(|contact| Contact::new(contact, &network_id)).collect())
+    }
+
+    /// Records that the user has seen the contacts of a restored identity, whose backup may predate a block. Until then,
+    /// polls send only to the contacts to which the user has written since.
+    pub fn confirm_contact_list(&self) -> Result<(), GullwingError> {
+        Ok(self.inner.confirm_contact_list()?)
     }
 
     /// Creates a list to which `send_message` can write. Its members do not learn of each other.
@@ -278,7 +275,8 @@ impl Client {
         Ok(self.inner.publish_mailbox(name, voucher)?.encode(&self.inner.network_id()))
     }
 
-    /// Retires a mailbox, and moves its contacts to `successor`, if any. The next poll sends the notices.
+    /// Retires a mailbox, and moves its contacts to `successor`, if any. The next poll sends the notices. It fails if
+    /// `requires_recovery`.
     pub fn retire_mailbox(
         &self,
         name: &str,
@@ -286,6 +284,12 @@ impl Client {
         retirement: Retirement,
     ) -> Result<(), GullwingError> {
         Ok(self.inner.retire_mailbox(name, successor.as_deref(), retirement)?)
+    }
+
+    /// Sets whether `mailbox` asks its contacts, after a long absence, to repeat the messages that expired. Only the
+    /// default one does unless this is called, because a contact of two mailboxes could relate them by it.
+    pub fn set_automatic_reports(&self, mailbox: &str, is_enabled: bool) -> Result<(), GullwingError> {
+        Ok(self.inner.set_automatic_reports(mailbox, is_enabled)?)
     }
 
     /// Verifies and adopts a directory file, for a client that can reach none of the relays that it knows.

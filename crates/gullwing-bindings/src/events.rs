@@ -55,9 +55,9 @@ impl EventHandler for ListenerAdapter {
 /// The cause of a change of a contact's keys.
 #[uniffi::remote(Enum)]
 pub enum ContactChangeReason {
-    /// A holder of the contact's mailbox secret announced a new mailbox.
+    /// The contact announced a new mailbox or a recovery code, or has recovered.
     Moved,
-    /// A holder of a former mailbox's secret announced another one, which was not adopted.
+    /// Two parties claim to be the contact. Either may be a thief.
     Conflict,
     /// The user gave the contact another link.
     Replaced,
@@ -81,6 +81,9 @@ pub enum Event {
         link: String,
         other_link: String,
         claimant: Option<String>,
+        /// Whether the contact has recovered on a new device.
+        #[uniffi(default = false)]
+        is_recovery: bool,
     },
     /// `follow` lost the network or reached it.
     ConnectionChanged { is_connected: bool },
@@ -127,6 +130,7 @@ fn convert_event(event: gullwing_client::Event, network_id: &NetworkId) -> Event
             link: change.link.encode(network_id),
             other_link: change.other_link.encode(network_id),
             claimant: change.claimant,
+            is_recovery: change.is_recovery,
         },
         Source::ConnectionChanged { is_connected } => Event::ConnectionChanged { is_connected },
         Source::Waiting(wait) => {

@@ -7,5 +7,6 @@ mod data_directory;
 mod error;
 mod events;
 mod records;
+mod recovery;
 
 uniffi::setup_scaffolding!("gullwing");

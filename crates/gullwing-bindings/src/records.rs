@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use gullwing_client::{BroadcastList, DeliveryState, ErrorKind, MessageDirection, PollMode, Retirement, SendStatus};
+use gullwing_client::{
+    BroadcastList, DeliveryState, ErrorKind, MessageDirection, NetworkId, PollMode, Retirement, SendStatus,
+};
 
 /// 9999-12-31 00:00 UTC. A sender chooses its timestamp, and a later one would overflow Python's `datetime`.
 const MAX_TIMESTAMP_MS: u64 = 253_402_214_400_000;
@@ -101,24 +103,34 @@ pub struct Message {
     delivery: Option<DeliveryState>,
     /// The broadcast list to which it was sent.
     list: Option<String>,
+    /// If a revoked device wrote it, the name of the contact whose device that was. `contact` is then another name.
+    #[uniffi(default = None)]
+    revoked_contact: Option<String>,
+    /// Whether a thief may have written it, although it has the contact's name.
+    #[uniffi(default = false)]
+    may_be_forged: bool,
+    /// What `body` is. 0 is text, and no other kind may be shown as text.
+    #[uniffi(default = 0)]
+    content_kind: u8,
 }
 
 impl From<gullwing_client::Message> for Message {
     fn from(message: gullwing_client::Message) -> Self {
-        let gullwing_client::Message {
-            id,
-            direction,
-            contact,
-            mailbox,
-            timestamp,
-            body,
-            is_pending,
-            is_failed,
-            delivery,
-            list,
-        } = message;
-        let timestamp = convert_time(timestamp.0);
-        Self { id: id.to_string(), direction, contact, mailbox, timestamp, body, is_pending, is_failed, delivery, list }
+        Self {
+            id: message.id.to_string(),
+            direction: message.direction,
+            contact: message.contact,
+            mailbox: message.mailbox,
+            timestamp: convert_time(message.timestamp.0),
+            body: message.body,
+            is_pending: message.is_pending,
+            is_failed: message.is_failed,
+            delivery: message.delivery,
+            list: message.list,
+            revoked_contact: message.revoked_contact,
+            may_be_forged: message.may_be_forged,
+            content_kind: message.content_kind,
+        }
     }
 }
 
@@ -170,10 +182,22 @@ pub struct Status {
     voucher_quotas: Vec<Option<u64>>,
     outbox: Vec<OutboxEntry>,
     last_complete_poll: Option<SystemTime>,
+    /// Without a recovery code, a thief of the device can take the identity. Offer to create one.
+    #[uniffi(default = false)]
+    has_recovery_code: bool,
+    /// Whether a recovery has revoked this device's keys.
+    #[uniffi(default = false)]
+    is_revoked: bool,
+    /// Whether a recovery is not certified yet, and must be repeated.
+    #[uniffi(default = false)]
+    has_pending_revocations: bool,
+    /// Whether the identity was restored, and waits for `confirm_contact_list`.
+    #[uniffi(default = false)]
+    has_unchecked_contacts: bool,
 }
 
 impl Status {
-    pub fn new(status: gullwing_client::Status, outbox: Vec<OutboxEntry>) -> Self {
+    pub fn new(status: gullwing_client::Status, outbox: Vec<OutboxEntry>, has_unchecked_contacts: bool) -> Self {
         Self {
             token_count: status.token_count as u64,
             available_count: status.count_available_tokens(),
@@ -181,6 +205,10 @@ impl Status {
             voucher_quotas: status.vouchers.iter().map(|voucher| voucher.remaining_count).collect(),
             outbox,
             last_complete_poll: status.last_complete_poll.map(|time| convert_time(time.0)),
+            has_recovery_code: status.has_recovery_code,
+            is_revoked: status.is_revoked,
+            has_pending_revocations: status.has_pending_revocations,
+            has_unchecked_contacts,
         }
     }
 }
@@ -247,15 +275,37 @@ impl From<gullwing_client::OutboxEntry> for OutboxEntry {
 /// Someone that the identity exchanges messages with.
 #[derive(uniffi::Record)]
 pub struct Contact {
-    pub name: String,
-    pub link: String,
+    name: String,
+    /// Empty if the contact has only written messages that had no room for its link.
+    link: String,
     /// The local mailbox that messages to the contact come from.
-    pub mailbox: String,
-    pub is_blocked: bool,
+    mailbox: String,
+    is_blocked: bool,
     /// Whether a second party has claimed to be this contact. `add_contact` resolves the conflict.
-    pub has_conflict: bool,
+    has_conflict: bool,
     /// Whether it may still have an old link: it has not written to the mailbox to which it was moved, or `mailbox` is retired.
-    pub has_unacknowledged_move: bool,
+    has_unacknowledged_move: bool,
+    /// Whether the device of `link` is revoked. Messages wait for the link of a later one.
+    #[uniffi(default = false)]
+    is_revoked: bool,
+    /// If this stands for a revoked device, the name of the contact whose device it was.
+    #[uniffi(default = None)]
+    revoked_contact: Option<String>,
+}
+
+impl Contact {
+    pub fn new(contact: gullwing_client::Contact, network_id: &NetworkId) -> Self {
+        Self {
+            name: contact.name,
+            link: contact.link.map(|link| link.encode(network_id)).unwrap_or_default(),
+            mailbox: contact.mailbox,
+            is_blocked: contact.is_blocked,
+            has_conflict: contact.has_conflict,
+            has_unacknowledged_move: contact.has_unacknowledged_move,
+            is_revoked: contact.is_revoked,
+            revoked_contact: contact.revoked_contact,
+        }
+    }
 }
 
 /// One of the identity's unrelated mailboxes.

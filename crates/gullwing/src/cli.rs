@@ -17,6 +17,7 @@ mod network;
 mod output;
 mod prompts;
 mod receive;
+mod recovery;
 mod relay;
 mod send;
 mod settings;
@@ -42,7 +43,7 @@ use self::output::{Output, escape_text};
 #[command(
     name = "gullwing",
     version,
-    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 a send is still pending or `receive` may have missed a message."
+    after_help = "Exit codes: 0 success, 1 error, 2 usage, 3 a send or recovery is still pending, or `receive` may have missed a message."
 )]
 struct Arguments {
     /// The directory of the identity or node [default: the platform's data directory]
@@ -113,6 +114,11 @@ enum Command {
         /// The backup
         file: PathBuf,
     },
+    /// Create the code with which you can lock out this device if it is lost
+    #[command(subcommand)]
+    Recovery(recovery::RecoveryCommand),
+    /// Lock out a lost or seized device, and continue its identity on this one
+    Recover(recovery::RecoverArguments),
     /// Receive continuously, and serve JSON-RPC on a Unix socket
     Daemon(daemon::DaemonArguments),
     /// Pay for messages
@@ -183,7 +189,7 @@ fn parse_with_pasted_text() -> Option<ArgMatches> {
         ("contact", Some(("add", command))) => ("link", command),
         ("voucher", Some(("add", command))) | ("issuer", Some(("revoke", command))) => ("code", command),
         ("mailbox", Some(("publish", command))) => ("voucher", command),
-        ("init", None) => ("voucher", command),
+        ("init" | "recover", None) => ("voucher", command),
         _ => return None,
     };
     // Beside a separate code, such an argument may be a misquoted option, as in `"--mailbox work"`.
@@ -231,6 +237,8 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Mailbox { command } => return block_on(mailbox::run_mailbox_command(context, command)),
         Command::Backup { file } => block_on(backup::write_backup(context, &file))?,
         Command::Restore { file } => block_on(backup::restore_backup(context, &file))?,
+        Command::Recovery(command) => block_on(recovery::run_recovery_command(context, command))?,
+        Command::Recover(arguments) => return block_on(recovery::recover_identity(context, arguments)),
         Command::Daemon(arguments) => block_on(daemon::run_daemon(context, arguments))?,
         Command::Voucher(command) => block_on(voucher::run_voucher_command(context, command))?,
         Command::Directory(command) => block_on(directory::run_directory_command(context, command))?,

@@ -4,6 +4,7 @@ mod connection;
 mod json_rpc;
 mod methods;
 mod notifications;
+mod recovery;
 mod socket;
 
 use std::path::Path;

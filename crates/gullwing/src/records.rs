@@ -1,12 +1,18 @@
 //! The JSON objects that `--json` prints and the daemon returns.
 
+use std::time::Duration;
+
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
     BroadcastList, Contact, ContactChange, Mailbox, Message, MessageDirection, MissingMessage, OutboxEntry,
-    PendingMessage, RecipientReport, SendReport, SendStatus, Status,
+    PendingMessage, RecipientReport, RecoveryCode, RecoveryPlan, RecoveryReport, SendReport, SendStatus, Status,
 };
 use gullwing_protocol::genesis::NetworkId;
+use gullwing_protocol::message::MessageKind;
 use serde_json::{Value, json};
+
+/// The validators certify a revocation with a directory, which they publish once a minute.
+pub(crate) const DEFAULT_RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Returns the result of a send.
 pub(crate) fn build_send_record(report: &SendReport) -> Value {
@@ -36,7 +42,9 @@ pub(crate) fn build_member_record(report: &RecipientReport) -> Value {
 /// Returns a received message, or an entry of the history.
 pub(crate) fn build_message_record(message: &Message) -> Value {
     let mut record = match message.direction {
-        MessageDirection::Incoming => json!({"status": "delivered", "from": message.contact}),
+        MessageDirection::Incoming => {
+            json!({"status": "delivered", "from": message.contact, "may_be_forged": message.may_be_forged})
+        }
         MessageDirection::Outgoing => {
             let status = match message {
                 Message { is_pending: true, .. } => "pending",
@@ -49,9 +57,16 @@ pub(crate) fn build_message_record(message: &Message) -> Value {
     record["id"] = json!(message.id);
     record["mailbox"] = json!(message.mailbox);
     record["timestamp_ms"] = json!(message.timestamp);
+    if let Some(name) = &message.revoked_contact {
+        record["revoked_contact"] = json!(name);
+    }
+    let is_text = message.content_kind == MessageKind::TEXT.0;
+    if !is_text {
+        record["content_kind"] = json!(message.content_kind);
+    }
     match str::from_utf8(&message.body) {
-        Ok(text) => record["text"] = text.into(),
-        Err(_) => record["base64"] = BASE64_STANDARD.encode(&message.body).into(),
+        Ok(text) if is_text => record["text"] = text.into(),
+        _ => record["base64"] = BASE64_STANDARD.encode(&message.body).into(),
     }
     record
 }
@@ -85,11 +100,13 @@ pub(crate) fn build_outbox_record(entry: &OutboxEntry) -> Value {
 pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) -> Value {
     json!({
         "name": contact.name,
-        "link": contact.link.encode(network_id),
+        "link": contact.link.map(|link| link.encode(network_id)),
         "mailbox": contact.mailbox,
         "is_blocked": contact.is_blocked,
         "has_conflict": contact.has_conflict,
         "has_unacknowledged_move": contact.has_unacknowledged_move,
+        "is_revoked": contact.is_revoked,
+        "revoked_contact": contact.revoked_contact,
     })
 }
 
@@ -102,6 +119,7 @@ pub(crate) fn build_contact_change_record(change: &ContactChange, network_id: &N
         "link": change.link.encode(network_id),
         "other_link": change.other_link.encode(network_id),
         "claimant": change.claimant,
+        "is_recovery": change.is_recovery,
     })
 }
 
@@ -116,7 +134,7 @@ pub(crate) fn build_token_record(status: &Status) -> Value {
 }
 
 /// Returns the state of an identity.
-pub(crate) fn build_status_record(status: &Status, outbox: &[OutboxEntry]) -> Value {
+pub(crate) fn build_status_record(status: &Status, outbox: &[OutboxEntry], has_unchecked_contacts: bool) -> Value {
     let vouchers = status.vouchers.iter();
     let mut record = build_token_record(status);
     record["is_low_on_tokens"] = json!(status.is_low_on_tokens());
@@ -124,7 +142,30 @@ pub(crate) fn build_status_record(status: &Status, outbox: &[OutboxEntry]) -> Va
         vouchers.map(|voucher| json!({"issuer": voucher.issuer, "remaining_count": voucher.remaining_count})).collect();
     record["outbox"] = outbox.iter().map(build_outbox_record).collect();
     record["last_complete_poll_ms"] = json!(status.last_complete_poll);
+    record["has_recovery_code"] = json!(status.has_recovery_code);
+    record["is_revoked"] = json!(status.is_revoked);
+    record["has_pending_revocations"] = json!(status.has_pending_revocations);
+    record["has_unchecked_contacts"] = json!(has_unchecked_contacts);
     record
+}
+
+/// Returns a new recovery code.
+pub(crate) fn build_code_record(code: &RecoveryCode) -> Value {
+    json!({"status": "code_created", "recovery_code": *code.encode()})
+}
+
+/// Returns what a recovery would do.
+pub(crate) fn build_plan_record(plan: &RecoveryPlan) -> Value {
+    json!({"status": "planned", "mailboxes": plan.mailboxes, "recipients": plan.recipients, "is_resumed": plan.is_resumed})
+}
+
+/// Returns the result of a recovery.
+pub(crate) fn build_recovery_record(report: &RecoveryReport, network_id: &NetworkId) -> Value {
+    let link = report.link.map(|link| link.encode(network_id));
+    match report.is_certified {
+        true => json!({"status": "recovered", "link": link}),
+        false => json!({"status": "pending", "link": link, "reason": report.pending_reason}),
+    }
 }
 
 /// Returns a mailbox.

@@ -5,6 +5,8 @@
 mod json_rpc;
 #[path = "../../../crates/gullwing/src/daemon/methods.rs"]
 mod methods;
+#[path = "../../../crates/gullwing/src/daemon/recovery.rs"]
+mod recovery;
 
 use tokio::time::{Duration, timeout};
 

@@ -29,10 +29,11 @@ pub(super) async fn restore_backup(context: &Context, path: &Path) -> anyhow::Re
         .await
         .with_context(|| format!("cannot restore {}", path.display()))?;
     refill_tokens(&client).await;
-    let (contact_count, message_count) = (client.list_contacts()?.len(), client.list_history(None)?.len());
+    let (contact_count, message_count) = (client.list_contacts()?.len(), client.count_messages()?);
     let text = format!(
         "Restored {contact_count} contacts and {message_count} messages in {}.\n\
-         Stop using the original: each message goes to only one of the two.",
+         Stop using the original: each message goes to only one of the two. If it is lost, run `gullwing recover` now.\n\
+         Otherwise check `gullwing contact list`: until then, `receive` sends nothing to your contacts.",
         data_directory.display()
     );
     Ok(context.output.print_record(&json!({"contact_count": contact_count, "message_count": message_count}), text)?)

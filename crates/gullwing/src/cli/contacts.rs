@@ -37,7 +37,7 @@ pub(super) enum ContactCommand {
         name: String,
         /// The link, as pasted. Line breaks and surrounding text are ignored [default: a prompt, or stdin]
         link: Vec<String>,
-        /// The mailbox from which you write to this contact
+        /// The mailbox from which you write to this contact [default: a new one for a published link, else the default]
         #[arg(long, value_name = "NAME")]
         mailbox: Option<String>,
     },
@@ -90,7 +90,14 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
         ContactCommand::Add { name, link, mailbox } => {
             let text = if link.is_empty() { read_text("link")? } else { link.join(" ") };
             let link = ContactLink::parse(&text, &client.network_id())?;
+            let mailbox_count = client.list_mailboxes()?.len();
             print_changes(context.output, &client, || client.add_contact_to_mailbox(&name, &link, mailbox.as_deref()))?;
+            if let Some(mailbox) = client.list_mailboxes()?.get(mailbox_count) {
+                eprintln!(
+                    "The link is public, so you write to it from a mailbox of its own: {}",
+                    format_name(&mailbox.name)
+                );
+            }
         }
         ContactCommand::List => print_contacts(context.output, &client)?,
         ContactCommand::Rename { name, new_name } => client.rename_contact(&name, &new_name)?,
@@ -114,7 +121,12 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
         let blocked = if contact.is_blocked { ", blocked" } else { "" };
         let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
         let link_state = if contact.has_unacknowledged_move { ", may still have your old link" } else { "" };
-        let text = format!("{name} (mailbox {mailbox}{blocked}{conflict}{link_state})");
+        let revocation = match &contact.revoked_contact {
+            Some(owner) => format!(", a revoked device of {}", format_name(owner)),
+            None if contact.is_revoked => ", has revoked its device: messages wait for its new link".into(),
+            None => String::new(),
+        };
+        let text = format!("{name} (mailbox {mailbox}{blocked}{revocation}{conflict}{link_state})");
         output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
         // Only an earlier release can have stored such a pair.
         if let Some(other_name) = names_by_skeleton.insert(compute_name_skeleton(&contact.name), contact.name.clone()) {
@@ -122,7 +134,7 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
             eprintln!("warning: the names \"{first}\" and \"{second}\" look alike: rename one of these contacts");
         }
     }
-    Ok(())
+    Ok(client.confirm_contact_list()?)
 }
 
 /// Runs `operation`, and prints the changes of keys that it reports.
@@ -145,13 +157,18 @@ fn print_changes(
 pub(super) fn print_contact_change(output: Output, client: &Client, change: &ContactChange) -> io::Result<()> {
     let (name, network_id) = (format_name(&change.name), client.network_id());
     let text = match change.reason {
+        ContactChangeReason::Moved if change.is_recovery => {
+            format!(
+                "{name} has recovered on a new device. Distrust what the lost one wrote last: a thief may have had it."
+            )
+        }
         ContactChangeReason::Moved => format!(
             "The keys of {name} changed: it moved to a new mailbox. Compare safety numbers with `gullwing contact verify`."
         ),
         ContactChangeReason::Conflict => format!(
-            "Conflict: {} also claims to be {name}, so one of the two has stolen keys. Messages to {name} may reach \
-             the thief. Get the right link in person, and run `gullwing contact add` with it.",
-            format_name(change.claimant.as_deref().unwrap_or_default())
+            "Conflict: {} also claims to be {name}, so one of the two has stolen keys. Messages to {name} wait. \
+             Get the right link in person, and run `gullwing contact add` with it.",
+            change.claimant.as_deref().map_or("a second device".into(), format_name)
         ),
         ContactChangeReason::Replaced => {
             format!("The keys of {name} changed. Its previous link was {}", change.other_link.encode(&network_id))

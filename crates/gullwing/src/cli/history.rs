@@ -3,6 +3,7 @@
 use std::io;
 
 use gullwing_client::{DeliveryState, HistoryQuery, Message, MessageDirection, MessageId};
+use gullwing_protocol::message::MessageKind;
 
 use super::context::Context;
 use super::identity::open_client;
@@ -68,13 +69,24 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
     let list = message.list.as_ref().map(|list| format!(" (list {})", format_name(list))).unwrap_or_default();
     let delivery = message.delivery.map(|state| format!(", {}", describe_delivery(state))).unwrap_or_default();
     let body: String = match str::from_utf8(&message.body) {
+        _ if message.content_kind != MessageKind::TEXT.0 => {
+            format!(
+                "\n  content of kind {}, which needs a later release: `gullwing --json history` has it",
+                message.content_kind
+            )
+        }
         Ok("") => "\n  (empty)".into(),
         Ok(text) => format_body(text),
         Err(_) => format!("\n  {} bytes that are not text: `gullwing --json history` has them", message.body.len()),
     };
+    let warning = match &message.revoked_contact {
+        Some(owner) => format!(" (a REVOKED device of {}: a thief may have written this)", format_name(owner)),
+        None if message.may_be_forged => " (UNVERIFIED: a thief may have written this)".into(),
+        None => String::new(),
+    };
     // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
     let text = format!(
-        "{preposition} {}{list}, mailbox {}, {time}{delivery}, id {}{body}",
+        "{preposition} {}{warning}{list}, mailbox {}, {time}{delivery}, id {}{body}",
         format_name(&message.contact),
         format_name(&message.mailbox),
         message.id
@@ -99,7 +111,7 @@ pub(super) fn describe_delivery(state: DeliveryState) -> &'static str {
         DeliveryState::Expired => "expired without a confirmation",
         DeliveryState::Missing => "confirmed, then reported missing: make sure who has the device before you resend it",
         DeliveryState::FormerMailbox => {
-            "unconfirmed at a mailbox that the contact has left: verify the contact and resend it"
+            "unconfirmed at a mailbox or device that the contact has left: verify the contact and resend it"
         }
     }
 }

@@ -5,16 +5,17 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use gullwing_client::{Client, ContactLink, Mailbox, Retirement, SendStatus};
+use gullwing_client::{Client, ContactLink, Mailbox, RecoveryOptions, Retirement, SendStatus};
 use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
 use super::output::{Output, format_name, show_progress};
+use super::recovery::run_recovery;
 use super::send::{PENDING_EXIT_CODE, describe_report};
-use crate::records::{build_mailbox_record, build_send_record};
+use crate::records::{DEFAULT_RECOVERY_TIMEOUT, build_mailbox_record, build_send_record};
 
-const NOTICE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const NOTICE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum MailboxCommand {
@@ -47,9 +48,18 @@ pub(super) enum MailboxCommand {
         /// Tell its contacts, except strangers, to write to this mailbox [default: they are not told]
         #[arg(long, value_name = "MAILBOX")]
         move_to: Option<String>,
-        /// Stop receiving after the epoch in which the last contact is told, not after the retention period
+        /// Stop receiving after the epoch in which the last contact is told, not after the retention period. With
+        /// --move-to and a mailbox from a backup, this runs `recover`
         #[arg(long)]
         immediately: bool,
+    },
+    /// Set whether a mailbox asks its contacts, after a long absence, to repeat the messages that expired
+    Reports {
+        /// The mailbox
+        name: String,
+        /// `on` or `off`. Only the default mailbox starts with `on`, because a contact of two could relate them by it
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        is_enabled: bool,
     },
 }
 
@@ -78,12 +88,17 @@ pub(super) async fn run_mailbox_command(
             drop(progress);
             print_link(link)?;
         }
+        MailboxCommand::Reports { name, is_enabled } => client.set_automatic_reports(&name, is_enabled)?,
         MailboxCommand::Move { contact, mailbox } => {
             client.move_contact(&contact, &mailbox)?;
             return send_notices(context.output, &client).await;
         }
         MailboxCommand::Retire { name, move_to, immediately } => {
             let retirement = if immediately { Retirement::Immediate } else { Retirement::Graceful };
+            if client.requires_recovery(&name, move_to.as_deref(), retirement)? {
+                let options = RecoveryOptions { mailbox: Some(name), successor: move_to, links: Vec::new() };
+                return run_recovery(context.output, &client, None, &options, DEFAULT_RECOVERY_TIMEOUT).await;
+            }
             client.retire_mailbox(&name, move_to.as_deref(), retirement)?;
             if move_to.is_some() {
                 return send_notices(context.output, &client).await;

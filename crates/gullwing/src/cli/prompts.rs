@@ -11,18 +11,16 @@ pub(super) const PASSPHRASE_VARIABLE: &str = "GULLWING_PASSPHRASE";
 /// A terminal silently discards the bytes of a line beyond this length.
 const MAX_TERMINAL_LINE_LENGTH: usize = if cfg!(target_os = "linux") { 4_095 } else { 1_023 };
 
-fn prompt_secret(variable: &str, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
+/// Prompts on the terminal, without an echo. Its error suggests the environment `variable`.
+pub(super) fn prompt_secret(variable: &str, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
     rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(|| format!("cannot prompt: set {variable}"))
-}
-
-/// Returns the value of the environment `variable`, or else prompts without an echo.
-pub(super) fn read_secret(variable: &str, prompt: &str) -> anyhow::Result<Zeroizing<String>> {
-    std::env::var(variable).map(Zeroizing::new).or_else(|_| prompt_secret(variable, prompt))
 }
 
 /// Returns the passphrase of an existing identity.
 pub(super) fn read_passphrase() -> anyhow::Result<Zeroizing<String>> {
-    read_secret(PASSPHRASE_VARIABLE, "Passphrase: ")
+    std::env::var(PASSPHRASE_VARIABLE)
+        .map(Zeroizing::new)
+        .or_else(|_| prompt_secret(PASSPHRASE_VARIABLE, "Passphrase: "))
 }
 
 /// Returns the value of the environment `variable`, or else prompts until the passphrase is not guessable.

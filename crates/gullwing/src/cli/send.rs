@@ -11,6 +11,7 @@ use super::context::{Context, parse_seconds};
 use super::identity::open_client;
 use super::output::{format_name, show_progress};
 use super::prompts::read_input;
+use super::status::warn_of_revocation;
 use super::voucher::warn_of_low_tokens;
 use crate::records::{build_member_record, build_outbox_record, build_result_record, build_send_record};
 
@@ -99,13 +100,14 @@ pub(super) async fn resend_message(context: &Context, arguments: ResendArguments
 }
 
 async fn finish_send(client: &Client, reports: &[&SendReport]) -> anyhow::Result<ExitCode> {
-    if reports.iter().any(|report| report.status == SendStatus::Pending) {
-        warn_of_low_tokens(&client.get_status()?);
-        return Ok(PENDING_EXIT_CODE.into());
+    let is_pending = reports.iter().any(|report| report.status == SendStatus::Pending);
+    if !is_pending {
+        refill_tokens(client).await;
     }
-    refill_tokens(client).await;
-    warn_of_low_tokens(&client.get_status()?);
-    Ok(ExitCode::SUCCESS)
+    let status = client.get_status()?;
+    warn_of_low_tokens(&status);
+    warn_of_revocation(&status);
+    Ok(if is_pending { PENDING_EXIT_CODE.into() } else { ExitCode::SUCCESS })
 }
 
 pub(super) async fn refill_tokens(client: &Client) {

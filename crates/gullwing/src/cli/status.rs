@@ -1,5 +1,7 @@
 //! The `status` command.
 
+use gullwing_client::Status;
+
 use super::context::Context;
 use super::identity::open_client;
 use super::output::format_time;
@@ -16,7 +18,27 @@ pub(super) async fn print_status(context: &Context) -> anyhow::Result<()> {
     }));
     lines.push(format!("Outbox: {} pending", outbox.len()));
     lines.push(format!("Last complete poll: {}", status.last_complete_poll.map_or("never".into(), format_time)));
-    context.output.print_record(&build_status_record(&status, &outbox), lines.join("\n"))?;
+    lines.push(format!("Recovery code: {}", if status.has_recovery_code { "created" } else { "none" }));
+    let has_unchecked_contacts = client.has_unchecked_contacts()?;
+    context.output.print_record(&build_status_record(&status, &outbox, has_unchecked_contacts), lines.join("\n"))?;
     warn_of_low_tokens(&status);
+    warn_of_revocation(&status);
+    if !status.has_recovery_code {
+        eprintln!("warning: a thief of this device could take your identity: run `gullwing recovery create`");
+    }
+    if has_unchecked_contacts {
+        eprintln!("warning: since the restore, `receive` sends nothing until you have checked `gullwing contact list`");
+    }
     Ok(())
+}
+
+pub(super) fn warn_of_revocation(status: &Status) {
+    if status.is_revoked {
+        eprintln!(
+            "warning: these keys are revoked, so contacts no longer trust or write to them: run `gullwing recover`"
+        );
+    }
+    if status.has_pending_revocations {
+        eprintln!("warning: the lost device is not locked out yet: repeat `gullwing recover`");
+    }
 }

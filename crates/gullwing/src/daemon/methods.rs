@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Client, ContactLink, HistoryQuery, MessageId, PollMode, RecipientReport, Retirement, SendOptions, Voucher,
+    Client, ContactLink, HistoryQuery, MessageId, PollMode, RecipientReport, RecoveryCode, Retirement, SendOptions,
+    Voucher,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::json_rpc::{Parameters, RpcError};
+use super::recovery::{RecoveryParameters, recover_identity, retire_restored_mailbox};
 use crate::records::{
-    build_contact_record, build_list_record, build_mailbox_record, build_member_record, build_message_record,
-    build_missing_record, build_outbox_record, build_pending_record, build_send_record, build_status_record,
-    build_token_record,
+    build_code_record, build_contact_record, build_list_record, build_mailbox_record, build_member_record,
+    build_message_record, build_missing_record, build_outbox_record, build_pending_record, build_send_record,
+    build_status_record, build_token_record,
 };
 
 const DEFAULT_TIMEOUT_S: f64 = 30.0;
@@ -125,7 +127,20 @@ enum Call {
         name: String,
         move_to: Option<String>,
         immediately: Option<bool>,
+        recovery_code: Option<String>,
     },
+    #[serde(rename = "mailbox.reports")]
+    SetAutomaticReports {
+        name: String,
+        is_enabled: bool,
+    },
+    #[serde(rename = "recovery.create")]
+    CreateRecoveryCode {
+        recovery_code: Option<String>,
+    },
+    #[serde(rename = "recovery.generate")]
+    GenerateRecoveryCode {},
+    Recover(RecoveryParameters),
     #[serde(rename = "voucher.add")]
     AddVoucher {
         code: Voucher,
@@ -156,7 +171,8 @@ pub(super) async fn call_method(
         }
         Call::Resend { id, timeout } => build_send_record(&client.resend_message(id, parse_timeout(timeout)?).await?),
         Call::Status {} => {
-            let mut record = build_status_record(&client.get_status()?, &client.list_outbox()?);
+            let mut record =
+                build_status_record(&client.get_status()?, &client.list_outbox()?, client.has_unchecked_contacts()?);
             record["is_connected"] = json!(client.is_connected());
             record
         }
@@ -175,7 +191,9 @@ pub(super) async fn call_method(
             client.add_contact_to_mailbox(&name, &link, mailbox.as_deref()).map(Value::from)?
         }
         Call::ListContacts {} => {
-            client.list_contacts()?.iter().map(|contact| build_contact_record(contact, &network_id)).collect()
+            let contacts = client.list_contacts()?;
+            client.confirm_contact_list()?;
+            contacts.iter().map(|contact| build_contact_record(contact, &network_id)).collect()
         }
         Call::RenameContact { name, new_name } => client.rename_contact(&name, &new_name).map(Value::from)?,
         Call::RemoveContact { name } => client.remove_contact(&name).map(Value::from)?,
@@ -196,10 +214,23 @@ pub(super) async fn call_method(
             build_link_record(client.check_and_publish_mailbox(&name, voucher).await?)
         }
         Call::MoveContact { contact, mailbox } => client.move_contact(&contact, &mailbox).map(Value::from)?,
-        Call::RetireMailbox { name, move_to, immediately } => {
+        Call::RetireMailbox { name, move_to, immediately, recovery_code } => {
             let retirement = if immediately == Some(true) { Retirement::Immediate } else { Retirement::Graceful };
+            if client.requires_recovery(&name, move_to.as_deref(), retirement)? {
+                return retire_restored_mailbox(client, name, move_to, recovery_code).await;
+            }
             client.retire_mailbox(&name, move_to.as_deref(), retirement).map(Value::from)?
         }
+        Call::SetAutomaticReports { name, is_enabled } => {
+            client.set_automatic_reports(&name, is_enabled).map(Value::from)?
+        }
+        Call::GenerateRecoveryCode {} => json!({"recovery_code": *RecoveryCode::generate(&mut rand::rng()).encode()}),
+        Call::CreateRecoveryCode { recovery_code: None } => build_code_record(&client.create_recovery_code()?),
+        Call::CreateRecoveryCode { recovery_code: Some(text) } => {
+            let code = text.parse().map_err(RpcError::from_parameter_error)?;
+            client.set_recovery_code(&code).map(|()| build_code_record(&code))?
+        }
+        Call::Recover(parameters) => recover_identity(client, parameters).await?,
         Call::AddVoucher { code } => {
             client.redeem_voucher(&code).await?;
             build_token_record(&client.get_status()?)
@@ -245,7 +276,7 @@ fn parse_body(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, R
     }
 }
 
-fn parse_timeout(timeout_s: Option<f64>) -> Result<Duration, RpcError> {
+pub(super) fn parse_timeout(timeout_s: Option<f64>) -> Result<Duration, RpcError> {
     Duration::try_from_secs_f64(timeout_s.unwrap_or(DEFAULT_TIMEOUT_S))
         .map_err(|error| RpcError::InvalidParameters(format!("timeout: {error}")))
 }

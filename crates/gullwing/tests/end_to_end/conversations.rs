@@ -8,6 +8,7 @@ use gullwing_client::PollMode;
 use serde_json::{Value, json};
 
 use crate::harness::{PASSPHRASE, TestClient, TestNetwork, assert_error, assert_failed_send, parse_records};
+use crate::safety::list_commands;
 
 fn get_column(records: &[Value], field: &str) -> Value {
     records.iter().map(|record| record[field].clone()).collect()
@@ -42,9 +43,13 @@ fn shows_which_members_have_an_alert_and_flags_a_stolen_identity() {
     );
 
     let thief = restore_copy(&network, &bob);
-    for (mover, expected_reason) in [(&thief, "moved"), (&bob, "conflict")] {
-        mover.run_command(&["mailbox", "create", "new"]);
-        mover.run_command(&["mailbox", "retire", "default", "--move-to", "new", "--immediately"]);
+    thief.run_command(&["mailbox", "create", "new"]);
+    // Bob has no recovery code, so the thief can be first.
+    for (mover, arguments, expected_reason) in [
+        (&thief, &["mailbox", "retire", "default", "--move-to", "new", "--immediately"][..], "moved"),
+        (&bob, &["recover"], "conflict"),
+    ] {
+        mover.run_command(arguments);
         let [record] = alice.run_command(&["receive"]).try_into().unwrap();
         assert_eq!(
             [&record["status"], &record["name"], &record["reason"]],
@@ -119,10 +124,6 @@ fn keeps_the_proxy_without_a_configuration_file_in_the_library_and_in_a_backup()
 /// blocked Carol. His lost phone keeps polling.
 #[test]
 fn the_lost_phone_procedure_reaches_a_moved_contact_and_omits_a_blocked_one() {
-    let page = include_str!("../../../../docs/safety.md");
-    let section = page.split("\n## ").find(|section| section.starts_with("A lost or seized phone")).unwrap();
-    let [_, restore_block, instructions, retirement_block, _] =
-        Vec::from_iter(section.split("```")).try_into().unwrap();
     let network = TestNetwork::start(&[]);
     let ((alice, phone), carol) = (network.create_contacts(), network.create_client("carol"));
     phone.add_contact(&carol);
@@ -137,19 +138,17 @@ fn the_lost_phone_procedure_reaches_a_moved_contact_and_omits_a_blocked_one() {
     alice.run_command(&["receive"]);
 
     let bob = TestClient { name: "bob".into(), data_directory: network.path().join("restored") };
-    let run_commands = |block: &str| {
-        for line in block.lines().filter_map(|line| line.strip_prefix("gullwing ")) {
-            let mut command = bob.build_command(&Vec::from_iter(line.split(' ')));
-            command.current_dir(network.path()).env("GULLWING_NEW_PASSPHRASE", PASSPHRASE);
-            parse_records(&command.output().unwrap(), 0);
-        }
+    let run_line = |line: &str| {
+        parse_records(
+            &bob.build_command(&Vec::from_iter(line.split(' '))).current_dir(network.path()).output().unwrap(),
+            0,
+        )
     };
-    run_commands(restore_block);
-    assert_eq!(get_column(&bob.run_command(&["contact", "list"]), "is_blocked"), json!([false, false]));
-    run_commands(
-        &instructions.split('`').find(|span| span.contains("contact block")).unwrap().replace("NAME", "carol"),
-    );
-    run_commands(retirement_block);
+    let [restore_line, recover_line] = list_commands("A lost or seized phone").try_into().unwrap();
+    run_line(restore_line);
+    assert_eq!(run_line("recover --dry-run")[0]["recipients"], json!(["alice", "carol"]));
+    run_line("contact block carol");
+    run_line(recover_line);
     let has_unacknowledged_move = || bob.run_command(&["contact", "list"])[0]["has_unacknowledged_move"] == true;
     for client in [&alice, &phone, &bob, &alice, &carol] {
         client.run_command(&["receive"]);

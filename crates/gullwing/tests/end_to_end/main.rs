@@ -16,6 +16,7 @@ mod operator_errors;
 mod output_faults;
 mod prompts;
 mod receive_faults;
+mod recovery;
 mod relay_operation;
 mod relay_refusals;
 mod safety;

@@ -2,11 +2,11 @@
 
 use crate::harness::{PASSPHRASE, TestClient, TestNetwork, parse_records};
 
-/// Returns the commands of the section with `title`, without the program's name.
-fn list_commands(title: &str) -> Vec<&'static str> {
+/// Returns the commands in the first code block of the section with `title`, without the program's name.
+pub fn list_commands(title: &str) -> Vec<&'static str> {
     let page = include_str!("../../../../docs/safety.md");
     let section = page.split("\n## ").find(|section| section.starts_with(title)).unwrap();
-    let lines = section.split("```").skip(1).step_by(2).flat_map(str::lines);
+    let lines = section.split("```").nth(1).unwrap().lines();
     lines.filter_map(|line| line.strip_prefix("gullwing ")).collect()
 }
 
@@ -114,9 +114,8 @@ fn the_procedure_for_an_abused_link_discards_only_the_backlog_of_the_abuser() {
     bob.run_command(&["contact", "add", "alice", &alice.get_link()]);
     alice.add_contact(&bob);
     create_backlog(&alice, &bob);
-    let (old_link, mut commands) = (bob.get_link(), list_commands("Someone who abuses your link"));
-    commands.extend(list_commands("A lost or seized phone").into_iter().filter(|line| line.starts_with("mailbox")));
-    run_commands(&network, &bob, &commands, "abuser");
+    let old_link = bob.get_link();
+    run_commands(&network, &bob, &list_commands("Someone who abuses your link"), "abuser");
     abuser.run_command(&["receive"]);
     assert_conversation(&network, &alice, &bob);
     abuser.run_command(&["receive"]);

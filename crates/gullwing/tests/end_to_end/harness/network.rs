@@ -100,8 +100,10 @@ impl TestNetwork {
     pub fn get_preference_list(&self, recipient: &TestClient) -> Vec<NodeId> {
         let (view, epoch) = (DirectoryView::from_genesis(&self.genesis), self.get_epoch());
         let network_id = self.genesis.compute_network_id();
-        let address =
-            ContactLink::parse(&recipient.get_link(), &network_id).unwrap().keys.derive_address(&network_id, epoch);
+        let address = ContactLink::parse(&recipient.get_link(), &network_id)
+            .unwrap()
+            .mailbox()
+            .derive_address(&network_id, epoch);
         let placement =
             view.get_placement(epoch, compute_placement_group(epoch, &address, self.genesis.parameters.group_count));
         placement.preference_list.iter().map(|&index| view.get_relay(index).unwrap().node.id).collect()
