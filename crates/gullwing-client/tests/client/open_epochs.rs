@@ -125,25 +125,15 @@ async fn poll_with_silent_old_members(silent_count: usize, duration: Duration) -
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "silent members of an old epoch delayed a new message")]
 async fn silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
     let texts = poll_with_silent_old_members(3, Duration::from_secs(3)).await;
     assert_eq!(texts, ["hello"], "silent members of an old epoch delayed a new message");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "five silent members delayed a new message")]
 async fn five_silent_members_of_an_old_epoch_do_not_delay_a_new_message() {
     let texts = poll_with_silent_old_members(5, Duration::from_secs(4)).await;
     assert_eq!(texts, ["hello"], "five silent members delayed a new message");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_new_message_waits_for_silent_members_that_can_be_all_holders_of_an_old_one() {
-    for silent_count in [3, 5] {
-        assert_eq!(poll_with_silent_old_members(silent_count, Duration::from_secs(4)).await, [""; 0]);
-        assert_eq!(poll_with_silent_old_members(silent_count, Duration::from_secs(6)).await, ["hello"]);
-    }
 }
 
 /// Returns a recipient whose deferrals last at most 1 s, three days after a message of [`FIRST_EPOCH`] was saved.
