@@ -21,7 +21,7 @@ impl Client {
                 let contact = contacts::find_by_conversation(transaction, conversation_id)?.map(|contact| contact.name);
                 let relays = read_progress(transaction, id)?.map(|progress| progress.relays).unwrap_or_default();
                 let pending_reason = match resolve_destination(transaction, conversation_id)? {
-                    Err(hold) if !matches!(hold, Hold::UnknownRevocation(_)) => Some(hold.to_string()),
+                    Err(hold) if !matches!(hold, Hold::UnknownRevocation(..)) => Some(hold.to_string()),
                     _ if is_unchecked(transaction, conversation_id)? => Some(UNCHECKED_REASON.to_owned()),
                     _ => pending_reason,
                 };

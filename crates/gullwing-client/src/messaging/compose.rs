@@ -60,7 +60,7 @@ fn resolve_message(
 /// Returns whether the queued message `id` waits for its recipient or the user.
 pub(crate) fn is_held(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
     let result = resolve_message(transaction, id)?;
-    Ok(matches!(result, Err(Preparation::Held(hold)) if !matches!(hold, Hold::UnknownRevocation(_))))
+    Ok(matches!(result, Err(Preparation::Held(hold)) if !matches!(hold, Hold::UnknownRevocation(..))))
 }
 
 /// Deletes the queued message `id` if it will never be sent.

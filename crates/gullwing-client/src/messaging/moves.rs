@@ -166,7 +166,10 @@ pub(crate) fn has_pending_announcement(
     // This runs after each save, and the announcements are saved in their order.
     for id in conversation_ids.iter().rev() {
         if announcements::has_pending_announcement(transaction, *id)?
-            && matches!(routes::resolve_destination(transaction, *id)?, Ok(_) | Err(routes::Hold::UnknownRevocation(_)))
+            && matches!(
+                routes::resolve_destination(transaction, *id)?,
+                Ok(_) | Err(routes::Hold::UnknownRevocation(..))
+            )
         {
             return Ok(true);
         }

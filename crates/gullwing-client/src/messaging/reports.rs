@@ -66,9 +66,10 @@ fn compute_unsearched_epochs(
     let get_open_epoch = |time| calendar.get_epoch(time - calendar.grace());
     let old_epoch = match UNSEARCHED_EPOCH.get(transaction, &())? {
         Some(epoch) => epoch,
-        None => get_open_epoch(
-            identities::find_default_mailbox(transaction)?.map_or(router.now(), |mailbox| mailbox.created_at),
-        ),
+        None => {
+            let mailboxes = identities::list_mailboxes(transaction)?;
+            get_open_epoch(mailboxes.iter().map(|mailbox| mailbox.created_at).fold(router.now(), Timestamp::min))
+        }
     };
     // A later value is from a clock that was ahead.
     let new_epoch = start_time.map_or(old_epoch.min(router.get_current_epoch()), get_open_epoch);

@@ -47,9 +47,9 @@ pub(crate) enum Hold {
     Conflict,
     #[error("the contact's local mailbox is erased or revoked: move the contact to another mailbox")]
     NoLocalMailbox,
-    /// [`Router::look_up_revocation`] ends it.
+    /// [`Router::look_up_revocation`] ends it, through the guards that the send will use.
     #[error("no relay has confirmed yet that the contact's device is not revoked")]
-    UnknownRevocation(RevocationId),
+    UnknownRevocation(RevocationId, GuardHalf),
 }
 
 /// Returns whether the log is known to revoke `certificate`.
@@ -102,8 +102,9 @@ pub(crate) fn resolve_destination(
         Some(secrets) if !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked => secrets,
         _ => return Ok(Err(Hold::NoLocalMailbox)),
     };
+    let guard_half = secrets.secret.derive_guard_half(&route.route().mailbox);
     if let Some(id) = unknown_id {
-        return Ok(Err(Hold::UnknownRevocation(id)));
+        return Ok(Err(Hold::UnknownRevocation(id, guard_half)));
     }
     let credentials = identities::get_identity(transaction, conversation.identity_id)?.credentials;
     let (recipient, version) = (route.route().mailbox, PeerVersion::from(route));
@@ -117,7 +118,7 @@ pub(crate) fn resolve_destination(
         recipient,
         recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),
         voucher: contact.voucher,
-        guard_half: secrets.secret.derive_guard_half(&recipient),
+        guard_half,
         key_chain: secrets.key_chain,
         version,
     }))

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use gullwing_protocol::directory::Direction;
+use gullwing_protocol::directory::{Direction, GuardHalf};
+use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::SpendableToken;
@@ -18,8 +19,9 @@ use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_me
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::moves::complete_retirements;
 use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
-use crate::messaging::routes::{Hold, resolve_destination};
+use crate::messaging::routes::{Destination, Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
+use crate::routing::Router;
 use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
 use crate::tokens::TokenError;
@@ -35,20 +37,25 @@ pub(super) enum AttemptOutcome {
     Held(Hold),
 }
 
-/// Connects to the guards that the messages which are due now would use. Sends nothing.
-pub(super) async fn connect_outbox_guards(client: &Client) -> Result<(), StoreError> {
+/// Connects to the guards that the messages which are due now would use. Sends nothing, and returns
+/// whether any connected.
+pub(super) async fn connect_outbox_guards(client: &Client) -> Result<bool, StoreError> {
     let halves = client.store().read(|transaction| {
         let mut halves = Vec::new();
         for (_, record) in OutboxRecord::list(transaction)?.into_iter().filter(|(_, record)| record.due_at.is_none()) {
             if !is_unchecked(transaction, record.conversation_id)? {
-                halves.extend(resolve_destination(transaction, record.conversation_id)?.map(|end| end.guard_half));
+                match resolve_destination(transaction, record.conversation_id)? {
+                    Ok(Destination { guard_half, .. }) | Err(Hold::UnknownRevocation(_, guard_half)) => {
+                        halves.push(guard_half)
+                    }
+                    Err(_) => {}
+                }
             }
         }
         Ok::<_, StoreError>(halves)
     })?;
-    join_all(halves.into_iter().unique_by(|half| half.0).map(|half| client.router().connect_for_send(half, false)))
-        .await;
-    Ok(())
+    let halves = halves.into_iter().unique_by(|half| half.0);
+    Ok(join_all(halves.map(|half| client.router().connect_for_send(half, false))).await.iter().any(Result::is_ok))
 }
 
 /// Makes one attempt, and removes the message `id` from the outbox if it is saved.
@@ -61,8 +68,8 @@ pub(super) async fn attempt_message(
     loop {
         let message = match client.store().read(|transaction| prepare_message(router, transaction, id))? {
             Preparation::Ready(message) => message,
-            Preparation::Held(Hold::UnknownRevocation(revocation_id)) => {
-                Box::pin(router.look_up_revocation(revocation_id, Direction::Send)).await.map_err(SendError::from)?;
+            Preparation::Held(Hold::UnknownRevocation(revocation_id, guard_half)) => {
+                Box::pin(look_up_recipient(router, revocation_id, guard_half)).await?;
                 continue;
             }
             Preparation::Held(hold) => return Ok(AttemptOutcome::Held(hold)),
@@ -101,6 +108,22 @@ pub(super) async fn attempt_message(
             client.emit_events(events);
             return Ok(AttemptOutcome::Saved { report, announcement_id });
         }
+    }
+}
+
+/// Learns whether the device `id` is revoked, on the connection that its send needs anyway. Returns early if a new
+/// directory has replaced the send guards.
+async fn look_up_recipient(router: &Router, id: RevocationId, guard_half: GuardHalf) -> Result<(), SendError> {
+    router.set_default_guard_half(guard_half);
+    router.load_polled_operators()?;
+    let lookup = async {
+        router.connect_for_send(guard_half, false).await?;
+        router.look_up_revocation(id, Direction::Send).await
+    };
+    tokio::select! {
+        biased;
+        () = router.wait_for_send_class_replacement() => Ok(()),
+        result = lookup => Ok(result.map(drop)?),
     }
 }
 

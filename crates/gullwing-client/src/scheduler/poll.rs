@@ -8,6 +8,7 @@ use gullwing_delivery::receive::{PollMode, PollOutcome};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -29,7 +30,7 @@ const MAX_CONNECTION_ALLOWANCE_FACTOR: u32 = 3;
 
 /// Runs [`Client::poll`].
 pub(crate) async fn run_poll(client: &Client, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-    let (deadline, reception_end) = (compute_deadline(timeout), CancellationToken::new());
+    let (deadline, reception_end, should_send) = (compute_deadline(timeout), CancellationToken::new(), SetOnce::new());
     let reception = async {
         let _end_guard = reception_end.drop_guard_ref();
         timeout_at(compute_deadline(timeout / 2), Box::pin(prepare_poll(client.router(), client.store())))
@@ -37,18 +38,31 @@ pub(crate) async fn run_poll(client: &Client, mode: PollMode, timeout: Duration)
             .unwrap_or(Ok(()))?;
         let timeout =
             if mode == PollMode::Routine { deadline.saturating_duration_since(Instant::now()) } else { timeout };
-        receive_and_measure_connections(client, mode, timeout).await
+        let mut report = receive_and_measure_connections(client, mode, timeout).await?;
+        if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
+            // If a send guard connects, an outage may have ended, and an announcement may be waiting.
+            let deadline = compute_deadline(extend_timeout(client, mode, timeout));
+            if timeout_at(deadline, Box::pin(connect_outbox_guards(client))).await.unwrap_or(Ok(false))? {
+                let timeout = extend_timeout(client, mode, timeout);
+                report = report.merge_retry(Box::pin(receive_and_search_gaps(client, mode, timeout)).await?);
+            } else {
+                should_send.set(false).ok();
+            }
+        } else if report.retry_deadline.is_none() {
+            should_send.set(true).ok();
+        }
+        Ok::<_, StoreError>(report)
     };
     // Each send needs a connection of its own, which can take as long as that of the fetch.
     let get_send_deadline =
         || if mode == PollMode::Routine { deadline } else { compute_deadline(extend_timeout(client, mode, timeout)) };
     let sends = async {
-        timeout_at(
-            compute_deadline(if mode == PollMode::Routine { timeout } else { Duration::MAX }),
-            wait_for_fetch(client, &reception_end, mode, timeout),
-        )
-        .await
-        .ok();
+        tokio::select! {
+            biased;
+            &should_send = should_send.wait() => if !should_send { return Ok(BTreeSet::new()) },
+            () = sleep_until(deadline), if mode == PollMode::Routine => return Ok(BTreeSet::new()),
+            () = wait_for_fetch(client, &reception_end, mode, timeout) => {}
+        }
         send_due_messages(client, get_send_deadline()).await
     };
     let (reception_result, send_result) = tokio::join!(reception, sends);
@@ -138,10 +152,7 @@ async fn receive_and_measure_connections(
         timeout_at(compute_deadline(timeout.saturating_mul(MAX_CONNECTION_ALLOWANCE_FACTOR)), measurement).await.ok();
         let timeout = extend_timeout(client, mode, timeout);
         if timeout > first_timeout {
-            let PollReport { delivered, missing, .. } = report;
-            report = Box::pin(receive_and_search_gaps(client, mode, timeout)).await?;
-            report.delivered.splice(..0, delivered);
-            report.missing.splice(..0, missing);
+            report = report.merge_retry(Box::pin(receive_and_search_gaps(client, mode, timeout)).await?);
         }
     }
     Ok(report)

@@ -26,6 +26,13 @@ pub struct PollReport {
 }
 
 impl PollReport {
+    /// Returns the report of `retry`, which replaces this attempt of a poll, with the messages of both.
+    pub(super) fn merge_retry(self, mut retry: Self) -> Self {
+        retry.delivered.splice(..0, self.delivered);
+        retry.missing.splice(..0, self.missing);
+        retry
+    }
+
     /// Adds the report of a `later` part of the same poll.
     pub(super) fn append(mut self, later: Self) -> Self {
         self.delivered.extend(later.delivered);

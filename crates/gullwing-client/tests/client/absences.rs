@@ -126,13 +126,19 @@ async fn two_followers_recover_from_a_shutdown() {
 #[tokio::test(start_paused = true)]
 async fn the_messages_that_an_interrupted_catch_up_left_to_expire_arrive_when_their_sender_returns() {
     let (network, alice, bob) = create_mutual_contacts();
+    // With four relays per class, most holders are deferred.
     let genesis_directory = network.lock().nodes.directory.clone();
-    let directory = network.publish_changes(|relay, time| {
-        relay.updated_at = time;
-        relay.activity_changes.retain(|_| genesis_directory.get_active_relays(relay.class)[..4].contains(&relay.index))
-    });
+    let mut relays = network.genesis.directory.relays.clone();
+    relays.retain(|relay| !genesis_directory.get_active_relays(relay.class)[..4].contains(&relay.index));
+    let directory = network.publish_directory(&Vec::from_iter(relays.iter().map(|relay| relay.index)));
     [&alice, &bob].iter().for_each(|user| user.import_directory(&directory.encode_file()).unwrap());
-    crate::receive::save_daily_texts(&alice, 7).await;
+    skip_days(&network, 9).await;
+    exchange_messages(&network, [&alice, &bob]).await;
+    for day in 0..7 {
+        save_text(&network, &alice, "bob", &day.to_string()).await;
+        alice.suspend();
+        skip_days(&network, 1).await;
+    }
     timeout(Duration::from_secs(5), bob.run_poll(Full)).await.unwrap_err();
     bob.suspend();
     let delivered_count = bob.list_received_texts().len();

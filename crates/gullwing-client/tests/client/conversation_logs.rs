@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use gullwing_client::DeliveryState::{Confirmed, Missing, Unconfirmed};
 use gullwing_client::PollMode::{Full, Immediate, Routine};
-use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, Retirement, SendOptions, SendStatus};
-use gullwing_protocol::message::{ConversationHeader, MessageKind, MessageReference, MessageSeed, split_message};
+use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, RecoveryCode, Retirement, SendOptions, SendStatus};
+use gullwing_protocol::message::{
+    ConversationHeader, GroupId, MessageKind, MessageReference, MessageSeed, StreamId, split_message,
+};
 use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
@@ -1125,4 +1127,63 @@ async fn a_recipient_that_has_missed_two_moves_revokes_no_confirmation() {
         alice.run_poll(Full).await;
         assert_eq!(list_delivery_states(&alice), [Confirmed; 2], "is_replaced={is_replaced}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_content_kind_is_delivered_with_its_kind_and_fills_its_number() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (time, coding, stream_id) = (network.get_time(), network.genesis.parameters.coding, StreamId([1; 8]));
+    let mut previous = None;
+    for (sequence, kind) in [(1, MessageKind(7)), (2, MessageKind::TEXT)] {
+        let seed = MessageSeed([sequence as u8; 16]);
+        let mut part = split_message(seed, kind, time, b"body", coding).unwrap().remove(0);
+        let (saved_ranges, group_id) = (vec![1..=sequence - 1], Some(GroupId([1; 16])));
+        part.header =
+            ConversationHeader { stream_id, sequence, previous, saved_ranges, group_id, ..Default::default() };
+        store_part(&network, &alice, &bob, "default", &part, 5);
+        previous = Some(MessageReference { sequence, id: seed.derive_id() });
+    }
+    assert_eq!(list_missing_ids(&bob).await, []);
+    assert_eq!(Vec::from_iter(bob.list_history(None).unwrap().iter().map(|message| message.content_kind)), [7, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_send_of_a_first_message_that_leaves_no_room_for_the_route_also_saves_the_route() {
+    let network = TestNetwork::new();
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+    alice.set_first_recovery_code(&RecoveryCode::generate(&mut StdRng::seed_from_u64(1))).unwrap();
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    alice.mint_tokens(1);
+    for _ in 0..2 {
+        alice.save_text("bob", &"x".repeat(network.genesis.parameters.coding.body_capacity())).await;
+        assert_eq!((alice.count_tokens().unwrap(), alice.list_outbox().unwrap().len()), (0, 0));
+    }
+    let name = bob.run_poll(Full).await.delivered.remove(0).message.contact;
+    bob.save_text(&name, "reply").await;
+    assert_eq!(alice.receive_texts(Full).await, ["reply"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_fills_its_envelope_confirms() {
+    let (network, alice, bob, _code) = create_recoverable_contacts();
+    bob.save_text("alice", "first").await;
+    alice.save_text("bob", "question").await;
+    bob.run_poll(Full).await;
+    bob.save_text("alice", &"x".repeat(network.genesis.parameters.coding.body_capacity())).await;
+    alice.run_poll(Full).await;
+    assert_eq!((list_delivery_states(&alice), bob.list_outbox().unwrap()), (vec![Confirmed], vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_contact_that_writes_again_has_only_its_lost_messages_reported() {
+    let (network, alice, bob) = create_mutual_contacts();
+    for text in ["1", "2", "3"] {
+        alice.save_text("bob", text).await;
+    }
+    bob.run_poll(Full).await;
+    bob.remove_contact("alice").unwrap();
+    lose_text(&network, &alice, "4").await;
+    let id = lose_text(&network, &alice, "5").await;
+    alice.save_text("bob", "6").await;
+    assert_eq!(list_missing_ids(&bob).await, [None, Some(id)]);
 }

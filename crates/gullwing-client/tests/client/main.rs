@@ -1,5 +1,6 @@
 //! The client against a scripted network, on simulated time.
 
+mod absences;
 mod acknowledgements;
 mod arrival_order;
 mod catch_up;

@@ -458,16 +458,16 @@ async fn a_send_guard_that_was_dialed_in_advance_gets_no_put_before_the_fetch_su
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_catch_up_with_slow_connections_opens_a_notice_before_it_sends_the_outbox() {
+async fn a_catch_up_with_slow_connections_sends_nothing_to_a_revoked_device() {
     for delay_s in 8..16 {
-        let (network, alice, thief) = create_mutual_contacts();
+        let (network, alice, thief, code) = crate::user::create_recoverable_contacts();
         alice.suspend();
         sleep(2 * crate::network::DAY).await;
         network.publish_directory(&[]);
         alice.mint_tokens(2);
         alice.send("bob", b"secret", Duration::ZERO).await.unwrap();
         alice.suspend();
-        retire_mailbox(&thief.copy_identity(3), "default", "new").await;
+        thief.recover_identity(&code, 3).await;
         delay_handshakes(&network, delay_s);
         User::open(&network, alice.store.clone(), 4).poll(PollMode::Full, Duration::from_secs(20)).await.unwrap();
         delay_handshakes(&network, 0);

@@ -166,7 +166,7 @@ async fn the_voucher_of_a_link_pays_for_no_message_of_another_process() {
 
     other_process.retry_outbox(TIMEOUT).await.unwrap();
     assert!(alice.list_outbox().unwrap().is_empty());
-    assert_eq!((network.lock().nodes.voucher_quota, count_stored_tokens(&alice)), (1000 - 57, 0));
+    assert_eq!((network.lock().nodes.voucher_quota, count_stored_tokens(&alice)), (1000 - 59, 0));
 }
 
 #[tokio::test(start_paused = true)]
