@@ -34,12 +34,15 @@ pub(crate) enum Preparation {
     Obsolete,
 }
 
-/// Returns the queued message `id` with its position, if it may be sealed now. Every seal, every put of a stored seal
+/// A queued message, its state unless it is a control message, and its keys.
+type ResolvedMessage = (OutboxRecord, Option<SentMessage>, Destination);
+
+/// Returns the queued message `id`, if it may be sealed now. Every seal, every put of a stored seal
 /// and every record of a save passes this check.
 fn resolve_message(
     transaction: &mut dyn Transaction,
     id: MessageId,
-) -> Result<Result<(OutboxRecord, Option<SentMessage>, Destination), Preparation>, StoreError> {
+) -> Result<Result<ResolvedMessage, Preparation>, StoreError> {
     let Some(record) = OutboxRecord::load(transaction, id)? else { return Ok(Err(Preparation::Obsolete)) };
     let (message, is_repeat) = (SentMessage::load(transaction, id)?, matches!(record.payload, Payload::Repeat { .. }));
     Ok(match resolve_destination(transaction, record.conversation_id)? {

@@ -185,7 +185,9 @@ async fn a_restored_client_sends_nothing_until_its_contact_list_is_checked() {
         alice.add_contact("carol", &carol.get_link(None).unwrap()).unwrap();
         alice.save_text("bob", "unconfirmed").await;
         bob.run_poll(Full).await;
-        ["bob", "carol"].map(|name| alice.enqueue_message(name, b"pending").unwrap());
+        for name in ["bob", "carol"] {
+            alice.enqueue_message(name, b"pending").unwrap();
+        }
         request_confirmation(&bob, "alice").await;
         let restored = alice.restore_identity(4);
         restored.mint_tokens(9);

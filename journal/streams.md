@@ -1,0 +1,68 @@
+# Streams, absences and the outbox
+
+## The problem
+
+A restored sender reused its sequence numbers. The recipient inferred the fork from numbers, predecessor ids and a flag on timestamps, and a reply
+carried up to 140 prefix checksums in the hope that one ended where the backup did. That took 1,418 lines in `conversation*`, and still had three
+expected-to-fail rows: a backup that lacked over 130 messages, the order after a restore, and a pending message that was reported as missing.
+Separately, a shutdown of over 7 days lost every waiting message, and the outbox waited for up to an hour in case a notice of a move was unfetched.
+
+## Decisions
+
+**Headers state only positive facts.** The old header said "everything up to N is saved", and listed exceptions as far as the padding allowed. A truncated
+list was then a false statement, and a deleted pending message needed a notice for one token. The new header lists saved ranges. Truncation can only delay a
+report, and the notices are gone. Acknowledgements have an `omitted_sequence`, so that "not listed" means "not received" only above it.
+
+The cost: a number that is deleted between two others stays a hole, and splits one range for good. The last number is reused if it was never sealed, which
+covers failed sends. A lost message below such a hole is reported without its id. A message that is saved late and then lost is reported only once a later header states it.
+
+**The XOR checksum stays.** I first meant to acknowledge a range by its last id alone, since each message names its predecessor. That confirms falsely if
+two copies of a directory resend one failed message under the same number, after different predecessors. Waiting envelopes of the old formats need the checksum too.
+
+**One query replaces the prefixes.** It names the last unconfirmed message of a closed stream, and also states that the stream's tail was saved.
+The first reply after a restore therefore no longer confirms a short forgotten run, but one automatic exchange confirms any length (tested with 1,100).
+
+**Any header triggers the repeat of expired messages.** The options were:
+
+| Option | Result |
+| --- | --- |
+| The report carries the time of the last complete poll | Rejected: the same time in the headers of two identities links them |
+| The sender probes each contact whose message expired unconfirmed | Rejected: up to 4 tokens for the last message of every conversation, and the answers still coincide |
+| The sender compares its save's expiry with the header's epoch | Chosen: a message that expired before a header was sealed, and that the header lacks, is lost. It needs no field |
+
+A report is then just a control message that requests a confirmation. The recipient stores one epoch, the oldest that no complete poll has covered,
+which treats an interrupted catch-up like an absence. The window is 30 epochs after the expiry, not after the save: a message can wait for
+6 days before a shutdown of 30, and the exchange afterwards takes time too.
+
+**Only the default identity reports by itself.** Two newsrooms that get reports from two pseudonyms within 10 minutes, after the same 10 days of silence, can link them.
+A longer random delay does not help, because reports are rare. So a pseudonym loses expired replies until it writes, or its contact reports. That is the price of not linking it.
+
+**A stranger's expired messages are not recovered** until the recipient writes to it. The recipient must not report to it, and the sender cannot tell an
+unread message from an unanswered one. `deferred-holders-let-message-expire` has such a sender, and also never brings it back.
+
+**A closed stream is repeated only within its retention.** Its backup may lack confirmations, so a thief's empty report would otherwise get 38 days of
+messages that were confirmed and deleted.
+
+**A removed conversation keeps its ranges,** under a hash of the local identity and the stream id. This replaces the global "untracked" number and ids, which made one
+`missing` line stand for several messages. The device already kept the ids of those messages, which identify their sender no less.
+
+**The hold is deleted.** The revocation log decides, so the outbox does not depend on the sender's own mailbox. A poll still fetches before it sends, and a follower
+polls once after an outage, because an announcement is the only protection while the validators are down.
+
+## What the tests found
+
+| Test | Fault |
+| --- | --- |
+| Pure property test with four copies of one store | The search for a queried message stopped after 8 ranges of other copies. Two lost messages with one number gave one report |
+| Restored sender, backlog in random order | A query that arrived before its message was forgotten, and the ranges then merged across it. The pure test had asked only afterwards |
+| Blocked and removed contact | No conversation recorded the discarded numbers, so they were missing after the contact was added again |
+| Follower after an hour offline | Without its poll, the outbox overtook a waiting announcement. I had deleted that poll with the hold |
+| Slow connections, failed guard class | The first lookup of a recipient used the default half of the guards. That cost a second handshake, and 10.7 s instead of under 7 s at a rollover |
+
+A wrong guess: the test of an interrupted catch-up failed because no report seemed to be sent. The test had rewritten the relays' past activity, after which
+neither client obtained a later directory, and so the key of the report's token. With an ordinary departure of those relays it passes.
+
+## Limits
+
+- A copied data directory whose lost messages reuse numbers repeats all its unconfirmed messages below them, because it cannot tell which the recipient has.
+- Under the old formats a fork shows only when two messages have one number, so the order before that cannot be corrected.
