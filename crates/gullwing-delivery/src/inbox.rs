@@ -7,6 +7,7 @@ use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::message::MessageId;
@@ -32,6 +33,10 @@ pub trait Inbox: Sync {
         transaction: &mut dyn Transaction,
         now: Timestamp,
     ) -> Result<Vec<(MailboxId, Timestamp)>, StoreError>;
+
+    /// Returns the ids whose status is unknown and must be looked up before any envelope is accepted. They must not
+    /// depend on an unread envelope: its lookup would show the guard that it was not cover.
+    fn list_required_lookups(&self, transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError>;
 
     /// Returns the destination of the envelopes of one visit to an address of the mailbox `id`.
     fn open_sink(&self, id: MailboxId) -> Box<dyn EnvelopeSink + '_>;

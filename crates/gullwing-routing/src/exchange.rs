@@ -14,6 +14,7 @@ use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::driver::SharedOwner;
+use crate::error::RoutingError;
 use crate::overlap::Overlap;
 use crate::refusals::Priority;
 use crate::request::{Event, RequestId};
@@ -93,6 +94,11 @@ impl Exchange {
             let link = context.links.find_responsive_link(&guards, context.now);
             relays.iter().copied().filter(|relay| link.is_some_and(|link| link.silent_relays.contains(relay))).collect()
         })
+    }
+
+    /// Like [`crate::Router::confirm_revocations`], through the guards of this circuit.
+    pub async fn confirm_revocations(&self) -> Result<(), RoutingError> {
+        self.shared.confirm_log(self.circuit_id.guard_set).await
     }
 
     /// Returns the next event, or `None` if no request is outstanding. Cancel-safe.

@@ -15,25 +15,14 @@ const PENDING_REVOCATIONS: Table<RevocationId, Revocation> = Table::backed_up("p
 /// The hash of the options of the recovery that queued them. A restored copy starts a new recovery instead.
 const INTERRUPTED_RECOVERY: Table<(), [u8; 32]> = Table::local("interrupted_recovery");
 
-/// Brings the log up to date for the named contacts, before their envelopes are opened. A lookup for a stranger would
-/// show the guard that an envelope was real. Without an answer, messaging continues with the stored log.
-pub(crate) async fn prepare_poll(router: &Router, store: &dyn Store) -> Result<(), StoreError> {
-    let unknown_ids = store.read(|transaction| {
-        let mut ids = Vec::new();
-        for id in list_unknown_revocations(transaction)? {
-            ids.extend(
-                contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id),
-            );
-        }
-        Ok::<_, StoreError>(ids)
-    })?;
-    for id in unknown_ids {
-        if let Err(error) = router.look_up_revocation(id, Direction::Receive).await {
-            tracing::debug!(%error, "a contact's revocation was not looked up");
-            break;
-        }
+/// Returns the named contacts' ids whose status is unknown. A lookup for a stranger would show the guard that an envelope
+/// was real.
+pub(crate) fn list_required_lookups(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
+    let mut ids = Vec::new();
+    for id in list_unknown_revocations(transaction)? {
+        ids.extend(contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id));
     }
-    Ok(())
+    Ok(ids)
 }
 
 /// Reports the messages that were saved for the devices which the log has revoked since the last call.

@@ -11,15 +11,15 @@ use super::inbox::ClientInbox;
 use super::outbox_task::run_outbox_task;
 use super::poll::{receive_messages, retry_revocations};
 use crate::messaging::reports::count_due_conclusions;
-use crate::messaging::revocations::{apply_new_revocations, prepare_poll};
+use crate::messaging::revocations::apply_new_revocations;
 use crate::store::StoreError;
 use crate::{Client, ClientError, PollMode};
 
 /// How often the store is checked for the deliveries of another process, and the first pause after its failure.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How often a follower looks up the contacts whose revocation status is unknown.
-const LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+/// How often a follower submits this identity's uncertified revocations.
+const SUBMISSION_INTERVAL: Duration = Duration::from_secs(30);
 
 /// How often a follower looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -70,13 +70,11 @@ async fn follow_until_error(client: &Client) -> Result<Infallible, StoreError> {
     }
 }
 
-/// Notices the revocations of contacts, including those that another process has just added, and submits
-/// this identity's own.
+/// Notices the revocations of contacts, and submits this identity's own.
 async fn run_revocation_task(client: &Client) -> Result<Infallible, StoreError> {
     loop {
-        prepare_poll(client.router(), client.store()).await?;
         Box::pin(retry_revocations(client)).await;
-        if timeout(LOOKUP_INTERVAL, client.router().wait_for_new_revocations()).await.is_ok() {
+        if timeout(SUBMISSION_INTERVAL, client.router().wait_for_new_revocations()).await.is_ok() {
             client.store().write(apply_new_revocations)?;
         }
     }

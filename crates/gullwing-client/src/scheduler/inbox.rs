@@ -7,6 +7,7 @@ use gullwing_delivery::inbox::{
     Acceptance, EnvelopeSink, Inbox, Mailbox, MailboxId, MailboxSecrets, ReceiveEvent, ReceivedEnvelope,
 };
 use gullwing_delivery::receive::Receiver;
+use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use parking_lot::Mutex;
 
@@ -18,6 +19,7 @@ use crate::identities::{self, MailboxRecord};
 use crate::messaging::accept::accept_envelope;
 use crate::messaging::messages::refresh_deliveries;
 use crate::messaging::moves;
+use crate::messaging::revocations::list_required_lookups;
 use crate::messaging::routes::list_mailbox_ids;
 use crate::messaging::submission::delete_expired_submissions;
 use crate::store::{StoreError, Transaction};
@@ -93,6 +95,10 @@ impl Inbox for ClientInbox<'_> {
             gaps.extend(list_mailbox_ids(transaction, id)?.into_iter().map(|mailbox_id| (mailbox_id, deadline)));
         }
         Ok(gaps)
+    }
+
+    fn list_required_lookups(&self, transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
+        list_required_lookups(transaction)
     }
 
     fn open_sink(&self, mailbox_id: MailboxId) -> Box<dyn EnvelopeSink + '_> {

@@ -21,7 +21,7 @@ use crate::messaging::compose;
 use crate::messaging::messages::refresh_deliveries;
 use crate::messaging::outbox::{get_oldest_retained_epoch, sample_reaction_delay};
 use crate::messaging::reassembly::list_pending_messages;
-use crate::messaging::revocations::{prepare_poll, submit_revocations};
+use crate::messaging::revocations::submit_revocations;
 use crate::store::StoreError;
 use crate::{Client, ClientError, Event};
 
@@ -33,11 +33,6 @@ pub(crate) async fn run_poll(client: &Client, mode: PollMode, timeout: Duration)
     let (deadline, reception_end, should_send) = (compute_deadline(timeout), CancellationToken::new(), SetOnce::new());
     let reception = async {
         let _end_guard = reception_end.drop_guard_ref();
-        timeout_at(compute_deadline(timeout / 2), Box::pin(prepare_poll(client.router(), client.store())))
-            .await
-            .unwrap_or(Ok(()))?;
-        let timeout =
-            if mode == PollMode::Routine { deadline.saturating_duration_since(Instant::now()) } else { timeout };
         let mut report = receive_and_measure_connections(client, mode, timeout).await?;
         if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
             // If a send guard connects, an outage may have ended, and an announcement may be waiting.

@@ -220,7 +220,7 @@ mod tests {
         let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
         for index in 0..2 * u128::from(MAX_KEY_COUNT) {
             let address = AddressId { mailbox_id: MailboxId([u8::from(index > 0); _]), epoch: Epoch(0) };
-            let (seed, kind) = (MessageSeed(index.to_le_bytes()), MessageKind::Content);
+            let (seed, kind) = (MessageSeed(index.to_le_bytes()), MessageKind::TEXT);
             let part = MessagePart {
                 seed,
                 kind,
@@ -228,7 +228,8 @@ mod tests {
                 part_index: 0,
                 part_count: 1,
                 body: Vec::new(),
-                header: None,
+                header: Default::default(),
+                format: Default::default(),
             };
             record_opened_part(transaction.as_mut(), address, &part, true, &[]).unwrap();
         }

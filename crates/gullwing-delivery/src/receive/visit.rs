@@ -6,6 +6,7 @@ mod compact;
 mod cursor;
 mod deferred_work;
 mod paging;
+mod revocations;
 mod selection;
 mod source;
 mod stored_progress;
@@ -204,11 +205,14 @@ impl<'a> Visit<'a> {
     }
 
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
-        let mut saved_deferral = None;
+        let (mut saved_deferral, mut has_update_failed) = (None, false);
         let mut deferral_time =
             self.plan.deferral.as_ref().map(|deferral| Instant::now() + deferral.get_remaining_delay(self.receiver));
         loop {
             self.verify_compact_fragments().await?;
+            if !has_update_failed && self.has_complete_envelope() {
+                has_update_failed = !Box::pin(self.update_revocations(limit.deadline)).await;
+            }
             if self.commit_changes()? || self.active_relays.len() >= self.plan.coding().required_count.into() {
                 self.active_relays.clear();
                 limit.record_progress();
