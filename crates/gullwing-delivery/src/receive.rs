@@ -21,6 +21,7 @@ mod key_cache;
 mod poll_gate;
 mod progress;
 mod receiver;
+mod reply_phase;
 mod report;
 mod retry_schedule;
 mod starvation;

@@ -16,6 +16,7 @@ use super::deferral::{DEFERRALS, Deferral, draw_delay};
 use super::plan::{Plan, Purpose, Scope, load_plans};
 use super::receiver::Receiver;
 use super::redirection::redirect_acknowledgements;
+use super::reply_phase::ReplyPhase;
 use super::report::{FetchReport, PollMode};
 use super::time_limit::TimeLimit;
 use super::visit::Visit;
@@ -46,13 +47,14 @@ impl<'a> Round<'a> {
         let is_immediate = !avoids_overlaps || purpose == Purpose::Poll(PollMode::Immediate);
         let Schedule { plans, due_epoch, mut needs_assignment } =
             schedule_plans(plans, purpose, is_immediate, receiver.parameters().calendar, round.planned_at);
+        let reply_phase = ReplyPhase::default();
         // Opening a visit records its guard and its middle as contacts.
         for (plan, phase) in plans {
             let phase = if avoids_overlaps { phase } else { Some((plan.address.epoch + 1).phase()) };
             let substitute = phase.and_then(|phase| receiver.router().find_substitute_phase(phase, plan.address.epoch));
             // The substitute may store another address of the round.
             needs_assignment |= substitute.is_some() && !is_immediate;
-            round.visits.push(Visit::open(receiver, plan, substitute.or(phase)));
+            round.visits.push(Visit::open(receiver, plan, substitute.or(phase), reply_phase.clone()));
         }
         if needs_assignment {
             let list_overlaps = |visit: &Visit<'_>| {
@@ -82,7 +84,7 @@ impl<'a> Round<'a> {
         let (mut round, plans) = Self::load(receiver, Purpose::Poll(mode), |other| *other == address)?;
         for mut plan in plans {
             plan.end_deferral();
-            round.visits.push(Visit::open(receiver, plan, None));
+            round.visits.push(Visit::open(receiver, plan, None, ReplyPhase::default()));
         }
         Ok(round)
     }

@@ -38,6 +38,7 @@ use super::departures::{Departures, has_just_returned};
 use super::plan::{Plan, Scope};
 use super::poll_gate::MAX_SERIAL_WAIT;
 use super::receiver::Receiver;
+use super::reply_phase::ReplyPhase;
 use super::report::FetchReport;
 use super::time_limit::TimeLimit;
 use super::withheld_parts::LISTING_CURSORS;
@@ -80,6 +81,7 @@ pub(crate) struct Visit<'a> {
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
     sink: Box<dyn EnvelopeSink + 'a>,
+    reply_phase: ReplyPhase,
     /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
     renewal_time: Option<Instant>,
     /// Whether the directory lacked a middle.
@@ -96,7 +98,12 @@ pub(crate) struct Visit<'a> {
 
 impl<'a> Visit<'a> {
     /// Selects the circuit, through `forwarding_phase` or the default one, and sends nothing yet.
-    pub(crate) fn open(receiver: &'a Receiver<'a>, plan: Plan, forwarding_phase: Option<Phase>) -> Self {
+    pub(super) fn open(
+        receiver: &'a Receiver<'a>,
+        plan: Plan,
+        forwarding_phase: Option<Phase>,
+        reply_phase: ReplyPhase,
+    ) -> Self {
         let circuit_key = CircuitKey::Mailbox {
             epoch: plan.address.epoch,
             direction: Direction::Receive,
@@ -120,6 +127,7 @@ impl<'a> Visit<'a> {
             plan,
             opened_at: Instant::now(),
             exchange,
+            reply_phase,
             sources: Vec::new(),
             pager: Pager::default(),
             cursor: TokenPrefix::MIN,

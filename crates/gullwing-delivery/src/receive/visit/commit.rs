@@ -30,11 +30,8 @@ impl Visit<'_> {
             self.save_cursor(transaction)
         })?;
         self.queue_stored_acknowledgements(released_entries);
-        if self.sink.has_unreported_delivery()
-            && !self.plan.avoids_reply_guards
-            && let Err(error) = self.receiver.router().record_delivery(self.plan.address.epoch)
-        {
-            tracing::warn!(%error, "the time of a delivery was not saved");
+        if self.sink.has_unreported_delivery() && !self.plan.avoids_reply_guards {
+            self.reply_phase.record_delivery(self.receiver.router(), self.plan.address.epoch);
         }
         self.sink.report_envelopes();
         Ok(count_opened(&self.assembler) > opened_count)
