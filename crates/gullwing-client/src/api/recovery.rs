@@ -5,12 +5,16 @@ use std::time::Duration;
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::identity::RecoveryCode;
-use tokio::time::timeout_at;
+use gullwing_runtime::backoff::Backoff;
+use tokio::time::{sleep, timeout_at};
 
 use crate::messaging::recovery::{self, Renewal, Scope};
 use crate::messaging::revocations;
 use crate::store::Transaction;
 use crate::{Client, ClientError, ErrorKind, Retirement, contacts, identities};
+
+/// The delays between the attempts of a recovery that the network has not answered.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 
 /// What [`Client::recover`] replaces. The default is everything that the store has.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -130,14 +134,14 @@ impl Client {
     /// Revokes the keys of a lost device, replaces them, and queues the announcements for [`Client::retry_outbox`]. The
     /// store is a restored backup of any age, or a new one, which gets the default identity without its contacts.
     ///
-    /// It can be interrupted at any point. Until the report says that it is certified, a repeated call continues it.
+    /// It retries until `timeout`, and can be interrupted at any point. Until the report says that it is certified, a repeated call continues it.
     pub async fn recover(
         &self,
         code: &RecoveryCode,
         options: &RecoveryOptions,
         timeout: Duration,
     ) -> Result<RecoveryReport, ClientError> {
-        self.run_recovery(self.replace_lost_keys(code, options), options, timeout).await
+        self.run_recovery(Some(code), options, timeout).await
     }
 
     /// Continues the recovery whose [`RecoveryPlan::is_resumed`] is set, which needs no code.
@@ -146,30 +150,39 @@ impl Client {
         options: &RecoveryOptions,
         timeout: Duration,
     ) -> Result<RecoveryReport, ClientError> {
-        self.run_recovery(async { Ok(()) }, options, timeout).await
+        self.run_recovery(None, options, timeout).await
     }
 
     async fn run_recovery(
         &self,
-        replace_keys: impl Future<Output = Result<(), ClientError>>,
+        mut code: Option<&RecoveryCode>,
         options: &RecoveryOptions,
         timeout: Duration,
     ) -> Result<RecoveryReport, ClientError> {
-        let (deadline, mut link) = (gullwing_delivery::compute_deadline(timeout), None);
-        let run_recovery = async {
-            replace_keys.await?;
-            link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
-            revocations::submit_revocations(self.router(), self.store(), self.wallet()).await
-        };
-        let pending_reason = match timeout_at(deadline, Box::pin(run_recovery)).await {
-            Ok(Ok(())) => None,
-            Ok(Err(error)) if matches!(error.kind(), ErrorKind::Network | ErrorKind::VoucherRequired) => {
-                Some(error.to_string())
+        let (deadline, mut backoff) = (gullwing_delivery::compute_deadline(timeout), RETRY_BACKOFF);
+        let (mut link, mut reason) = (None, format!("the revocation was not certified within timeout={timeout:?}"));
+        loop {
+            let attempt = async {
+                if let Some(unused_code) = code {
+                    self.replace_lost_keys(unused_code, options).await?;
+                    code = None;
+                }
+                link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
+                revocations::submit_revocations(self.router(), self.store(), self.wallet()).await
+            };
+            let error = match timeout_at(deadline, Box::pin(attempt)).await {
+                Ok(Ok(())) => return Ok(RecoveryReport { is_certified: true, link, pending_reason: None }),
+                Ok(Err(error)) if matches!(error.kind(), ErrorKind::Network | ErrorKind::VoucherRequired) => error,
+                Ok(Err(error)) => return Err(error),
+                Err(_) => break,
+            };
+            reason = error.to_string();
+            let delay = backoff.next_delay(&mut self.router().fork_rng());
+            if error.kind() == ErrorKind::VoucherRequired || timeout_at(deadline, sleep(delay)).await.is_err() {
+                break;
             }
-            Ok(Err(error)) => return Err(error),
-            Err(_) => Some(format!("the revocation was not certified within timeout={timeout:?}")),
-        };
-        Ok(RecoveryReport { is_certified: pending_reason.is_none(), link, pending_reason })
+        }
+        Ok(RecoveryReport { is_certified: false, link, pending_reason: Some(reason) })
     }
 
     async fn replace_lost_keys(&self, code: &RecoveryCode, options: &RecoveryOptions) -> Result<(), ClientError> {

@@ -1,5 +1,6 @@
 //! The `recovery` and `recover` commands.
 
+use std::convert::Infallible;
 use std::io::{self, IsTerminal as _};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -21,6 +22,8 @@ use super::voucher::redeem_voucher;
 use crate::records::{DEFAULT_RECOVERY_TIMEOUT, build_code_record, build_plan_record, build_recovery_record};
 
 const CODE_VARIABLE: &str = "GULLWING_RECOVERY_CODE";
+/// Leaves the first tokens to the revocation.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum RecoveryCommand {
@@ -142,9 +145,15 @@ pub(super) async fn run_recovery(
         None => Some(read_or_create_code(output)?),
     };
     let progress = show_progress("Revoking the lost device");
-    let report = match &code {
-        Some(code) => client.recover(code, options, timeout).await?,
-        None => client.resume_recovery(options, timeout).await?,
+    let recovery = async {
+        match &code {
+            Some(code) => client.recover(code, options, timeout).await,
+            None => client.resume_recovery(options, timeout).await,
+        }
+    };
+    let report = tokio::select! {
+        report = recovery => report?,
+        never = announce_during_revocation(client) => match never {},
     };
     drop(progress);
     let record = build_recovery_record(&report, &client.network_id());
@@ -154,7 +163,6 @@ pub(super) async fn run_recovery(
         Some(reason) => format!("The lost device is not locked out yet: {reason}. Repeat this command.{link_text}"),
     };
     let print_result = output.print_record(&record, text);
-    // Without the validators, only the announcements keep contacts from writing to the lost device.
     if report.link.is_some() {
         announce_link(client).await?;
     }
@@ -163,10 +171,21 @@ pub(super) async fn run_recovery(
         return Ok(PENDING_EXIT_CODE.into());
     }
     eprintln!(
-        "Give your new link to every contact that was not named above: its messages wait until it adds the link.\n\
-         Then run `gullwing receive`, and `gullwing backup` again."
+        "Give your new link to every contact that was not named above, or that sees a conflict because it did not know\n\
+         of your recovery code. Its messages wait until it adds the link. Then run `gullwing receive`, and `gullwing backup` again."
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Sends the announcements once the keys are replaced. While the validators are down, only they keep contacts from
+/// writing to the lost device. A failure is left to the attempt after the recovery.
+async fn announce_during_revocation(client: &Client) -> Infallible {
+    loop {
+        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+        if client.get_status().is_ok_and(|status| status.has_pending_revocations) {
+            _ = client.send_move_notices(NOTICE_TIMEOUT).await;
+        }
+    }
 }
 
 fn describe_plan(plan: &RecoveryPlan) -> String {

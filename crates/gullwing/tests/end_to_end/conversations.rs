@@ -8,6 +8,7 @@ use gullwing_client::PollMode;
 use serde_json::{Value, json};
 
 use crate::harness::{PASSPHRASE, TestClient, TestNetwork, assert_error, assert_failed_send, parse_records};
+use crate::recovery::{CODE_VARIABLE, create_code, start_network};
 use crate::safety::list_commands;
 
 fn get_column(records: &[Value], field: &str) -> Value {
@@ -24,7 +25,7 @@ fn restore_copy(network: &TestNetwork, original: &TestClient) -> TestClient {
 
 #[test]
 fn shows_which_members_have_an_alert_and_flags_a_stolen_identity() {
-    let network = TestNetwork::start(&[]);
+    let network = start_network();
     let ((alice, bob), carol) = (network.create_contacts(), network.create_client("carol"));
     alice.add_contact(&carol);
     alice.run_command(&["list", "create", "staff", "bob", "carol"]);
@@ -45,10 +46,9 @@ fn shows_which_members_have_an_alert_and_flags_a_stolen_identity() {
     let thief = restore_copy(&network, &bob);
     thief.run_command(&["mailbox", "create", "new"]);
     // Bob has no recovery code, so the thief can be first.
-    for (mover, arguments, expected_reason) in [
-        (&thief, &["mailbox", "retire", "default", "--move-to", "new", "--immediately"][..], "moved"),
-        (&bob, &["recover"], "conflict"),
-    ] {
+    for (mover, arguments, expected_reason) in
+        [(&thief, &["mailbox", "retire", "default", "--move-to", "new"][..], "moved"), (&bob, &["recover"], "conflict")]
+    {
         mover.run_command(arguments);
         let [record] = alice.run_command(&["receive"]).try_into().unwrap();
         assert_eq!(
@@ -124,8 +124,10 @@ fn keeps_the_proxy_without_a_configuration_file_in_the_library_and_in_a_backup()
 /// blocked Carol. His lost phone keeps polling.
 #[test]
 fn the_lost_phone_procedure_reaches_a_moved_contact_and_omits_a_blocked_one() {
-    let network = TestNetwork::start(&[]);
+    let network = start_network();
     let ((alice, phone), carol) = (network.create_contacts(), network.create_client("carol"));
+    let code = create_code(&phone);
+    alice.run_command(&["receive"]);
     phone.add_contact(&carol);
     carol.add_contact(&phone);
     let old_link = phone.get_link();
@@ -140,7 +142,11 @@ fn the_lost_phone_procedure_reaches_a_moved_contact_and_omits_a_blocked_one() {
     let bob = TestClient { name: "bob".into(), data_directory: network.path().join("restored") };
     let run_line = |line: &str| {
         parse_records(
-            &bob.build_command(&Vec::from_iter(line.split(' '))).current_dir(network.path()).output().unwrap(),
+            &bob.build_command(&Vec::from_iter(line.split(' ')))
+                .current_dir(network.path())
+                .env(CODE_VARIABLE, &code)
+                .output()
+                .unwrap(),
             0,
         )
     };

@@ -1,5 +1,6 @@
 //! Mailboxes, backups and deletion.
 
+use gullwing_client::ContactLink;
 use serde_json::json;
 
 use crate::harness::{TestClient, TestNetwork, assert_error, assert_failed_send};
@@ -11,7 +12,10 @@ fn moves_a_contact_to_a_new_mailbox_without_an_invitation() {
     let new_link = bob.run_command(&["mailbox", "create", "new"])[0]["link"].clone();
     assert_eq!(bob.run_command(&["mailbox", "retire", "default", "--move-to", "new"])[0]["status"], "saved");
     assert_error(&bob.get_output(&["invite", "--mailbox", "default"]), "retired");
-    assert_eq!(bob.get_link(), new_link);
+    assert_eq!(bob.get_link(), bob.run_command(&["invite", "--mailbox", "new"])[0]["link"]);
+    let parse_mailbox =
+        |link: &str| *ContactLink::parse(link, &network.genesis.compute_network_id()).unwrap().mailbox();
+    assert_eq!(parse_mailbox(&bob.get_link()), parse_mailbox(new_link.as_str().unwrap()));
 
     alice.send_text("bob", "before the notice");
     assert!(alice.receive_texts().is_empty());

@@ -10,12 +10,12 @@ use crate::daemon::start_daemon;
 use crate::harness::{BackgroundProcess, PASSPHRASE, TestClient, TestNetwork, assert_error, parse_records, wait_until};
 use crate::terminal::Terminal;
 
-const CODE_VARIABLE: &str = "GULLWING_RECOVERY_CODE";
+pub const CODE_VARIABLE: &str = "GULLWING_RECOVERY_CODE";
 /// The time after its certification within which a revocation takes effect for every sender.
 const REVOCATION_DEADLINE: Duration = Duration::from_secs(120);
 
 /// Starts a network that certifies a directory every second.
-fn start_network() -> TestNetwork {
+pub fn start_network() -> TestNetwork {
     TestNetwork::start(&["--epoch-seconds", "1440"])
 }
 
@@ -76,6 +76,17 @@ fn assert_announcement(contact: &TestClient, new_phone: &TestClient) {
     );
 }
 
+/// Asserts that `contact`, which cannot tell the new code from a thief's, holds its messages until it adds the new link.
+#[track_caller]
+fn resolve_conflict(contact: &TestClient, new_phone: &TestClient) {
+    wait_for_revocation(contact);
+    assert_eq!(contact.run_command(&["contact", "list"])[0]["has_conflict"], true);
+    parse_records(&contact.get_output(&["send", "bob", "held"]), 3);
+    contact.add_contact(new_phone);
+    contact.run_command(&["receive"]);
+    assert_eq!(new_phone.receive_texts(), ["held"]);
+}
+
 /// Asserts that `seized_phone` neither gets a message of `contact` nor writes to it as bob, and that `new_phone` gets one.
 #[track_caller]
 fn assert_lockout(contact: &TestClient, seized_phone: &TestClient, new_phone: &TestClient) {
@@ -92,6 +103,7 @@ fn a_recovery_locks_out_the_phone_for_a_contact_that_never_polls_and_one_that_th
     let network = start_network();
     let ((alice, phone), carol) = (network.create_contacts(), network.create_client("carol"));
     let code = create_code(&phone);
+    assert_eq!(alice.run_command(&["receive"])[0]["link"], phone.get_link());
     write_backup(&network, &phone);
     phone.add_contact(&carol);
     carol.add_contact(&phone);
@@ -171,7 +183,7 @@ fn a_backup_without_a_code_recovers_by_either_command_and_gets_a_code() {
         let outputs = Vec::from_iter(commands.iter().map(|line| bob.run_command(&Vec::from_iter(line.split(' ')))));
         let [code_record, record] = &outputs.last().unwrap()[..] else { panic!("{outputs:?}") };
         assert_eq!((&record["status"], &record["link"]), (&json!("recovered"), &json!(bob.get_link())));
-        assert_announcement(&alice, &bob);
+        resolve_conflict(&alice, &bob);
         assert_lockout(&alice, &phone, &bob);
 
         // The same backup and the printed code also lock out the second phone.
@@ -224,6 +236,7 @@ fn a_recovery_without_validators_tells_the_contacts_and_survives_a_kill() {
     let mut network = start_network();
     let ((alice, phone), carol) = (network.create_contacts(), network.create_client("carol"));
     let code = create_code(&phone);
+    alice.run_command(&["receive"]);
     write_backup(&network, &phone);
     carol.add_contact(&phone);
     let (bob, validator_ids) = (restore_backup(&network, "new-phone"), network.list_ids(Role::Validator));
@@ -231,6 +244,7 @@ fn a_recovery_without_validators_tells_the_contacts_and_survives_a_kill() {
     let has_pending_revocations = || bob.run_command(&["status"])[0]["has_pending_revocations"] == true;
     let mut process = BackgroundProcess::spawn(bob.build_command(&["recover"]).env(CODE_VARIABLE, &code));
     wait_until("the keys are replaced", has_pending_revocations);
+    wait_until("the announcement is saved", || bob.run_command(&["outbox"]).is_empty());
     assert_eq!(process.terminate(), None);
     let link = bob.get_link();
 
@@ -264,8 +278,9 @@ fn recovers_one_mailbox_and_one_that_only_its_link_names() {
     let later_link = add_to_new_mailbox(&dave, "later");
 
     let bob = restore_backup(&network, "new-phone");
+    let default_link = bob.get_link();
     let work_link = parse_recovered_link(&run_recover(&bob, &code, &["--mailbox", "work", "--link", &later_link]));
-    assert_eq!(bob.get_link(), phone.get_link());
+    assert_eq!(bob.get_link(), default_link);
     assert_eq!(carol.run_command(&["receive"])[0]["link"], work_link);
     assert_lockout(&carol, &phone, &bob);
     wait_for_revocation(&dave);
@@ -288,6 +303,7 @@ fn the_daemon_creates_a_code_and_recovers() {
     assert_eq!(connection.call_method("status", json!({}))["has_recovery_code"], false);
     assert_eq!(connection.call_method("recovery.create", json!({"recovery_code": code}))["recovery_code"], code);
     assert_eq!(connection.get_response("recovery.create", json!({}))["error"]["code"], -32001);
+    wait_until("the contact knows of the code", || !alice.run_command(&["receive"]).is_empty());
     drop(phone_daemon);
     write_backup(&network, &phone);
 
@@ -322,7 +338,7 @@ fn the_daemon_recovers_when_it_retires_a_restored_mailbox_immediately() {
     assert!(result["status"] == "recovered" && result["recovery_code"].is_string() && link.is_string(), "{result}");
     wait_until("the announcement is saved", || connection.call_method("outbox", json!({})) == json!([]));
     drop(daemon);
-    assert_announcement(&alice, &bob);
+    resolve_conflict(&alice, &bob);
     assert_lockout(&alice, &phone, &bob);
 }
 

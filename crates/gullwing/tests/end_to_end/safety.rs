@@ -1,6 +1,7 @@
 //! The procedures of `docs/safety.md`, with a long waiting and a long pending message at both ends.
 
-use crate::harness::{PASSPHRASE, TestClient, TestNetwork, parse_records};
+use crate::harness::{TestClient, TestNetwork, parse_records};
+use crate::recovery::{CODE_VARIABLE, create_code};
 
 /// Returns the commands in the first code block of the section with `title`, without the program's name.
 pub fn list_commands(title: &str) -> Vec<&'static str> {
@@ -13,7 +14,7 @@ pub fn list_commands(title: &str) -> Vec<&'static str> {
 fn run_commands(network: &TestNetwork, client: &TestClient, commands: &[&str], name: &str) -> Vec<serde_json::Value> {
     let run_line = |line: &&str| {
         let mut command = client.build_command(&Vec::from_iter(line.replace("NAME", name).split(' ')));
-        command.current_dir(network.path()).env("GULLWING_NEW_PASSPHRASE", PASSPHRASE);
+        command.current_dir(network.path());
         parse_records(&command.output().unwrap(), 0)
     };
     commands.iter().flat_map(run_line).collect()
@@ -82,13 +83,18 @@ fn a_verified_link_gets_and_confirms_the_messages_to_a_replaced_one() {
 fn the_lost_phone_procedure_keeps_the_backlogs_of_both_ends() {
     let network = TestNetwork::start(&[]);
     let (alice, phone) = network.create_contacts();
+    let code = create_code(&phone);
+    alice.run_command(&["receive"]);
     create_backlog(&alice, &phone);
     run_commands(&network, &phone, &["backup FILE"], "");
     let bob = TestClient { name: "bob".into(), data_directory: network.path().join("restored") };
-    run_commands(&network, &bob, &list_commands("A lost or seized phone"), "");
+    for line in list_commands("A lost or seized phone") {
+        let mut command = bob.build_command(&Vec::from_iter(line.split(' ')));
+        parse_records(&command.current_dir(network.path()).env(CODE_VARIABLE, &code).output().unwrap(), 0);
+    }
     alice.run_command(&["receive"]);
     assert_conversation(&network, &alice, &bob);
-    assert_eq!(bob.run_command(&["history", "--limit", "1"])[0]["mailbox"], "new");
+    assert_eq!(bob.run_command(&["history", "--limit", "1"])[0]["mailbox"], "default");
 }
 
 #[test]
