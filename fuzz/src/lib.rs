@@ -41,6 +41,7 @@ mod issuer {
 mod validator {
     mod application;
     pub mod certification;
+    pub mod debit_logs;
     pub mod mempool;
     pub mod monitor;
     pub mod reachability;

@@ -1,6 +1,7 @@
 //! What each voucher has spent, and what each key has signed and escrowed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,6 +47,16 @@ pub(crate) enum Change {
     Rotation { epoch: Epoch },
     /// A [`Self::Revocation`] that these accounts lack, and that an earlier run's checkpoint includes.
     PublishedRevocation { voucher_id: VoucherId, token_count: u64 },
+    /// The validators' debit log has a later state of a voucher than these accounts.
+    Recovery(VoucherState),
+}
+
+/// What is known of one voucher. Neither field ever decreases, so two states merge in any order.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct VoucherState {
+    pub(crate) id: VoucherId,
+    pub(crate) spent_count: u64,
+    pub(crate) is_revoked: bool,
 }
 
 /// The totals of one key.
@@ -147,6 +158,16 @@ impl Accounts {
                 self.revoked_ids.insert(*voucher_id);
                 self.add_lost_debits(*voucher_id, *token_count);
             }
+            Change::Recovery(VoucherState { id, spent_count, is_revoked }) => {
+                self.revoked_ids.extend(is_revoked.then_some(*id));
+                let token_count = spent_count.saturating_sub(self.get_spent_count(id));
+                // An earlier start may have recorded these debits as lost. If those were others, the checkpoint shows it.
+                let moved_count = token_count.min(self.get_lost_count());
+                self.spent_counts.entry(LOST_ID).and_modify(|lost_count| *lost_count -= moved_count);
+                self.debited_count -= moved_count;
+                self.add_debits(*id, moved_count);
+                self.add_lost_debits(*id, token_count - moved_count);
+            }
             Change::WriteOff => {
                 let lost_count = self.spent_counts.remove(&LOST_ID).unwrap_or(0);
                 self.debited_count -= lost_count;
@@ -188,6 +209,23 @@ impl Accounts {
     /// Returns the number of debits that any voucher may have made besides its recorded ones.
     pub(crate) fn get_lost_count(&self) -> u64 {
         self.get_spent_count(&LOST_ID)
+    }
+
+    /// Returns the number of debits whose vouchers are known.
+    pub(crate) fn count_attributed_debits(&self) -> u64 {
+        self.debited_count.saturating_sub(self.get_lost_count()).saturating_sub(self.get_spent_count(&WRITTEN_OFF_ID))
+    }
+
+    /// Returns the state of the voucher `id`. That of a reserved id is empty.
+    pub(crate) fn get_voucher_state(&self, id: VoucherId) -> VoucherState {
+        let spent_count = if [LOST_ID, WRITTEN_OFF_ID].contains(&id) { 0 } else { self.get_spent_count(&id) };
+        VoucherState { id, spent_count, is_revoked: self.is_revoked(&id) }
+    }
+
+    /// Returns the debited voucher that follows `previous_id` in cyclic order.
+    pub(crate) fn find_next_voucher(&self, previous_id: Option<VoucherId>) -> Option<VoucherId> {
+        let later_entries = self.spent_counts.range((previous_id.map_or(Unbounded, Excluded), Unbounded));
+        later_entries.chain(&self.spent_counts).next().map(|(id, _)| *id)
     }
 
     pub(crate) fn get_spent_count(&self, voucher_id: &VoucherId) -> u64 {

@@ -166,7 +166,7 @@ pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), Is
 }
 
 /// Opens the journal's directory. It is that of the vouchers, so that no quota outlives the record of its use. A
-/// journal in `state/`, where version 1 of the data directory has it, is moved there. A header of the current format
+/// journal in `state/`, where version 1 of the data directory has it, is moved there. A header of a later format
 /// replaces it, because release 0.1.0 would start with unspent quotas if the file were absent.
 pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>, FileError> {
     check_volume(data_directory, VOUCHER_DIRECTORY_NAME)?;
@@ -174,7 +174,7 @@ pub(crate) fn open_journal_disk(data_directory: &Path) -> Result<Arc<SystemDisk>
     let (disk, path) = (SystemDisk::open(&directory)?, directory.join(journal::FILE_NAME));
     let former_directory = data_directory.join(files::STATE_DIRECTORY_NAME);
     let former_path = former_directory.join(journal::FILE_NAME);
-    let header = journal::encode_header();
+    let header = journal::encode_placeholder();
     match ignore_error(std::fs::read(&former_path).with_path(&former_path), ErrorKind::NotFound)? {
         Some(content) if content == header => {}
         Some(content) => {

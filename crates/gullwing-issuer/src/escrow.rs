@@ -57,9 +57,10 @@ pub(crate) struct EscrowWorker {
 }
 
 impl EscrowWorker {
-    pub(crate) async fn run(&mut self) {
+    /// Runs until the future is dropped. The issuer was started at `started_at`.
+    pub(crate) async fn run(&mut self, started_at: Instant) {
         let max_delay = self.get_refresh_interval().min(self.service.genesis.parameters.calendar.epoch_duration() / 4);
-        let (started_at, mut backoff) = (Instant::now(), Backoff::new(CHECK_INTERVAL, max_delay));
+        let mut backoff = Backoff::new(CHECK_INTERVAL, max_delay);
         loop {
             match self.fund_keys().await {
                 Ok(affordable_count) => {
@@ -110,8 +111,15 @@ impl EscrowWorker {
         Ok((report, action))
     }
 
+    /// Renews the checkpoint, and sends the revocations that it includes to the debit log.
+    pub(crate) async fn finish_run(&mut self) -> Result<(), IssuerError> {
+        let result = self.publish_checkpoint().await;
+        self.service.debit_log.send_record(&self.service.journal, &self.ledger, self.cipher.run_id).await;
+        result
+    }
+
     /// Compares the accounts with the ledger and renews the checkpoint, without funding a key.
-    pub(crate) async fn publish_checkpoint(&mut self) -> Result<(), IssuerError> {
+    async fn publish_checkpoint(&mut self) -> Result<(), IssuerError> {
         let mut last_failure = String::new();
         // The first response may be stale, and a faulty validator can drop a submission.
         for _ in 0..MAX_CHECKPOINT_ATTEMPT_COUNT {

@@ -16,16 +16,19 @@ use gullwing_runtime::disk::{Disk, File, read_file, replace_file};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::archive;
-use crate::accounts::{Accounts, AccountsV1, Change, TokenDigest};
+use crate::accounts::{Accounts, AccountsV1, Change, TokenDigest, VoucherState};
 
 pub(crate) const FILE_NAME: &str = "accounts";
 const MAGIC: [u8; 8] = *b"GWISSUER";
-const FORMAT_VERSION: u32 = 2;
+/// Version 3 has the layout of version 2, and adds [`Change::Recovery`].
+const FORMAT_VERSION: u32 = 3;
 const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
 /// The file is rewritten when its changes exceed the snapshot's length by this many bytes.
 const COMPACTION_SLACK: u64 = 1 << 20;
 /// Exceeds the longest frame of changes. A longer unreadable tail is damage, not an interrupted write.
 const MAX_TORN_LENGTH: usize = 256 << 10;
+/// More changes, as after a recovery, are written as a snapshot, so that no frame exceeds [`MAX_TORN_LENGTH`].
+const MAX_FRAME_CHANGE_COUNT: usize = 2048;
 /// The number of digests from which a generation is rotated. They take about 60 MB of memory.
 const RETRY_GENERATION_SIZE: usize = 1 << 22;
 
@@ -53,6 +56,14 @@ impl JournalState {
         self.accounts.apply_change(&change);
         self.unwritten_changes.push(change);
         self.change_count += 1;
+    }
+
+    /// Records a [`Change::Recovery`] if the accounts lack any part of `state`.
+    pub(crate) fn recover_voucher(&mut self, state: VoucherState) {
+        let known = self.accounts.get_voucher_state(state.id);
+        if state.spent_count > known.spent_count || (state.is_revoked && !known.is_revoked) {
+            self.record_change(Change::Recovery(state));
+        }
     }
 }
 
@@ -173,7 +184,9 @@ impl Journal {
         if writer.durable_change_count >= required_count {
             return Ok(());
         }
-        let open_file = writer.open_file.take().filter(|open_file| open_file.length < open_file.compaction_length);
+        let is_short = self.state.lock().unwritten_changes.len() <= MAX_FRAME_CHANGE_COUNT;
+        let open_file =
+            writer.open_file.take().filter(|open_file| is_short && open_file.length < open_file.compaction_length);
         let (frame, change_count) = {
             let mut state = self.state.lock();
             let changes = std::mem::take(&mut state.unwritten_changes);
@@ -193,7 +206,7 @@ impl Journal {
     }
 
     async fn write_snapshot(&self, snapshot_frame: &[u8]) -> io::Result<OpenFile> {
-        let bytes = [&encode_header(), snapshot_frame].concat();
+        let bytes = [&encode_value(&(MAGIC, FORMAT_VERSION)), snapshot_frame].concat();
         let (file, length) = (replace_file(&*self.disk, FILE_NAME, &bytes).await?, bytes.len() as u64);
         Ok(OpenFile { file, length, compaction_length: 2 * length + COMPACTION_SLACK })
     }
@@ -206,8 +219,9 @@ async fn append_bytes(mut open_file: OpenFile, bytes: &[u8]) -> io::Result<OpenF
     Ok(open_file)
 }
 
-pub(crate) fn encode_header() -> Vec<u8> {
-    encode_value(&(MAGIC, FORMAT_VERSION))
+/// Returns a header that release 0.1.0 refuses.
+pub(crate) fn encode_placeholder() -> Vec<u8> {
+    encode_value(&(MAGIC, 2_u32))
 }
 
 fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
@@ -229,7 +243,7 @@ fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     let build_damage_error = || build_error("the file is damaged: restore it from a backup, or remove it".into());
     let snapshot = match <([u8; 8], u32)>::deserialize(&mut bytes) {
         Ok((MAGIC, 1)) => decode_frame::<AccountsV1>(&mut bytes).map(Accounts::from),
-        Ok((MAGIC, FORMAT_VERSION)) => decode_frame(&mut bytes),
+        Ok((MAGIC, 2..=FORMAT_VERSION)) => decode_frame(&mut bytes),
         Ok((MAGIC, version)) => {
             return Err(build_error(format!("format version {version}, expected {FORMAT_VERSION}: upgrade Gullwing")));
         }

@@ -9,6 +9,7 @@ mod checkpoint;
 mod config;
 mod credentials;
 mod data_directory;
+mod debit_log;
 mod error;
 mod escrow;
 mod journal;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::SigningKey;
@@ -25,6 +26,7 @@ use rand::rngs::StdRng;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -101,12 +103,19 @@ fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker 
     }
 }
 
+/// Exchanges the debits and revocations of a stopped issuer with the validators.
+async fn synchronize_accounts(service: &Arc<Service>, inputs: &mut IssuerInputs) -> Result<(), IssuerError> {
+    let mut worker = start_run(service, inputs);
+    service.debit_log.recover_debits(&service.journal, &worker.ledger).await;
+    worker.finish_run().await
+}
+
 /// Lets vouchers draw again the tokens whose debits the stopped issuer in `data_directory` has lost. Returns their
 /// number. If the ledger cannot be read, it writes off the loss that an earlier run found, and fails without one.
 pub async fn write_off_lost_debits(data_directory: &Path, host: Host) -> Result<u64, IssuerError> {
     let _lock = files::lock_node_directory(data_directory)?;
     let (service, mut inputs) = open_issuer(data_directory, host)?;
-    let result = start_run(&service, &mut inputs).publish_checkpoint().await;
+    let result = synchronize_accounts(&service, &mut inputs).await;
     let lost_count = service.journal.lock_state().accounts().get_lost_count();
     if lost_count == 0 {
         result?;
@@ -124,7 +133,7 @@ pub async fn publish_revocations(data_directory: &Path, host: Host) -> Result<()
         result => result?,
     };
     let (service, mut inputs) = open_issuer(data_directory, host)?;
-    start_run(&service, &mut inputs).publish_checkpoint().await
+    synchronize_accounts(&service, &mut inputs).await
 }
 
 /// Runs the issuer in `data_directory` until `shutdown` is cancelled.
@@ -165,18 +174,24 @@ async fn run_service(
         let log_error = |error| tracing::debug!(%error, "cannot update the directory");
         ledger.follow_directory(&directory_sender, retry_delay, log_error).await
     });
+    let started_at = Instant::now();
     let run_worker = async {
-        service.clock.wait_for_first_check(&escrow_worker.ledger).await;
-        tasks.spawn(Arc::clone(&service.clock).run_checks(escrow_worker.ledger.clone()));
-        if let Some(listener) = inputs.monitoring_listener {
-            tasks.spawn(serve_monitoring(listener, service));
-        }
-        escrow_worker.run().await
+        let (ledger, run_id) = (escrow_worker.ledger.clone(), escrow_worker.cipher.run_id);
+        let start_monitoring = async {
+            service.clock.wait_for_first_check(&ledger).await;
+            tasks.spawn(Arc::clone(&service.clock).run_checks(ledger.clone()));
+            if let Some(listener) = inputs.monitoring_listener {
+                tasks.spawn(serve_monitoring(listener, service.clone()));
+            }
+        };
+        join(start_monitoring, service.debit_log.recover_debits(&service.journal, &ledger)).await;
+        tasks.spawn(async move { service.debit_log.send_records(&service.journal, &ledger, run_id).await });
+        escrow_worker.run(started_at).await
     };
     shutdown.run_until_cancelled(run_worker).await;
     tasks.shutdown().await;
     // It is stored without new debits too, or it would show whether there were any.
-    if !matches!(tokio::time::timeout(FINAL_CHECKPOINT_TIMEOUT, escrow_worker.publish_checkpoint()).await, Ok(Ok(()))) {
+    if !matches!(tokio::time::timeout(FINAL_CHECKPOINT_TIMEOUT, escrow_worker.finish_run()).await, Ok(Ok(()))) {
         tracing::warn!(
             "cannot store the last checkpoint, so a restore from an earlier copy would miss the newest debits"
         );

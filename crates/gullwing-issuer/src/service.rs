@@ -20,6 +20,7 @@ use tokio::sync::{Semaphore, SetOnce, watch};
 
 use crate::accounts::{Accounts, Change, RunId, TokenDigest};
 use crate::checkpoint::{RevocationChecksum, compute_revocation_checksum};
+use crate::debit_log::DebitLog;
 use crate::journal::Journal;
 use crate::monitor::{Metrics, describe_loss};
 use crate::{Credentials, IssuerError, IssuerInputs, VoucherId};
@@ -34,6 +35,7 @@ pub(crate) struct Service {
     pub(crate) clock: Arc<CorrectedClock>,
     pub(crate) credentials: Arc<dyn Credentials>,
     pub(crate) journal: Journal,
+    pub(crate) debit_log: DebitLog,
     pub(crate) directory: watch::Sender<Arc<DirectoryView>>,
     pub(crate) ledger_metrics: LedgerMetrics,
     pub(crate) metrics: Metrics,
@@ -58,6 +60,7 @@ impl Service {
             clock: Arc::new(CorrectedClock::new(Arc::clone(&inputs.clock), &inputs.genesis.parameters)),
             credentials: Arc::clone(&inputs.credentials),
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
+            debit_log: DebitLog::new(&inputs.identity, &inputs.genesis.compute_network_id()),
             directory: watch::Sender::new(DirectoryView::from_genesis(&inputs.genesis)),
             ledger_metrics: LedgerMetrics::register(&mut registry),
             metrics: Metrics::register(&mut registry),
@@ -150,6 +153,7 @@ impl Service {
             state.record_change(Change::Revocation { voucher_id, token_count });
         }
         self.journal.commit_changes().await.map_err(IssuerError::Journal)?;
+        revocations.iter().for_each(|(voucher_id, _)| self.debit_log.enqueue_voucher(*voucher_id));
         revocations.iter().try_for_each(|(voucher_id, _)| self.credentials.remove_revocation(voucher_id))
     }
 
@@ -241,6 +245,7 @@ impl Service {
         let remaining_count = self.debit_voucher(voucher_id, quota, key.epoch, blinded_tokens)?;
         // A retry also waits here, because the debit of its first attempt may not be durable yet.
         self.journal.commit_changes().await.map_err(report_storage_failure)?;
+        self.debit_log.replicate_voucher(voucher_id).await.map_err(|_| Refusal::StorageFailure)?;
 
         let _permit = self.signing_permits.acquire().await;
         tokio::task::yield_now().await;

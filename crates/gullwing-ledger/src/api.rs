@@ -16,6 +16,10 @@ use crate::transaction::Transaction;
 pub const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// A validator closes a link that has no request for this long.
 pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+/// The bytes of one issuer's newest records that a validator keeps.
+pub const MAX_DEBIT_LOG_LENGTH: usize = 16 << 20;
+/// The bytes of records from which a [`DebitLogPage`] is full.
+pub const DEBIT_LOG_PAGE_LENGTH: usize = 64 << 10;
 
 /// Returns the time between a relay's heartbeats to each validator.
 pub fn get_heartbeat_interval(parameters: &Parameters) -> Duration {
@@ -63,6 +67,13 @@ pub enum Request {
     Peer(Vec<u8>),
     /// Reads entries of the revocation log. It needs no quorum.
     GetRevocations(SegmentQuery),
+    /// Stores an encrypted record in memory, for the issuer that authenticated the link. It needs no quorum.
+    AppendDebitLog(Vec<u8>),
+    /// Reads the records of the issuer that authenticated the link. It needs no quorum.
+    ReadDebitLog {
+        /// The page has the newest records before this position.
+        end_position: u64,
+    },
 }
 
 /// A validator's answer.
@@ -93,6 +104,17 @@ pub enum Response {
     Peer(Result<Vec<u8>, String>),
     /// The result of [`Request::GetRevocations`]. The caller verifies it against a certified directory.
     Revocations(LogSegment),
+    /// The result of [`Request::ReadDebitLog`].
+    DebitLog(DebitLogPage),
+}
+
+/// Consecutive records of an issuer.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DebitLogPage {
+    /// The records, newest first.
+    pub records: Vec<Vec<u8>>,
+    /// The position of the oldest of them.
+    pub start_position: u64,
 }
 
 /// The reason that a validator does not vote for a running relay.

@@ -14,7 +14,7 @@ use gullwing_transport::cell::{CircuitTag, Destination, ForwardFailure, Response
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::circuit_id::CircuitId;
+use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::clock::ClockReading;
 use crate::congestion::CongestionBackoff;
 use crate::error::RoutingError;
@@ -138,6 +138,7 @@ impl Circuit {
     /// Returns by how much the relays' delay of two requests may differ.
     pub fn get_margin(&self) -> Duration {
         match self.id.direction() {
+            _ if matches!(self.id.key, CircuitKey::Voucher { .. }) => Timers::ISSUER_MARGIN,
             Direction::Send => Timers::SEND_MARGIN,
             Direction::Receive => Timers::RECEIVE_MARGIN,
         }

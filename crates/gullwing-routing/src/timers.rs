@@ -69,6 +69,8 @@ impl Timers {
     pub const SEND_MARGIN: Duration = Duration::from_millis(60);
     /// The same for a fetch, which waits for the tick of each relay and for the middle to combine responses.
     pub const RECEIVE_MARGIN: Duration = Duration::from_millis(130);
+    /// The same for an issuer. It reports a quota at once, but signs only after 220 ms and a round trip to the validators.
+    pub const ISSUER_MARGIN: Duration = Duration::from_millis(560);
     /// The relays' share of an acknowledgement's timeout. Its response waits for a commit, which can be slow.
     pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
     /// Bounds how much a middle can slow its own replacement by responding slowly.

@@ -305,6 +305,11 @@ impl LedgerClient {
         self.0.committee.get_connections().iter().cloned().map(fetch_time).collect()
     }
 
+    /// Returns the connection to each current validator.
+    pub fn get_connections(&self) -> Arc<[Arc<ValidatorConnection>]> {
+        self.0.committee.get_connections()
+    }
+
     /// Returns the number of validators to which a link is open.
     pub fn count_connected_validators(&self) -> usize {
         self.0.committee.get_connections().iter().filter(|validator| validator.is_connected()).count()

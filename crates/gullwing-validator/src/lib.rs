@@ -9,6 +9,7 @@ mod application;
 mod certification;
 mod config;
 mod data_directory;
+mod debit_logs;
 mod error;
 mod key_generation;
 mod mempool;

@@ -48,6 +48,7 @@ impl Metrics {
             Request::Ping => "ping",
             Request::GetDirectory { .. } => "get_directory",
             Request::Query { .. } => "query",
+            Request::AppendDebitLog(_) | Request::ReadDebitLog { .. } => "debit_log",
             Request::Peer(_) => "peer",
             Request::GetRevocations(_) => "get_revocations",
         };

@@ -141,6 +141,17 @@ impl Service {
                 Some((handler, peer)) => handler.handle_request(peer, request).await,
                 None => Err(io::ErrorKind::PermissionDenied.into()),
             }),
+            (Request::AppendDebitLog(record), Some(id))
+                if self.certified_directory.borrow().find_issuer(&id).is_some() =>
+            {
+                self.debit_logs.lock().append_record(id, record);
+                LazyResponse::Ready(Response::Acknowledged)
+            }
+            (Request::ReadDebitLog { end_position }, Some(id)) => {
+                LazyResponse::Ready(Response::DebitLog(self.debit_logs.lock().read_page(&id, end_position)))
+            }
+            // An issuer that this validator does not know yet.
+            (Request::AppendDebitLog(_) | Request::ReadDebitLog { .. }, _) => LazyResponse::Ready(Response::CatchingUp),
             (Request::Heartbeat | Request::Ping, _) => LazyResponse::Ready(Response::Acknowledged),
             (Request::GetTime, _) => LazyResponse::Ready(Response::Time(self.inputs.clock.now())),
             (Request::GetRevocations(query), _) => {

@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::certification::{CertifiedState, Checkpoint, certify_checkpoints};
+use crate::debit_logs::DebitLogs;
 use crate::mempool::{Candidate, Mempool, Outcome, PendingOutcome};
 use crate::monitor::Metrics;
 use crate::reachability::{ProbeInputs, RelayTable, attest_reachability, test_forwarding};
@@ -96,6 +97,7 @@ pub(crate) struct Service {
     pub(crate) certified_directory: watch::Sender<Arc<DirectoryView>>,
     pub(crate) certified_state: watch::Sender<Option<Arc<CertifiedState>>>,
     pub(crate) relays: Mutex<RelayTable>,
+    pub(crate) debit_logs: Mutex<DebitLogs>,
     pub(crate) metrics: Metrics,
     pub(crate) registry: Registry,
 }
@@ -132,6 +134,7 @@ impl Service {
             certified_directory: watch::Sender::new(Arc::clone(ledger.directory())),
             certified_state: watch::Sender::default(),
             relays: Mutex::new(relays),
+            debit_logs: Mutex::default(),
             metrics: Metrics::register(&mut registry),
             registry,
             ledger: RwLock::new(ledger),

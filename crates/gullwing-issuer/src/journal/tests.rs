@@ -120,8 +120,14 @@ fn opens_the_sample_file_and_rejects_a_newer_version() {
     assert_eq!(accounts.debited_count(), 3);
     assert_eq!([0, 1, 2, 3].map(|digest| accounts.is_debited(Epoch(3), digest)), [true, true, true, false]);
     let mut bytes = SAMPLE_FILE.to_vec();
-    bytes[MAGIC.len()] = 3;
-    assert!(decode_file(&bytes).err().unwrap().to_string().contains("format version 3"));
+    bytes[MAGIC.len()] = 4;
+    assert!(decode_file(&bytes).err().unwrap().to_string().contains("format version 4"));
+}
+
+#[test]
+fn opens_a_version_2_file() {
+    let accounts = decode_file(include_bytes!("accounts-v2.bin")).unwrap();
+    assert_eq!((accounts.debited_count(), accounts.revoked_ids().len()), (1_032, 1));
 }
 
 proptest! {

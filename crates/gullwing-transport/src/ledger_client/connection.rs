@@ -58,7 +58,12 @@ impl ValidatorConnection {
     }
 
     pub(super) fn has_failed_recently(&self) -> bool {
-        self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+        self.has_failed_within(FAILURE_PENALTY)
+    }
+
+    /// Returns whether the last request failed, less than `duration` ago.
+    pub fn has_failed_within(&self, duration: Duration) -> bool {
+        self.failed_at.lock().is_some_and(|time| time.elapsed() < duration)
     }
 
     /// Connects if necessary, and then waits up to `timeout` for the response, which is not verified.

@@ -160,7 +160,7 @@ fn copy_fixture(metrics_address: &str) -> (TempDir, String) {
     copy_privately(FIXTURE_DIRECTORY.as_ref(), directory.path());
     let api_address = allocate_address();
     let unused_addresses = ["advertised", "consensus_listen", "consensus_advertised"]
-        .map(|name| format!("{name}_address = \"127.0.0.1:0\"\n"));
+        .map(|name| format!("{name}_address = {:?}\n", allocate_address()));
     fs::write(
         directory.path().join(CONFIG_FILE_NAME),
         format!(
@@ -191,7 +191,7 @@ async fn assert_fixture_resumes((directory, api_address): &(TempDir, String)) {
 
 #[tokio::test]
 async fn resumes_from_a_version_1_data_directory() {
-    assert_fixture_resumes(&copy_fixture("127.0.0.1:0")).await;
+    assert_fixture_resumes(&copy_fixture(&allocate_address())).await;
 }
 
 /// Release 0.2.0 lowered the watermark to the requested height, so the stored blocks may be incomplete.
@@ -218,7 +218,7 @@ async fn reports_lost_blocks_after_a_restart_request_of_an_earlier_release_lapse
 
 #[tokio::test]
 async fn a_restart_cannot_precede_the_removal_of_a_relay_by_an_earlier_release() {
-    let fixture = copy_fixture("127.0.0.1:0");
+    let fixture = copy_fixture(&allocate_address());
     let (path, snapshot_path) = (fixture.0.path(), fixture.0.path().join("state/snapshot"));
     let (genesis, snapshot) = (read_genesis(&path.join(NETWORK_FILE_NAME)).unwrap(), fs::read(&snapshot_path).unwrap());
     // The state lies between a position of 48 bytes and a checksum of 32.

@@ -11,6 +11,7 @@ use gullwing_ledger::report::Query;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
+use rustix::process::Signal;
 
 use crate::harness::{TestClient, TestNetwork, assert_error, build_command, parse_records, read_ledger, wait_until};
 
@@ -32,6 +33,13 @@ fn fetch_status(network: &TestNetwork) -> String {
 fn wait_for_fault(network: &TestNetwork, expected_text: &str) {
     let issuer = network.get_node(network.list_ids(Role::Issuer)[0]);
     wait_until(expected_text, || issuer.check_health().is_err_and(|error| error.to_string().contains(expected_text)));
+}
+
+/// Restarts the validators, which leaves a restored issuer only its checkpoint.
+fn erase_debit_logs(network: &mut TestNetwork) {
+    let validators = network.list_ids(Role::Validator);
+    network.kill_nodes(&validators);
+    network.restart_nodes(&validators);
 }
 
 /// Waits until the ledger has a checkpoint that the issuer sealed after this call.
@@ -67,6 +75,7 @@ fn grants_no_spent_quota_again_after_losing_its_state_or_returning_with_an_old_d
 
     wait_for_checkpoint(&network);
     network.kill_nodes(&issuer);
+    erase_debit_logs(&mut network);
     fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
     network.spawn_nodes(&issuer);
     let status_url = network.get_node(issuer[0]).metrics_url.replace("/metrics", "/status");
@@ -81,6 +90,34 @@ fn grants_no_spent_quota_again_after_losing_its_state_or_returning_with_an_old_d
     assert_eq!(parse_records(&output.unwrap(), 0)[0]["token_count"], 8);
     network.restart_nodes(&issuer);
     assert!(redeem_voucher(&carol, &small_voucher) > 0);
+}
+
+#[test]
+fn recovers_each_debit_and_revocation_after_a_crash_and_a_restore_while_a_validator_is_paused() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (issuer, validators) = (network.list_ids(Role::Issuer), network.list_ids(Role::Validator));
+    let (directory, copy) = (network.get_node(issuer[0]).node.data_directory.clone(), network.path().join("copy"));
+    let [spent_voucher, revoked_voucher, unused_voucher] = [8, 1_000, 8].map(|count| network.create_voucher(count));
+    let [alice, bob] = ["alice", "bob"].map(|name| network.create_client_with_options(name, &[]));
+    network.kill_nodes(&issuer);
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    let output =
+        build_command().arg("--data-dir").arg(&directory).args(["issuer", "revoke", &revoked_voucher]).output();
+    assert!(output.unwrap().status.success());
+    network.restart_nodes(&issuer);
+    assert!(redeem_voucher(&alice, &spent_voucher) > 0);
+    alice.add_contact(&bob);
+    (0..8).for_each(|_| drop(alice.send_text("bob", "text")));
+
+    network.kill_nodes(&issuer);
+    network.signal_nodes(&validators[..1], Signal::STOP);
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
+    network.restart_nodes(&issuer);
+    network.signal_nodes(&validators[..1], Signal::CONT);
+    assert_error(&bob.get_output(&["voucher", "add", &spent_voucher]), "exhausted");
+    assert_error(&bob.get_output(&["voucher", "add", &revoked_voucher]), "unknown to its issuer");
+    assert!(redeem_voucher(&bob, &unused_voucher) > 0);
+    assert!(fetch_status(&network).contains(r#""lost_debit_count":0,"#));
 }
 
 fn vote_with_quorum(network: &TestNetwork, arguments: &[&str]) {
@@ -164,6 +201,7 @@ fn check_revocation_after_restore(quota: u64, lost_count: u64) {
     assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
     let output = build_command().arg("--data-dir").arg(&directory).args(["issuer", "revoke", &voucher]).output();
     assert!(output.unwrap().status.success());
+    erase_debit_logs(&mut network);
     fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
     network.spawn_nodes(&issuer);
     wait_until("the issuer has read the ledger", || !fetch_status(&network).contains(r#""balance":0,"#));
@@ -214,6 +252,7 @@ fn restore_accounts_after_debits() -> (TestNetwork, u64) {
     let status_url = network.get_node(issuer[0]).metrics_url.replace("/metrics", "/status");
     wait_until("the issuer has read the ledger", || !fetch_text(&status_url).unwrap().contains(r#""balance":0,"#));
     network.kill_nodes(&issuer);
+    erase_debit_logs(&mut network);
     fs::write(path, accounts).unwrap();
     (network, debit_count)
 }

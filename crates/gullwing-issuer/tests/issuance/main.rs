@@ -1,5 +1,7 @@
 //! Redeems vouchers at an issuer with real files and TLS links, while no validator runs.
 
+mod restore;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,15 +9,15 @@ use async_trait::async_trait;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_issuer::{
     Credentials, IssuerConfig, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer,
-    revoke_voucher, run_issuer, run_node,
+    load_token_signer, revoke_voucher, run_issuer, run_node,
 };
 use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::report::Query;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
-use gullwing_protocol::genesis::GenesisBalance;
 use gullwing_protocol::genesis::{
     FoundingIssuer, FoundingRelay, GenesisPlan, GroupKey, Parameters, ValidatorEntry, build_genesis,
 };
+use gullwing_protocol::genesis::{Genesis, GenesisBalance};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
@@ -47,6 +49,46 @@ const CURRENT_EPOCH: Epoch = Epoch(7);
 /// The genesis lists the identities of the seed bytes 1 to 24.
 fn derive_identity(seed_byte: u8) -> SigningKey {
     SigningKey::from_seed(&[seed_byte; 32])
+}
+
+struct TestValidator {
+    genesis: Arc<Genesis>,
+    sequencer: Sequencer,
+    task: AbortOnDropHandle<()>,
+}
+
+impl TestValidator {
+    /// Starts the validator of `genesis`. At `pause` it stops responding for as long as a failover takes.
+    fn start(genesis: Arc<Genesis>, sequencer: Sequencer, pause: CancellationToken) -> Self {
+        let (Host { clock, sockets }, identity) = (Host::default(), derive_identity(99));
+        let inputs = ServiceInputs {
+            genesis: Arc::clone(&genesis),
+            listen_address: genesis.validators[0].address.clone(),
+            clock,
+            network: Arc::new(TlsNetwork::for_node(Arc::clone(&sockets), &identity)),
+            identity,
+            probes: ProbeInputs::new(sockets),
+            executor: Arc::new(SerialExecutor),
+        };
+        let task_sequencer = sequencer.clone();
+        let task = tokio::spawn(async move {
+            let mut run = std::pin::pin!(async { task_sequencer.run(inputs).await.unwrap() });
+            pause.run_until_cancelled(&mut run).await;
+            sleep(Duration::from_secs(5)).await;
+            run.await
+        });
+        Self { genesis, sequencer, task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Keeps the ledger and loses the debit log, so that a restored issuer has only its checkpoint.
+    async fn restart(self) -> Self {
+        self.task.abort();
+        assert!(self.task.await.unwrap_err().is_cancelled());
+        while std::net::TcpListener::bind(&self.genesis.validators[0].address).is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        Self::start(self.genesis, self.sequencer, CancellationToken::new())
+    }
 }
 
 struct TestIssuer {
@@ -107,12 +149,12 @@ impl TestIssuer {
     }
 
     /// Replaces the genesis by one with a running validator, and with `balance` for the issuer.
-    fn start_validator(&self, balance: u64) -> AbortOnDropHandle<()> {
+    fn start_validator(&self, balance: u64) -> TestValidator {
         // A checkpoint is then due every few seconds.
         self.start_validator_with_interval(balance, 4_000)
     }
 
-    fn start_validator_with_interval(&self, balance: u64, directory_interval_ms: u64) -> AbortOnDropHandle<()> {
+    fn start_validator_with_interval(&self, balance: u64, directory_interval_ms: u64) -> TestValidator {
         let (key, identity) = (SoloKey::generate(&mut rand::make_rng()), derive_identity(99));
         let network_path = self.directory.path().join(NETWORK_FILE_NAME);
         let mut genesis = read_genesis(&network_path).unwrap();
@@ -122,17 +164,7 @@ impl TestIssuer {
         genesis.balances = vec![GenesisBalance { account: AccountId(self.node.id.0), balance }];
         genesis.parameters.directory_interval_ms = directory_interval_ms;
         std::fs::write(network_path, genesis.to_toml()).unwrap();
-        let Host { clock, sockets } = Host::default();
-        let inputs = ServiceInputs {
-            genesis: Arc::new(genesis),
-            listen_address: address,
-            clock,
-            network: Arc::new(TlsNetwork::for_node(Arc::clone(&sockets), &identity)),
-            identity,
-            probes: ProbeInputs::new(sockets),
-            executor: Arc::new(SerialExecutor),
-        };
-        AbortOnDropHandle::new(tokio::spawn(async { Sequencer::new(key).run(inputs).await.unwrap() }))
+        TestValidator::start(Arc::new(genesis), Sequencer::new(key), CancellationToken::new())
     }
 
     /// Returns once the ledger has a checkpoint that was prepared after the call.
@@ -424,25 +456,8 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
     (genesis.validators[0].id, genesis.validators[0].address) = (NodeId(identity.public_key()), address.clone());
     genesis.group_key = key.get_group_key();
     std::fs::write(network_path, genesis.to_toml()).unwrap();
-    let Host { clock, sockets } = Host::default();
-    let inputs = ServiceInputs {
-        genesis: Arc::new(genesis),
-        listen_address: address,
-        clock,
-        network: Arc::new(TlsNetwork::for_node(Arc::clone(&sockets), &identity)),
-        identity,
-        probes: ProbeInputs::new(sockets),
-        executor: Arc::new(SerialExecutor),
-    };
     let (voucher, tokens, shutdown) = (issuer.create_voucher(5), issuer.blind_tokens(9), CancellationToken::new());
-    let shutdown_signal = shutdown.clone();
-    let _validator = AbortOnDropHandle::new(tokio::spawn(async move {
-        let mut run = std::pin::pin!(async { Sequencer::new(key).run(inputs).await.unwrap() });
-        shutdown_signal.run_until_cancelled(&mut run).await;
-        // The ledger pauses for as long as a failover takes.
-        sleep(Duration::from_secs(5)).await;
-        run.await
-    }));
+    let validator = TestValidator::start(Arc::new(genesis), Sequencer::new(key), shutdown.clone());
     let spend_voucher = async {
         assert_eq!(issuer.redeem_voucher(voucher, &tokens[..1]).await, Ok(4));
         let copy = std::fs::read(&path).unwrap();
@@ -453,6 +468,7 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
     let (result, copy) =
         tokio::join!(run_issuer(issuer.directory.path(), Host::default(), shutdown.clone()), spend_voucher);
     result.unwrap();
+    let _validator = validator.restart().await;
     std::fs::write(path, copy).unwrap();
     let _node = issuer.start_node();
     assert_eq!(issuer.redeem_voucher(voucher, &tokens[5..]).await, Err(Refusal::Overloaded));
@@ -460,7 +476,7 @@ async fn keeps_a_voucher_spent_after_a_shutdown_and_a_restore() {
 
 async fn check_restored_revocations(revoked_indexes: &[usize], has_checksum_collision: bool, expected_count: u64) {
     let issuer = TestIssuer::new();
-    let (_validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
+    let (validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
     let (mut vouchers, tokens) = ([(); 3].map(|()| issuer.create_voucher(50)), issuer.blind_tokens(3));
     if has_checksum_collision {
         let get_id = |voucher: &Voucher| VoucherId::from(&voucher.secret).to_string();
@@ -481,6 +497,7 @@ async fn check_restored_revocations(revoked_indexes: &[usize], has_checksum_coll
     node.abort();
     assert!(node.await.unwrap_err().is_cancelled());
 
+    let _validator = validator.restart().await;
     copies.iter().for_each(|(content, path)| std::fs::write(path, content).unwrap());
     revoked_indexes.iter().for_each(|&index| revoke_voucher(path, &vouchers[index]).unwrap());
     let _node = issuer.start_node();
@@ -518,10 +535,10 @@ async fn renews_its_checkpoint_and_escrow_although_the_next_key_cannot_be_create
     }
 }
 
-/// A known issue: after a crash, neither the copy nor the ledger has a trace of the debits since the last checkpoint.
+/// A limit in `docs/issuer.md`: no validator runs, so nothing but the lost disk has a trace of the debits.
 #[tokio::test]
 #[should_panic(expected = "the spent voucher paid again")]
-async fn keeps_a_voucher_spent_after_a_restore_that_precedes_the_next_checkpoint() {
+async fn keeps_a_voucher_spent_after_a_restore_without_any_validator() {
     let issuer = TestIssuer::new();
     let (voucher, tokens, node) = (issuer.create_voucher(5), issuer.blind_tokens(9), issuer.start_node());
     let path = issuer.directory.path().join("vouchers/accounts");
