@@ -55,6 +55,7 @@ The rules shrank far more than that, because the indexes, pseudonyms, endorsemen
 - A stranger's endorsement indexed its generation 0 even if that was revoked, so adding the old link bound the name to the thief's successor. Found by reading; it has a test.
 - A thief that had last written to another mailbox kept that conversation selected after the recovery, so replies waited forever. Replies now prefer a conversation with the new route.
 - A contact that had lost the route got it again only after a message, and a recovered device sends only an announcement. The test of a backup that lacks the contact's move found it.
+- Each moved conversation took the next revision, which told a contact its rank, and made its link differ from the owner's. One operation now uses one revision.
 - A poll on an open link opened envelopes before the log was current, so a revoked device had the contact's name. Only the variant of the test without a new connection failed.
 
 ## Limits that no design removes

@@ -12,7 +12,7 @@ use gullwing_routing::revocations::watch_revocation;
 
 pub use self::mailboxes::Retirement;
 pub(crate) use self::mailboxes::*;
-use crate::model::ids::LocalIdentityId;
+use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
 
 const IDENTITIES: Table<LocalIdentityId, IdentityRecord> = Table::backed_up("identities");
@@ -52,11 +52,6 @@ impl IdentityRecord {
         self.last_revision = self.last_revision.saturating_add(1).max(time.try_into().unwrap_or(u32::MAX));
         self.last_revision
     }
-
-    /// Returns the revision of a new conversation. It must replace any route that the peer has from a removed one.
-    pub(crate) fn get_initial_revision(&mut self, now: Timestamp) -> u32 {
-        if self.last_revision == 0 { 0 } else { self.advance_revision(now) }
-    }
 }
 
 /// Returns the identity `id`, which a mailbox or a conversation names.
@@ -85,6 +80,28 @@ pub(crate) fn update_identity<T>(
     let mut identity = get_identity(transaction, id)?;
     let output = change(&mut identity);
     save_identity(transaction, &identity).map(|()| output)
+}
+
+/// Applies [`IdentityRecord::advance_revision`] to the identity `id`.
+pub(crate) fn advance_revision(
+    transaction: &mut dyn Transaction,
+    id: LocalIdentityId,
+    now: Timestamp,
+) -> Result<u32, StoreError> {
+    update_identity(transaction, id, |identity| identity.advance_revision(now))
+}
+
+/// Returns the revision of a new conversation of the identity `id` at `mailbox_id`. It must replace any route that the
+/// peer has from a removed one, so it is that of the mailbox's link only if the identity has signed no later one.
+pub(crate) fn select_initial_revision(
+    transaction: &mut dyn Transaction,
+    (id, mailbox_id): (LocalIdentityId, MailboxId),
+    now: Timestamp,
+) -> Result<u32, StoreError> {
+    match get_link_revision(transaction, id, mailbox_id)? {
+        Some(revision) if revision == get_identity(transaction, id)?.last_revision => Ok(revision),
+        _ => advance_revision(transaction, id, now),
+    }
 }
 
 /// Deletes the identities that no mailbox has, unless `has_conversation` selects them.

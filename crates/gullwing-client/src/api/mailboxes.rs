@@ -85,7 +85,13 @@ impl Client {
                 return Err(ClientError::BlockedContact(contact.name));
             }
             let index = contact.get_reply_index();
-            Ok(moves::move_conversation(self.router(), transaction, &mut contact, index, mailbox_id)?)
+            Ok(moves::move_conversation(
+                self.router(),
+                transaction,
+                &mut contact,
+                index,
+                (mailbox_id, &mut moves::Revisions::new()),
+            )?)
         })
     }
 

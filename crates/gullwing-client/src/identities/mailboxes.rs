@@ -126,6 +126,16 @@ pub(crate) fn get_binding(transaction: &mut dyn Transaction, id: MailboxId) -> R
     BINDINGS.get(transaction, &id)?.ok_or_else(|| StoreError::Corrupt("a mailbox has no identity".into()))
 }
 
+/// Returns the revision of the link of the mailbox `id`, if that link names `identity_id`.
+pub(crate) fn get_link_revision(
+    transaction: &mut dyn Transaction,
+    identity_id: LocalIdentityId,
+    id: MailboxId,
+) -> Result<Option<u32>, StoreError> {
+    let binding = BINDINGS.get(transaction, &id)?;
+    Ok(binding.filter(|binding| binding.get_identity_id() == identity_id).map(|binding| binding.revision))
+}
+
 pub(crate) fn list_bindings(transaction: &mut dyn Transaction) -> Result<Vec<(MailboxId, Binding)>, StoreError> {
     BINDINGS.list(transaction)
 }

@@ -101,9 +101,8 @@ pub(super) fn merge_stranger(
         contact.merge_peer_state(index, source.peer);
         let target = &mut contact.conversations[index];
         // The peer may have the route of `source`, which that of `target` must replace.
-        target.revision = identities::update_identity(transaction, target.identity_id, |identity| {
-            identity.get_initial_revision(router.now())
-        })?;
+        target.revision =
+            identities::select_initial_revision(transaction, (target.identity_id, target.mailbox_id), router.now())?;
         target.route_status =
             if target.mailbox_id == source.mailbox_id { source.route_status } else { RouteStatus::Unacknowledged };
         target.advertised_key = source.advertised_key;

@@ -157,7 +157,12 @@ fn select_mailbox(
         contact.conversations.push(routes::create_conversation(router, transaction, peer, (identity_id, mailbox_id))?);
         return Ok(contact.conversations.len() - 1);
     };
-    if moves::change_route(router, transaction, &mut contact.conversations[index], mailbox_id)? {
+    if moves::change_route(
+        router,
+        transaction,
+        &mut contact.conversations[index],
+        (mailbox_id, &mut moves::Revisions::new()),
+    )? {
         contact.conversations[index].route_status = RouteStatus::Unacknowledged;
     }
     Ok(index)

@@ -1,6 +1,6 @@
 //! The changes of local routes: moving a contact to another mailbox, and retiring a mailbox.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::time::Epoch;
 
@@ -8,23 +8,37 @@ use super::{announcements, routes};
 use crate::ClientError;
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
 use crate::identities::{self, MailboxRecord, PendingRetirement, Retirement};
-use crate::model::ids::{ConversationId, MailboxId};
+use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
+
+/// The revisions that one operation has given to each identity. A revision per contact would tell each its rank.
+pub(crate) type Revisions = BTreeMap<LocalIdentityId, u32>;
 
 /// Gives `conversation` a route to `mailbox_id` that replaces its last one. Returns false if it already has one.
 pub(super) fn change_route(
     router: &Router,
     transaction: &mut dyn Transaction,
     conversation: &mut Conversation,
-    mailbox_id: MailboxId,
+    (mailbox_id, revisions): (MailboxId, &mut Revisions),
 ) -> Result<bool, StoreError> {
     if conversation.mailbox_id == mailbox_id {
         return Ok(false);
     }
-    conversation.revision = identities::update_identity(transaction, conversation.identity_id, |identity| {
-        identity.advance_revision(router.now())
-    })?;
+    let identity_id = conversation.identity_id;
+    // With the revision of the mailbox's link, the contact shows the link that the user sees.
+    let link_revision = identities::get_link_revision(transaction, identity_id, mailbox_id)?;
+    conversation.revision = match link_revision
+        .filter(|revision| *revision > conversation.revision)
+        .or(revisions.get(&identity_id).copied())
+    {
+        Some(revision) => revision,
+        None => *revisions.entry(identity_id).or_insert(identities::advance_revision(
+            transaction,
+            identity_id,
+            router.now(),
+        )?),
+    };
     let former_id = std::mem::replace(&mut conversation.mailbox_id, mailbox_id);
     if !conversation.former_mailbox_ids.contains(&former_id) {
         conversation.former_mailbox_ids.push(former_id);
@@ -33,15 +47,15 @@ pub(super) fn change_route(
     Ok(true)
 }
 
-/// Moves the conversation of `contact` with `index` to `mailbox_id`, saves the contact, and queues the announcement.
+/// Moves the conversation of `contact` with `index` to the `target` mailbox, saves the contact, and queues the announcement.
 pub(crate) fn move_conversation(
     router: &Router,
     transaction: &mut dyn Transaction,
     contact: &mut ContactRecord,
     index: usize,
-    mailbox_id: MailboxId,
+    target: (MailboxId, &mut Revisions),
 ) -> Result<(), StoreError> {
-    if change_route(router, transaction, &mut contact.conversations[index], mailbox_id)? {
+    if change_route(router, transaction, &mut contact.conversations[index], target)? {
         let conversation = &mut contact.conversations[index];
         (conversation.is_accepted, conversation.is_used) = (true, true);
         contacts::save_contact(transaction, contact)?;
@@ -90,7 +104,7 @@ pub(crate) fn move_to_successors(
             && let Some(id) = identities::get_successor(transaction, conversation.mailbox_id)?
             && identities::get_mailbox(transaction, id)?.is_some_and(|successor| successor.last_epoch.is_none())
         {
-            move_conversation(router, transaction, contact, index, id)?;
+            move_conversation(router, transaction, contact, index, (id, &mut Revisions::new()))?;
         }
     }
     Ok(())
@@ -108,7 +122,7 @@ pub(crate) fn retire_mailbox(
     if !identities::list_mailboxes(transaction)?.iter().any(is_other_in_use) {
         return Err(ClientError::LastMailbox(mailbox.name));
     }
-    let mut conversation_ids = Vec::new();
+    let (mut conversation_ids, mut revisions) = (Vec::new(), Revisions::new());
     if let Some(successor) = successor {
         if successor.id == mailbox.id {
             return Err(ClientError::RetiredMailbox(mailbox.name));
@@ -128,7 +142,7 @@ pub(crate) fn retire_mailbox(
                     contact.conversations[index].awaits_successor = true;
                     contacts::save_contact(transaction, &contact)?;
                 } else {
-                    move_conversation(router, transaction, &mut contact, index, successor.id)?;
+                    move_conversation(router, transaction, &mut contact, index, (successor.id, &mut revisions))?;
                     conversation_ids.push(contact.conversations[index].id);
                 }
             }
@@ -151,8 +165,7 @@ fn transfer_default_identity(
         let identity_id = identities::get_binding(transaction, mailbox.id)?.get_identity_id();
         binding.identity_ids.retain(|id| *id != identity_id);
         binding.identity_ids.push(identity_id);
-        binding.revision =
-            identities::update_identity(transaction, identity_id, |identity| identity.advance_revision(router.now()))?;
+        binding.revision = identities::advance_revision(transaction, identity_id, router.now())?;
     }
     binding.is_pseudonym = false;
     identities::save_binding(transaction, successor.id, &binding)

@@ -287,6 +287,7 @@ fn replace_mailbox(
         identities::insert_mailbox(router, transaction, name, MailboxSecret::generate(&mut router.fork_rng()))?;
     let successor = MailboxRecord { is_published: mailbox.is_published, voucher: mailbox.voucher, ..successor };
     identities::save_mailbox(transaction, &successor)?;
-    identities::save_binding(transaction, successor.id, &Binding { is_restored: false, ..binding })?;
+    let revision = identities::advance_revision(transaction, binding.get_identity_id(), router.now())?;
+    identities::save_binding(transaction, successor.id, &Binding { revision, is_restored: false, ..binding })?;
     Ok(successor)
 }

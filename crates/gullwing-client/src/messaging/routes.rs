@@ -203,8 +203,7 @@ pub(crate) fn create_conversation(
     (sender, peer): (SenderKey, PeerState),
     (identity_id, mailbox_id): (LocalIdentityId, MailboxId),
 ) -> Result<Conversation, StoreError> {
-    let revision =
-        identities::update_identity(transaction, identity_id, |identity| identity.get_initial_revision(router.now()))?;
+    let revision = identities::select_initial_revision(transaction, (identity_id, mailbox_id), router.now())?;
     let id = ConversationId(router.fork_rng().random());
     let mut conversation = Conversation::new(id, identity_id, mailbox_id, revision, peer);
     let early_state = contacts::take_early_state(transaction, (sender, identity_id))?;

@@ -7,7 +7,7 @@ use gullwing_protocol::mailbox::MailboxSecret;
 use itertools::{Itertools as _, iproduct};
 
 use crate::identity::receive_message;
-use crate::moves::{flush_outbox, get_contact, take_envelopes};
+use crate::moves::{deliver_envelopes, flush_outbox, get_contact, retire_mailbox, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_mutual_contacts, create_recoverable_contacts};
 
@@ -97,10 +97,35 @@ async fn a_stranger_whose_full_envelope_has_no_route_gets_a_reply_after_its_anno
         flush_outbox(&bob).await;
         let mut envelopes = take_envelopes(&network);
         envelopes.rotate_left(is_announcement_first.into());
-        crate::moves::deliver_envelopes(&network, &alice, &envelopes).await;
+        deliver_envelopes(&network, &alice, &envelopes).await;
         let [stranger] = alice.list_contacts().unwrap().try_into().unwrap();
         alice.mint_tokens(1);
         assert_eq!(alice.send(&stranger.name, b"reply", TIMEOUT).await.unwrap().status, SendStatus::Saved);
         assert_eq!(bob.receive_texts(Full).await, ["reply"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_contacts_get_one_link_which_for_the_default_identity_is_the_one_that_its_owner_sees() {
+    for (mailbox, is_recovery) in iproduct!(["default", "other"], [false, true]) {
+        let (network, _alice, mut bob, code) = create_recoverable_contacts();
+        bob.create_mailbox("other").unwrap();
+        let users = [3, 4].map(|seed| User::new(&network, seed));
+        for (user, name) in users.iter().zip(["carol", "dave"]) {
+            user.add_contact("bob", &bob.get_link(Some(mailbox)).unwrap()).unwrap();
+            bob.add_contact_to_mailbox(name, &user.get_link(None).unwrap(), Some(mailbox)).unwrap();
+        }
+        let link = if is_recovery {
+            bob = bob.recover_identity(&code, 5).await;
+            bob.get_link(Some(mailbox)).unwrap()
+        } else {
+            retire_mailbox(&bob, mailbox, "new").await
+        };
+        for user in &users {
+            user.run_poll(Full).await;
+        }
+        let links = users.map(|user| get_contact(&user, "bob").link.unwrap());
+        assert!(links[0] == links[1] && links[0].mailbox() == link.mailbox());
+        assert_eq!(links[0] == link, is_recovery || mailbox == "default");
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::lost_devices::REVOCATION_DELAY;
 use crate::move_backlogs::move_to_mailbox;
-use crate::moves::{Envelope, flush_outbox, get_contact, take_envelopes};
+use crate::moves::{Envelope, deliver_envelopes, flush_outbox, get_contact, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_mutual_contacts, create_recoverable_contacts};
 
@@ -75,7 +75,7 @@ async fn build_scenario(seed: u64, rng: &mut StdRng) -> (TestNetwork, Scenario) 
         }
         let envelopes = take_envelopes(&network);
         if devices.len() == 1 && rng.random() {
-            crate::moves::deliver_envelopes(&network, &alice, &envelopes).await;
+            deliver_envelopes(&network, &alice, &envelopes).await;
             backups.push(alice.copy_identity(60 + index));
         }
         inputs.extend(envelopes.into_iter().map(Input::Envelope));
