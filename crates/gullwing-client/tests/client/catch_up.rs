@@ -220,16 +220,25 @@ async fn the_search_for_a_gap_gives_no_relay_two_roles() {
 
 #[tokio::test(start_paused = true)]
 async fn a_poll_shows_no_relay_two_mailboxes() {
-    check_mailbox_separation(false).await;
+    for seed in 2..22 {
+        assert!(check_mailbox_separation(false, seed).await, "seed={seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_search_for_a_gap_shows_no_relay_two_mailboxes() {
-    check_mailbox_separation(true).await;
+    let mut complete_count = 0;
+    for seed in 2..22 {
+        complete_count += usize::from(check_mailbox_separation(true, seed).await);
+    }
+    // A gap that a deferred relay reveals can need a second delay, which may end after the poll's longest wait.
+    assert!(complete_count > 0);
 }
 
-async fn check_mailbox_separation(has_gaps: bool) {
-    let (network, alice, bob) = create_conversation();
+/// Returns whether the poll that waits for the deferred relays is complete. Otherwise the next one must be.
+async fn check_mailbox_separation(has_gaps: bool, seed: u64) -> bool {
+    let network = TestNetwork::new();
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, seed));
     let names = ["first", "second", "third"];
     for name in names {
         alice.add_contact(name, &bob.create_mailbox(name).unwrap()).unwrap();
@@ -247,9 +256,15 @@ async fn check_mailbox_separation(has_gaps: bool) {
         relays.map(|relay| (relay, observation.channel_ids.last()))
     });
     assert!(contacts.collect::<BTreeSet<_>>().iter().tuple_windows().all(|(first, second)| first.0 != second.0));
-    assert!(bob.run_poll(Full).await.is_complete);
-    assert_eq!(bob.list_received_texts(), names);
+    let is_complete = bob.run_poll(Full).await.is_complete;
+    // A mailbox whose holders are deferred is read last.
+    assert_eq!(bob.list_received_texts().into_iter().sorted().collect_vec(), names, "seed={seed}");
+    if !is_complete {
+        network.publish_directory(&[]);
+        assert!(bob.run_poll(Full).await.is_complete, "seed={seed}");
+    }
     assert_acknowledged(&network, names.len());
+    is_complete
 }
 
 #[tokio::test(start_paused = true)]
