@@ -80,9 +80,12 @@ pub fn list_unknown_revocations(transaction: &mut dyn Transaction) -> Result<Vec
 }
 
 /// Returns the last epoch in which an earlier release can have sealed an envelope. It is `None` if the network was
-/// founded with the log, and until the log is first confirmed.
+/// founded with the log, and until the log is first confirmed. It is unbounded while the guards have no certified log,
+/// because the validators have then yet to certify the upgrade.
 pub fn get_upgrade_epoch(transaction: &mut dyn Transaction) -> Result<Option<Epoch>, StoreError> {
-    Ok(CURSOR.get(transaction, &())?.and_then(|cursor| cursor.upgrade_epoch))
+    let get_epoch =
+        |cursor: LogHead| if cursor == LogHead::default() { Some(Epoch(u32::MAX)) } else { cursor.upgrade_epoch };
+    Ok(CURSOR.get(transaction, &())?.and_then(get_epoch))
 }
 
 /// Watches `id` with `status`, unless it is watched and revoked. Returns whether it has become revoked.

@@ -107,6 +107,16 @@ fn settle_claims(network: &TestNetwork, offset_file: &Path) -> u64 {
     sum_field(&claims, "unique_leaf_count")
 }
 
+/// Lets `clients` exchange the reports that follow a restore, which must deliver nothing.
+fn wait_for_empty_relays(network: &TestNetwork, clients: &[&TestClient]) {
+    wait_until("every fragment is erased", || {
+        for client in clients {
+            assert_eq!(client.run_command(&["receive"]), [Value::Null; 0], "{}", client.name);
+        }
+        network.sum_relay_metric("stored_fragments") == 0
+    });
+}
+
 fn check_used_network(fixture_name: &str) {
     let Some(offset_file) = std::env::var_os(OFFSET_FILE_VARIABLE).map(PathBuf::from) else {
         return rerun_at_stop_time(fixture_name);
@@ -140,7 +150,7 @@ fn check_used_network(fixture_name: &str) {
     restored.send_text("alice", "last reply");
     alice.receive_texts();
     assert_eq!(list_messages(&alice), [["bob", "default", "last reply"], ["bob", "default", "waiting reply"]]);
-    wait_until("every fragment is erased", || network.sum_relay_metric("stored_fragments") == 0);
+    wait_for_empty_relays(&network, &[&alice, &carol, &restored]);
     // The claims that were open at the upgrade are those of the first message.
     assert_eq!(settle_claims(&network, &offset_file), 5);
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde_json::Value;
 
-use super::{OFFSET_FILE_VARIABLE, extract_network, get_client, rerun_at_stop_time};
+use super::{OFFSET_FILE_VARIABLE, extract_network, get_client, rerun_at_stop_time, wait_for_empty_relays};
 use crate::harness::{TestClient, TestNetwork, wait_until};
 
 const NAMES: [&str; 12] =
@@ -18,7 +18,10 @@ fn build_long_text(label: &str) -> String {
 /// Asserts that `client` prints every field of the listings that the released executable printed.
 fn check_listings(directory: &Path, client: &TestClient) {
     let text = std::fs::read_to_string(directory.join(format!("listings-{}.json", client.name))).unwrap();
-    for (command, expected) in serde_json::from_str::<Value>(&text).unwrap().as_object().unwrap() {
+    let mut listings = Vec::from_iter(serde_json::from_str::<serde_json::Map<_, _>>(&text).unwrap());
+    // After a restore, this command queues reports.
+    listings.sort_by_key(|(command, _)| command == "contact list");
+    for (command, expected) in listings {
         let (mut actual, mut expected) =
             (client.run_command(&Vec::from_iter(command.split(' '))), expected.as_array().unwrap().clone());
         if command == "outbox" {
@@ -93,6 +96,8 @@ fn check_upgrade(version: u32, is_restored: bool) {
     let [alice, bob, carol, dave, erin, frank, grace, heidi, mallory, oscar, source, _] = &clients;
     let list_messages = if version >= 2 { vec!["bob: to the team"] } else { Vec::new() };
 
+    wait_until("the directory is current", || oscar.get_output(&["receive"]).status.success());
+
     // Erin seals her partly sent message again, with parts of another length.
     assert_eq!(receive_messages(erin), [""; 0]);
     let expected = [
@@ -105,7 +110,8 @@ fn check_upgrade(version: u32, is_restored: bool) {
     ];
     let messages = receive_messages(bob);
     assert_eq!(messages, expected);
-    assert_eq!(bob.run_command(&["outbox"]), [Value::Null; 0]);
+    // The conflict holds the report of a restored Bob to Carol.
+    assert!(bob.run_command(&["outbox"]).iter().all(|record| is_restored && record["to"] == "carol"));
     assert_eq!(receive_messages(alice), [vec!["bob: long pending", "bob: pending"], list_messages.clone()].concat());
     assert_eq!(receive_messages(dave), list_messages);
     assert_eq!(receive_messages(grace), ["bob: after the pending move"]);
@@ -175,8 +181,7 @@ fn check_upgrade(version: u32, is_restored: bool) {
             Vec::from_iter(numbered.iter().map(|record| &record["delivery"]))
         );
     }
-    assert_eq!(bob.run_command(&["receive"]), [Value::Null; 0]);
-    wait_until("every fragment is erased", || network.sum_relay_metric("stored_fragments") == 0);
+    wait_for_empty_relays(&network, &[bob, alice, carol, dave, erin, frank, grace, heidi, mallory, oscar, source]);
 }
 
 fn check_store_and_backup(version: u32) {
