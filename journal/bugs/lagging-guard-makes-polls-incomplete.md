@@ -13,7 +13,7 @@
 - Fix: the poll asks a second spare, and the next poll with the same version asks the sample's other two guards.
 - Cost: during an outage of the validators, each such poll makes two further connections instead of one, and one write. Each of the four spares sees the time of every second poll.
 - Tests: `a_poll_is_complete_although_its_guard_and_the_spare_lag`, `two_polls_find_the_current_directory_at_any_guard_of_the_sample`.
-- Open: with three lagging guards one poll is incomplete, and with five all are (`the_first_poll_is_complete_although_three_guards_lag`). Whatever number of guards a poll asks, their lag looks like a partition, in which it must be incomplete.
+- Limit: with three lagging guards one poll is incomplete, and with five all are. That answer is true, and the poll still delivers (`a_poll_whose_guards_all_lag_delivers_and_names_the_directory_as_its_doubt`). Whatever number of guards a poll asks, their lag looks like a partition, in which it must be incomplete.
 
 ## Why honest guards lagged
 
@@ -23,4 +23,4 @@
 - Fix: a relay estimates when its version was published. Once the next is 15 s late, it asks its peers with a new backoff, whatever its call to the validators does. The same run then had at most 81 s.
 - Cost: one more series of searches, of up to eight connections each while peers respond, for each late version.
 - Test: `guards_that_reach_no_validator_serve_each_directory_version_in_time`. The lag is 70 s without the fix, and 20 s with it. Other simulations omit these searches, which is why none had shown it.
-- Still open: guards that withhold the directory, or are partitioned from all who have it. Asking all four spares would pass over three or four of them, but show every spare the time of every poll during an outage of the validators.
+- Not fixed, by choice: guards that withhold the directory, or are partitioned from all who have it. Asking all four spares would pass over three or four of them, but show every spare the time of every poll during an outage of the validators.

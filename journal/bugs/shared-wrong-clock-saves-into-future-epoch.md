@@ -15,6 +15,19 @@ token per envelope and epoch on them. That does not apply if it had the same lag
 
 **Failed attempt.** The first version did not store the acknowledgements of such a message. Each retry repeated the puts, which restarted the send's timeout for ever.
 
-**Open.** A device that shared the wrong clock reports `saved`, and the message is late until that device polls again. Its move notices are not repeated.
+**What cannot be fixed.** Take two executions. In the first, all clocks are right and the validators have been down for five days. In the second they have
+just failed, and the sender and the relays are five days ahead. The sender has the same clock, directory, tokens and responses in both. Sending must work in the first,
+so it reports `saved` in the second. The message is late until the sender polls with the right time, or until its epoch starts.
 
-**Tests.** Those of `future_epochs`. `a_poll_finds_a_message_whose_sender_shared_the_wrong_clock_and_stays_offline` is expected to fail.
+| Option | Why not |
+| --- | --- |
+| Report `saved` only for an epoch near the certified time | Every outage that spans a rollover makes all sends `pending`. Each message then spends a token a day, while no token can be issued |
+| Seal for the certified epoch during an outage | The address stops rotating, and after an outage of over a week the message expires when the validators return |
+| Seal for both epochs | Doubles the tokens of every outage, and shows a middle two addresses at once |
+| Poll future epochs | Any number may be needed. Tomorrow's storage relays are today's guards |
+| Let relays move the fragments | They cannot derive another epoch's address |
+
+**A narrower hole.** The check accepted an epoch from the opening of its puts, an hour before routine polls ask it. It now allows one minute
+([the rollover](../rollover-clocks.md)).
+
+**Tests.** Those of `future_epochs`, and `fast_relays_save_no_message_under_an_epoch_that_only_accepts_puts`.

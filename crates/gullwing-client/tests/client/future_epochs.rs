@@ -72,15 +72,15 @@ async fn a_slow_device_clock_blocks_no_message_during_an_outage_of_the_validator
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll missed a message that was saved under a future epoch")]
-async fn a_poll_finds_a_message_whose_sender_shared_the_wrong_clock_and_stays_offline() {
+async fn a_message_whose_sender_shared_the_wrong_clock_and_stays_offline_arrives_in_its_epoch() {
     let (network, alice, bob) = create_conversation();
     set_clock_advance(&network, 5 * DAY);
+    // The sender cannot distinguish this from a right clock after the validators have been down for five days.
     alice.restart_with_clock_advance(5 * DAY).save_text("bob", "hello").await;
     set_clock_advance(&network, Duration::ZERO);
-    let report = bob.run_poll(Full).await;
-    assert!(
-        !report.is_complete || report.delivered.len() == 1,
-        "a complete poll missed a message that was saved under a future epoch"
-    );
+    for day in 0..=5 {
+        network.publish_directory(&[]);
+        assert_eq!(bob.receive_texts(Full).await.len(), usize::from(day == 5), "day={day}");
+        sleep(DAY).await;
+    }
 }

@@ -30,6 +30,7 @@ mod outbox;
 mod outbox_holds;
 mod overload;
 mod pending_floods;
+mod poll_revocations;
 mod possible_holders;
 mod privacy;
 mod pseudonyms;

@@ -381,9 +381,19 @@ async fn two_polls_find_the_current_directory_at_any_guard_of_the_sample() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "three lagging guards made the poll incomplete")]
-async fn the_first_poll_is_complete_although_three_guards_lag() {
-    assert!(poll_with_lagging_guards(3).await[0], "three lagging guards made the poll incomplete");
+async fn a_poll_whose_guards_all_lag_delivers_and_names_the_directory_as_its_doubt() {
+    let (network, alice, bob) = create_conversation();
+    let old_directory = network.publish_directory(&[]);
+    sleep(Duration::from_mins(3)).await;
+    network.publish_directory(&[]);
+    alice.save_text("bob", "hello").await;
+    let guards = list_receive_forwarders(&network).into_iter();
+    network.lock().faults.stale_directories = guards.map(|guard| (guard, old_directory.clone())).collect();
+    bob.import_directory(&old_directory.encode_file()).unwrap();
+    let report = bob.run_poll(Full).await;
+    assert!(report.delivered.len() == 1 && !report.is_complete && report.is_directory_overdue, "{report:?}");
+    network.lock().faults.stale_directories.clear();
+    assert!(bob.run_poll(Full).await.is_complete);
 }
 
 #[tokio::test(start_paused = true)]
