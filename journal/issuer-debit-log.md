@@ -32,11 +32,12 @@ The checkpoint remains for that case.
 ## Cost
 
 - Each round of token requests takes 220 ms longer, plus the round trip to a quorum, and up to 1 s while the validators are silent. A client has 32 tokens in flight, so it draws at most
-  about 145 a second. Most refills are in the background.
+  about 145 a second. Most refills are in the background. On a busy machine over loopback, three sends of 64 kB that each drew their tokens took 1.03 to 1.10 s, and 0.62 to 0.78 s
+  with a67b550. Both made 72 requests in all.
 - A record has 204 bytes, so each validator receives about 1 kB a second per issuer, before framing.
 - A start waits up to 3 s for a silent validator, because a restarted one responds at once with an empty log.
 
-The first version made a phone's day cost 2.3 kB more on five of six seeds of `gullwing-bench bandwidth`, and failed its byte budget. The quota query had trained the circuit's timeout, so
+The first version made a phone's day cost 0.6 to 3.0 kB more in eight runs of `gullwing-bench bandwidth`, and failed its byte budget. The quota query had trained the circuit's timeout, so
 the first signature was late and was requested again. A voucher's circuit now has a margin of 560 ms instead of 60, and so leaves a dead middle half a second later.
 
 ## What no design can cover
