@@ -72,6 +72,9 @@ pub struct BandwidthOptions {
     /// Requests no cover envelopes, which shows what they cost.
     #[arg(long)]
     pub without_cover: bool,
+    /// The growth of the revocation log. Zero means a network without one, which shows what it costs.
+    #[arg(long, default_value_t = 400_000, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
+    pub revocations_per_year: u32,
     /// The duration of a polling phone's run. Its counts are not scaled to a day.
     #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u64).range(1..=24))]
     pub poll_hours: u64,
@@ -187,6 +190,7 @@ async fn skip_idle_period(time: Instant) {
 
 async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyhow::Result<DailyBytes> {
     let fleet = Fleet::start(options.relay_count, options.seed).await?;
+    fleet.start_revocation_log(options.revocations_per_year, options.seed);
     fleet.advance_calendar(DAY / 2).await?;
     let meter = Arc::default();
     let (phone, peer) = create_clients(&fleet, options, &meter, message_count)?;

@@ -34,6 +34,7 @@ impl CellBytes {
                 | Cell::PageRequest { .. }
                 | Cell::PageChunk { .. },
             ) => "directory".to_owned(),
+            Ok(Cell::SuffixRequest | Cell::Suffix(_) | Cell::SegmentRequest { .. }) => "revocations".to_owned(),
             _ => "status".to_owned(),
         };
         tracing::trace!(kind, "a cell has crossed a client's link");

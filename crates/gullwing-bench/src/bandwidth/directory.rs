@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt as _, TryStreamExt as _};
 use gullwing_consensus::Committee as _;
@@ -10,13 +11,16 @@ use gullwing_ledger::api::{Frame, MAX_CONCURRENT_REQUESTS, Request, Response, ge
 use gullwing_protocol::directory::{CertifiedDirectory, Directory, DirectoryView, RelayEntry, RelayIndex, RelaySalt};
 use gullwing_protocol::genesis::GroupSignature;
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::identity::RevocationId;
+use gullwing_protocol::revocation_log::{LogSegment, LogSummary, RevocationLog, SegmentQuery};
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_testnet::network::Machine;
+use gullwing_transport::cell::MAX_SUFFIX_ENTRY_COUNT;
 use gullwing_transport::link::Link;
 use gullwing_validator::SoloKey;
-use rand::RngExt as _;
 use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
 use tokio::sync::watch;
 
 use crate::simulate::keys::{RelayKeys, WorldKeys, build_descriptor};
@@ -30,7 +34,33 @@ const REPLACEMENT_PROBABILITY: f64 = 0.04;
 pub(crate) struct Population {
     pub keys: WorldKeys,
     pub replaced_relays: BTreeSet<RelayIndex>,
+    pub revocations: Option<RevocationSource>,
     pub rng: StdRng,
+}
+
+/// A revocation log that grows at random.
+pub(crate) struct RevocationSource {
+    pub log: RevocationLog,
+    entries_per_second: f64,
+    rng: StdRng,
+}
+
+impl RevocationSource {
+    /// Starts with as many entries as a greeting holds, so that no download precedes the steady state.
+    pub(crate) fn new(entries_per_year: u32, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let log = RevocationLog::from_entries(&[(); MAX_SUFFIX_ENTRY_COUNT].map(|()| RevocationId(rng.random())));
+        Self { log, entries_per_second: f64::from(entries_per_year) / (365.0 * 86_400.0), rng }
+    }
+
+    fn append_entries(&mut self, duration: Duration) -> LogSummary {
+        for _ in 0..duration.as_secs() {
+            if self.rng.random_bool(self.entries_per_second) {
+                self.log.append_entries(&[RevocationId(self.rng.random())]);
+            }
+        }
+        self.log.build_summary(1, None)
+    }
 }
 
 impl Population {
@@ -42,6 +72,7 @@ impl Population {
             directory.version += 1;
             directory.timestamp = directory.timestamp + interval;
             self.apply_churn(&mut directory, interval.as_secs_f64() / 3600.0);
+            directory.revocations = self.revocations.as_mut().map(|source| source.append_entries(interval));
         }
         (directory.version > current.version()).then_some(directory)
     }
@@ -89,16 +120,24 @@ pub(crate) async fn certify_directory(
     Ok(current.verify_successor(CertifiedDirectory { directory, signature })?)
 }
 
-/// Answers the heartbeats and directory requests of one node.
+/// Answers the heartbeats, directory requests and revocation requests of one node.
 pub(crate) async fn serve_link(
     link: Link,
     subscribe_to_directory: impl Fn() -> watch::Receiver<Arc<DirectoryView>>,
+    get_segment: impl Fn(SegmentQuery) -> Option<LogSegment>,
 ) -> io::Result<()> {
+    let get_segment = &get_segment;
     let respond_to_frame = |frame: bytes::Bytes| {
         let directory = subscribe_to_directory();
         async move {
             let Frame { request_id, body } = borsh::from_slice(&frame)?;
-            Ok(encode_value(&Frame { request_id, body: respond_to_request(body, directory).await }).into())
+            let body = match body {
+                Request::GetRevocations(query) => {
+                    get_segment(query).map_or(Response::CatchingUp, Response::Revocations)
+                }
+                request => respond_to_request(request, directory).await,
+            };
+            Ok(encode_value(&Frame { request_id, body }).into())
         }
     };
     link.stream.map_ok(respond_to_frame).try_buffer_unordered(MAX_CONCURRENT_REQUESTS).forward(link.sink).await

@@ -35,7 +35,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::DAY;
-use super::directory::{Population, certify_directory, serve_link};
+use super::directory::{Population, RevocationSource, certify_directory, serve_link};
 use super::probe_responder::respond_to_probes;
 use super::seeded_network::SeededNetwork;
 use super::sockets::MeteredSockets;
@@ -111,6 +111,7 @@ impl Fleet {
             population: Mutex::new(Population {
                 keys,
                 replaced_relays: BTreeSet::new(),
+                revocations: None,
                 rng: StdRng::from_rng(&mut rng),
             }),
             started_relays: Mutex::default(),
@@ -128,13 +129,22 @@ impl Fleet {
         tokio::spawn(async move {
             while let Some(link) = links.next().await {
                 let (server, peer) = (Arc::clone(&server), link.peer);
-                tokio::spawn(serve_link(link, move || server.subscribe_to_directory(peer)));
+                tokio::spawn(async move {
+                    let get_segment = |query| server.population.lock().revocations.as_ref()?.log.get_segment(query);
+                    serve_link(link, || server.subscribe_to_directory(peer), get_segment).await
+                });
             }
         });
         let mut environment = fleet.create_environment(Machine::Issuer, &issuer);
         let inputs = environment.build_issuer_inputs(issuer, Arc::clone(&fleet.credentials));
         tokio::spawn(gullwing_issuer::run_node(inputs, CancellationToken::new()));
         Ok(fleet)
+    }
+
+    /// Makes later directory versions certify a log with `entries_per_year`, unless that is zero.
+    pub(crate) fn start_revocation_log(&self, entries_per_year: u32, seed: u64) {
+        self.population.lock().revocations =
+            (entries_per_year > 0).then(|| RevocationSource::new(entries_per_year, seed));
     }
 
     pub(crate) fn fork_rng(&self) -> StdRng {

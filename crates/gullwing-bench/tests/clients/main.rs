@@ -9,3 +9,4 @@ mod fixture;
 mod follower;
 mod outages;
 mod relay_failures;
+mod revocations;

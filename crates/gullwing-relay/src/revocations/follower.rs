@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_protocol::directory::DirectoryView;
-use gullwing_protocol::revocation_log::{LogCertificate, MAX_SEGMENT_LENGTH};
+use gullwing_protocol::revocation_log::LogCertificate;
 use gullwing_runtime::backoff::Backoff;
 use gullwing_runtime::revocation_file::RevocationFile;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
@@ -13,6 +13,8 @@ use tokio::sync::watch;
 use super::RevocationService;
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
+/// More entries than this, which take about 10 ms, are applied to a copy on another thread.
+const MAX_IN_PLACE_ENTRY_COUNT: usize = 8192;
 
 /// Runs until the future is dropped. Without `file`, the log is only in memory.
 pub(crate) async fn follow_revocations(
@@ -53,10 +55,9 @@ impl RevocationService {
         let known_length = self.replica.read().log().end().length;
         let has_position = |position| self.replica.read().has_position(position);
         let segment = ledger.fetch_revocations(certificate.head.end, known_length, has_position).await?;
-        if segment.start.length == known_length && segment.entries.len() <= MAX_SEGMENT_LENGTH as usize {
+        if segment.start.length == known_length && segment.entries.len() <= MAX_IN_PLACE_ENTRY_COUNT {
             self.replica.write().apply_segment(&segment, certificate);
         } else {
-            // A year of entries takes a fifth of a second, for which no greeting may wait.
             let mut replica = self.replica.read().clone();
             let build_replica = move || {
                 replica.apply_segment(&segment, certificate);

@@ -5,6 +5,7 @@ mod committee;
 mod data_directory;
 mod recovery;
 mod restart;
+mod revocations;
 
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{

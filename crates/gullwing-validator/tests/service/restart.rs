@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use crate::committee::{ALL, TestCommittee, wait_until};
 use crate::derive_test_account;
 
-const LOST_BLOCKS: &str = "waiting for blocks that this validator has lost";
+pub const LOST_BLOCKS: &str = "waiting for blocks that this validator has lost";
 
 /// Runs no child process, which would hold the other tests' directory locks and sockets until its `exec`.
 fn copy_directory(source: &Path, target: &Path) {
@@ -62,18 +62,18 @@ impl TestCommittee {
         path
     }
 
-    fn erase_states(&self, indexes: &[usize]) {
+    pub fn erase_states(&self, indexes: &[usize]) {
         indexes.iter().for_each(|&index| fs::remove_dir_all(self.get_path(index, "state")).unwrap());
     }
 
-    async fn wait_for_health(&self, indexes: &[usize], expected_text: &str) {
+    pub async fn wait_for_health(&self, indexes: &[usize], expected_text: &str) {
         for &index in indexes {
             wait_until(expected_text, async || self.fetch_page(index, "/health").await.contains(expected_text)).await;
         }
     }
 
     /// Returns the height of `indexes` once it is equal, constant and at least `min_height`.
-    async fn wait_for_common_height(&self, indexes: &[usize], min_height: u64) -> u64 {
+    pub async fn wait_for_common_height(&self, indexes: &[usize], min_height: u64) -> u64 {
         let fetch_heights = async || join_all(indexes.iter().map(|&index| self.fetch_field(index, "height"))).await;
         wait_until("the heights are equal", async || {
             let height = fetch_heights().await[0];
@@ -84,7 +84,7 @@ impl TestCommittee {
         fetch_heights().await[0].unwrap()
     }
 
-    async fn request_restart(&mut self, indexes: &[usize], height: u64) {
+    pub async fn request_restart(&mut self, indexes: &[usize], height: u64) {
         self.stop_validators(indexes).await;
         for &index in indexes {
             prepare_restart(self.validators[index].path(), height).unwrap();
