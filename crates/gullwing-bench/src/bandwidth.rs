@@ -190,8 +190,8 @@ async fn skip_idle_period(time: Instant) {
 
 async fn simulate_day(options: &BandwidthOptions, message_count: usize) -> anyhow::Result<DailyBytes> {
     let fleet = Fleet::start(options.relay_count, options.seed).await?;
-    fleet.start_revocation_log(options.revocations_per_year, options.seed);
     fleet.advance_calendar(DAY / 2).await?;
+    fleet.start_revocation_log(options.revocations_per_year, options.seed);
     let meter = Arc::default();
     let (phone, peer) = create_clients(&fleet, options, &meter, message_count)?;
     phone.import_directory(&fleet.get_directory().encode_file())?;

@@ -161,8 +161,7 @@ pub enum Action {
     },
     /// A retired relay states that other relays hold all that it held. That withdraws its onion key.
     CompleteHandOver,
-    /// A relay states that recent departures have left one of its envelopes with fewer than k indexes. That sets the
-    /// `updated_at` of its entry.
+    /// Sets the `updated_at` of a relay's entry. No relay submits it, but the stored blocks of earlier releases have it.
     ReportStrandedFragments {
         /// Greater than any sequence that the signer has used.
         sequence: u64,

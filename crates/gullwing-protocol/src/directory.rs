@@ -192,11 +192,6 @@ impl RelayEntry {
         self.activity_changes.last().copied().filter(|_| !self.is_active())
     }
 
-    /// Returns when the relay may have reported stranded fragments. An address change looks the same.
-    pub fn get_report_time(&self) -> Option<Timestamp> {
-        Some(self.updated_at).filter(|time| self.activity_changes.first().is_some_and(|first| first < time))
-    }
-
     /// Returns whether the relay has retired, and has stated that other relays hold all that it held.
     pub fn has_handed_over(&self) -> bool {
         !self.is_active() && self.node.onion_key == OnionKey::WITHDRAWN

@@ -46,7 +46,7 @@ pub struct LogSummary {
     pub upgrade_epoch: Option<Epoch>,
 }
 
-/// All entries, with both commitments. It takes about 45 bytes of memory per entry.
+/// All entries, with both commitments. It takes about 50 bytes of memory per entry.
 #[derive(Clone, Default)]
 pub struct RevocationLog {
     entries: Vec<RevocationId>,

@@ -2,6 +2,7 @@
 
 mod follower;
 mod payments;
+mod recent_heads;
 
 use std::sync::Arc;
 
@@ -10,28 +11,30 @@ use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::request::{Refusal, Response};
 use gullwing_protocol::revocation_log::{LogReplica, LogSegment, LogSuffix, RevocationPayment, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
-use gullwing_transport::cell::MAX_SUFFIX_ENTRY_COUNT;
 use parking_lot::RwLock;
 
 pub(crate) use self::follower::follow_revocations;
 pub(crate) use self::payments::{PaymentQueue, submit_payments};
+use self::recent_heads::RecentHeads;
 
 /// Clones share the log and the queue.
 #[derive(Clone, Default)]
 pub(crate) struct RevocationService {
     replica: Arc<RwLock<LogReplica>>,
+    recent_heads: Arc<RwLock<RecentHeads>>,
     payments: Arc<PaymentQueue>,
 }
 
 impl RevocationService {
     pub(crate) fn new(replica: LogReplica) -> Self {
-        Self { replica: Arc::new(RwLock::new(replica)), payments: Arc::default() }
+        Self { replica: Arc::new(RwLock::new(replica)), ..Self::default() }
     }
 
     /// Returns the newest certified entries, in at most `max_length` bytes unless there are none.
     pub(crate) fn build_suffix(&self, max_length: usize) -> Option<Box<LogSuffix>> {
         let entry_count = max_length.saturating_sub(LogSuffix::MAX_OVERHEAD_LENGTH) / size_of::<RevocationId>();
-        self.replica.read().build_suffix(entry_count.min(MAX_SUFFIX_ENTRY_COUNT)).map(Box::new)
+        let entry_count = entry_count.min(self.recent_heads.read().count_suffix_entries());
+        self.replica.read().build_suffix(entry_count).map(Box::new)
     }
 
     pub(crate) fn get_segment(&self, query: SegmentQuery) -> Option<LogSegment> {

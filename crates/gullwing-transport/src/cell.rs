@@ -30,8 +30,7 @@ pub const MAX_CHUNK_LENGTH: usize = 1344;
 /// The longest greeting that arrives with a datagram handshake. Any [`Cell::Status`] without revocation entries fits.
 pub const MAX_GREETING_LENGTH: usize = 581;
 
-/// The most entries of the revocation log in a [`Cell::Status`] or [`Cell::Suffix`]: those of 26 minutes, at 400,000 a
-/// year.
+/// The most entries of the revocation log in a [`Cell::Status`] or [`Cell::Suffix`].
 pub const MAX_SUFFIX_ENTRY_COUNT: usize = 20;
 
 /// The time without a request or response that ends a client's session. A guard admits or refuses a session as a

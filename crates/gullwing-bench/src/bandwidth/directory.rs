@@ -16,7 +16,6 @@ use gullwing_protocol::revocation_log::{LogSegment, LogSummary, RevocationLog, S
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_testnet::network::Machine;
-use gullwing_transport::cell::MAX_SUFFIX_ENTRY_COUNT;
 use gullwing_transport::link::Link;
 use gullwing_validator::SoloKey;
 use rand::rngs::StdRng;
@@ -46,10 +45,10 @@ pub(crate) struct RevocationSource {
 }
 
 impl RevocationSource {
-    /// Starts with as many entries as a greeting holds, so that no download precedes the steady state.
+    /// Starts with the fewest entries that a greeting has, so that no download precedes the steady state.
     pub(crate) fn new(entries_per_year: u32, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let log = RevocationLog::from_entries(&[(); MAX_SUFFIX_ENTRY_COUNT].map(|()| RevocationId(rng.random())));
+        let log = RevocationLog::from_entries(&[(); 8].map(|()| RevocationId(rng.random())));
         Self { log, entries_per_second: f64::from(entries_per_year) / (365.0 * 86_400.0), rng }
     }
 

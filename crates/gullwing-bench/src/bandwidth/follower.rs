@@ -34,8 +34,8 @@ pub struct FollowerReport {
 pub fn measure_follower(options: &BandwidthOptions, hour_count: u32) -> anyhow::Result<FollowerReport> {
     run_simulation(options.seed, async {
         let fleet = Fleet::start(options.relay_count, options.seed).await?;
-        fleet.start_revocation_log(options.revocations_per_year, options.seed);
         fleet.advance_calendar(DAY / 2).await?;
+        fleet.start_revocation_log(options.revocations_per_year, options.seed);
         let meter = Arc::default();
         let phone = super::device::create_client(&fleet, 0, options, &meter)?;
         phone.import_directory(&fleet.get_directory().encode_file())?;

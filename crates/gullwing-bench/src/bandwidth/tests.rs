@@ -18,7 +18,8 @@ pub(super) fn parse_options(arguments: &str) -> BandwidthOptions {
 
 #[test]
 fn a_phone_with_packet_loss_stays_within_its_byte_budget() {
-    let options = parse_options("--poll-hours 3 --message-count 8 --loss-percent 1 --without-cover");
+    let options =
+        parse_options("--poll-hours 3 --message-count 8 --loss-percent 1 --without-cover --revocations-per-year 0");
     let BandwidthReport { idle, active } = measure_bandwidth(&options).unwrap();
     assert!(idle.total_bytes <= 30_500, "{idle:?}");
     assert!(active.poll_bytes <= 84_500 && active.send_bytes <= 95_000, "{active:?}");
@@ -30,8 +31,18 @@ fn a_phone_with_packet_loss_stays_within_its_byte_budget() {
 }
 
 #[test]
+fn a_phone_that_follows_the_revocation_log_stays_within_its_byte_budget() {
+    let options = parse_options("--poll-hours 3 --message-count 8 --loss-percent 1 --without-cover");
+    let BandwidthReport { idle, active } = measure_bandwidth(&options).unwrap();
+    assert!(idle.total_bytes <= 38_000 && active.total_bytes <= 202_000, "{idle:?} {active:?}");
+    // Each greeting has the suffix, and none is followed by a request for entries.
+    assert!(idle.bytes_by_kind["poll_status"] >= 250 * idle.connection_count, "{idle:?}");
+    assert!(!active.bytes_by_kind.contains_key("send_revocations"), "{active:?}");
+}
+
+#[test]
 fn a_follower_stays_within_its_byte_budget_and_dials_rarely_in_an_outage() {
-    let report = measure_follower(&parse_options("--without-cover"), 1).unwrap();
+    let report = measure_follower(&parse_options("--without-cover --revocations-per-year 0"), 1).unwrap();
     assert!(report.total_bytes <= 1_350_000, "{report:?}");
     assert!(report.connections_per_minute.values().all(|&rate| rate <= 6.0), "{report:?}");
 }

@@ -65,12 +65,12 @@ impl Device {
     }
 }
 
-async fn start_world(seed: u64) -> World {
+async fn start_world(seed: u64, delay: Duration) -> World {
     let parameters = Parameters { group_count: 36, ..Parameters::new(Calendar::new(Timestamp(DAY_MS), DAY_MS)) };
     let mut world = World::new(&WorldPlan::new(seed, parameters, RELAY_COUNT, 0)).unwrap();
     world.network.enable_anonymous_links();
     world.start_all_machines();
-    sleep(MINUTE).await;
+    sleep(delay).await;
     world
 }
 
@@ -99,7 +99,7 @@ async fn append_entries(world: &mut World, entry_count: usize) -> RevocationId {
 fn a_submitted_entry_reaches_a_new_a_resumed_and_an_open_link_in_one_round_trip() {
     for seed in 0..4 {
         run_simulation(seed, async {
-            let mut world = start_world(seed).await;
+            let mut world = start_world(seed, MINUTE).await;
             append_entries(&mut world, 30).await;
             let revocation = generate_revocation(&mut world);
             let [owner, restarted, suspended, connected] = [0, 1, 2, 3].map(|index| Device::create(&mut world, index));
@@ -127,7 +127,7 @@ fn a_submitted_entry_reaches_a_new_a_resumed_and_an_open_link_in_one_round_trip(
 #[test]
 fn relays_that_reach_no_validator_serve_an_entry_within_the_two_minutes() {
     run_simulation(0, async {
-        let mut world = start_world(0).await;
+        let mut world = start_world(0, MINUTE).await;
         world.network.add_tap(|route: Route, _: Packet<'_>, transit: &mut Transit| {
             if let [Machine::Validator, Machine::Relay(..10)] | [Machine::Relay(..10), Machine::Validator] =
                 [route.source, route.destination]
@@ -151,7 +151,7 @@ fn relays_that_reach_no_validator_serve_an_entry_within_the_two_minutes() {
 #[test]
 fn the_log_outlasts_the_validator_a_power_loss_of_every_relay_and_empty_disks() {
     run_simulation(0, async {
-        let mut world = start_world(0).await;
+        let mut world = start_world(0, MINUTE).await;
         let id = append_entries(&mut world, 100).await;
         sleep(MINUTE).await;
         world.crash_machine(Machine::Validator);
@@ -173,5 +173,14 @@ fn the_log_outlasts_the_validator_a_power_loss_of_every_relay_and_empty_disks() 
         let contact = Device::create(&mut world, 7);
         assert!(contact.router.look_up_revocation(revocation.compute_id(), Direction::Send).await.unwrap());
         assert!(world.list_node_failures().is_empty());
+    });
+}
+
+#[test]
+fn a_submission_waits_for_the_first_version_of_a_new_network() {
+    run_simulation(0, async {
+        let mut world = start_world(0, Duration::from_secs(2)).await;
+        let (owner, revocation) = (Device::create(&mut world, 0), generate_revocation(&mut world));
+        owner.submit_revocation(&revocation).await.unwrap();
     });
 }

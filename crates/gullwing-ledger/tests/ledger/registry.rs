@@ -173,7 +173,10 @@ fn a_hand_over_ends_a_relays_memberships_but_not_its_pay() {
 #[test]
 fn publishes_the_time_of_a_report_of_stranded_fragments() {
     let (mut network, relay) = (Network::new(build_plan(24)), Party::Relay(0));
-    let get_report_time = |network: &Network| network.ledger.directory().directory().relays[0].get_report_time();
+    let get_report_time = |network: &Network| {
+        Some(network.ledger.directory().directory().relays[0].updated_at)
+            .filter(|time| *time > network.genesis.directory.timestamp)
+    };
     let build_report = |sequence| Action::ReportStrandedFragments { sequence };
     network.advance_time(MINUTE);
     assert_eq!(get_report_time(&network), None);

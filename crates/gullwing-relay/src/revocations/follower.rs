@@ -66,6 +66,7 @@ impl RevocationService {
             let replica = tokio::task::spawn_blocking(build_replica).await.expect("the task is never aborted");
             *self.replica.write() = replica;
         }
+        self.recent_heads.write().insert_head(&certificate.head);
         Ok(())
     }
 }

@@ -22,7 +22,7 @@ const PAYMENTS: Table<RevocationId, Vec<RevocationPayment>> = Table::local("revo
 const EXACT_ROUND_COUNT: u32 = 2;
 /// The most rounds in which the ledger makes a version without the entry. They add at most 63 tokens.
 const MAX_ROUND_COUNT: u32 = 8;
-/// The number of relays with an overdue head from which the validators count as down.
+/// The number of rounds with an overdue or missing head from which the validators count as down.
 const MAX_OVERDUE_COUNT: u32 = 3;
 /// The time allowed for a relay's submission to reach a block, and for the errors of the clocks.
 const ORDERING_DELAY: Duration = Duration::from_secs(10);
@@ -63,10 +63,16 @@ impl Router {
                     .extend(tokens.iter().map(|token| RevocationPayment::new(*revocation, token, &self.network_id())));
                 store.write(|transaction| PAYMENTS.put(transaction, &id, &payments)).map_err(RoutingError::from)?;
             }
-            match self.run_round(id, payments).await? {
-                RoundOutcome::Certified => {}
-                RoundOutcome::Overdue => overdue_count += 1,
-                RoundOutcome::Omitted => {
+            match self.run_round(id, payments).await {
+                Ok(RoundOutcome::Certified) => {}
+                Ok(RoundOutcome::Overdue) => overdue_count += 1,
+                // A network that was just founded or upgraded has no certified log yet.
+                Err(RoutingError::NoRevocationProof) => {
+                    overdue_count += 1;
+                    sleep(self.genesis().parameters.directory_interval() / MAX_OVERDUE_COUNT).await;
+                }
+                Err(error) => return Err(error.into()),
+                Ok(RoundOutcome::Omitted) => {
                     round_index += 1;
                     extra_count = round_index.checked_sub(EXACT_ROUND_COUNT).map_or(0, |exponent| 1 << exponent);
                 }
