@@ -52,6 +52,8 @@ const PROPAGATION_TIME: Duration = Duration::from_millis(200);
 const STARTUP_TIME: Duration = Duration::from_secs(3);
 /// How long before an epoch accepts puts its storage is started.
 const STORAGE_LEAD_TIME: Duration = Duration::from_mins(2);
+/// A guard sizes its suffix of the revocation log by the versions that it has seen, so it gets one at least this often.
+const MAX_VERSION_GAP: Duration = Duration::from_mins(3);
 /// The greatest age of [`Fleet::inner_directory`].
 const MAX_INNER_DIRECTORY_AGE: Duration = Duration::from_mins(15);
 
@@ -169,8 +171,17 @@ impl Fleet {
     pub(crate) async fn advance_calendar(&self, time: Duration) -> anyhow::Result<()> {
         let time = self.genesis.parameters.calendar.origin + time;
         self.clock.advance_calendar(time.saturating_duration_since(self.clock.now()));
+        while self.population.lock().revocations.is_some() && self.get_directory().timestamp() + MAX_VERSION_GAP < time
+        {
+            self.publish_directory(self.get_directory().timestamp() + MAX_VERSION_GAP).await?;
+        }
+        self.publish_directory(self.clock.now()).await
+    }
+
+    /// Publishes the newest version that was due at `time`, unless that is the current one.
+    async fn publish_directory(&self, time: Timestamp) -> anyhow::Result<()> {
         let (current, key) = (self.get_directory(), self.population.lock().keys.group_key.clone());
-        let successor = self.population.lock().build_successor(&current, self.clock.now());
+        let successor = self.population.lock().build_successor(&current, time);
         if let Some(directory) = successor {
             self.start_probe_responders();
             self.directory.send_replace(certify_directory(&current, directory, &key).await?);

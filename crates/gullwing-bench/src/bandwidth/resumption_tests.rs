@@ -27,11 +27,12 @@ impl Fixture {
         fixture
     }
 
-    /// Applies `impair_packet` to the packets from the first guard to which the phone sends a long datagram.
+    /// Applies `impair_packet` to the packets from the first guard to which the phone sends more than a hello: its puts,
+    /// or the padding with which it awaits the greeting.
     fn impair_resumed_guard(&self, impair_packet: fn(&mut Transit)) {
         let mut resumed_guard = None;
         self.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 800.., .. }) {
+            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 250.., .. }) {
                 resumed_guard.get_or_insert(route.destination);
             }
             if resumed_guard == Some(route.source) {
