@@ -35,7 +35,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::DAY;
-use super::directory::{Population, certify_directory, serve_link};
+use super::directory::{Population, RevocationSource, certify_directory, serve_link};
 use super::probe_responder::respond_to_probes;
 use super::seeded_network::SeededNetwork;
 use super::sockets::MeteredSockets;
@@ -52,6 +52,8 @@ const PROPAGATION_TIME: Duration = Duration::from_millis(200);
 const STARTUP_TIME: Duration = Duration::from_secs(3);
 /// How long before an epoch accepts puts its storage is started.
 const STORAGE_LEAD_TIME: Duration = Duration::from_mins(2);
+/// A guard sizes its suffix of the revocation log by the versions that it has seen, so it gets one at least this often.
+const MAX_VERSION_GAP: Duration = Duration::from_mins(3);
 /// The greatest age of [`Fleet::inner_directory`].
 const MAX_INNER_DIRECTORY_AGE: Duration = Duration::from_mins(15);
 
@@ -111,6 +113,7 @@ impl Fleet {
             population: Mutex::new(Population {
                 keys,
                 replaced_relays: BTreeSet::new(),
+                revocations: None,
                 rng: StdRng::from_rng(&mut rng),
             }),
             started_relays: Mutex::default(),
@@ -128,13 +131,22 @@ impl Fleet {
         tokio::spawn(async move {
             while let Some(link) = links.next().await {
                 let (server, peer) = (Arc::clone(&server), link.peer);
-                tokio::spawn(serve_link(link, move || server.subscribe_to_directory(peer)));
+                tokio::spawn(async move {
+                    let get_segment = |query| server.population.lock().revocations.as_ref()?.log.get_segment(query);
+                    serve_link(link, || server.subscribe_to_directory(peer), get_segment).await
+                });
             }
         });
         let mut environment = fleet.create_environment(Machine::Issuer, &issuer);
         let inputs = environment.build_issuer_inputs(issuer, Arc::clone(&fleet.credentials));
         tokio::spawn(gullwing_issuer::run_node(inputs, CancellationToken::new()));
         Ok(fleet)
+    }
+
+    /// Makes later directory versions certify a log with `entries_per_year`, unless that is zero.
+    pub(crate) fn start_revocation_log(&self, entries_per_year: u32, seed: u64) {
+        self.population.lock().revocations =
+            (entries_per_year > 0).then(|| RevocationSource::new(entries_per_year, seed));
     }
 
     pub(crate) fn fork_rng(&self) -> StdRng {
@@ -159,8 +171,17 @@ impl Fleet {
     pub(crate) async fn advance_calendar(&self, time: Duration) -> anyhow::Result<()> {
         let time = self.genesis.parameters.calendar.origin + time;
         self.clock.advance_calendar(time.saturating_duration_since(self.clock.now()));
+        while self.population.lock().revocations.is_some() && self.get_directory().timestamp() + MAX_VERSION_GAP < time
+        {
+            self.publish_directory(self.get_directory().timestamp() + MAX_VERSION_GAP).await?;
+        }
+        self.publish_directory(self.clock.now()).await
+    }
+
+    /// Publishes the newest version that was due at `time`, unless that is the current one.
+    async fn publish_directory(&self, time: Timestamp) -> anyhow::Result<()> {
         let (current, key) = (self.get_directory(), self.population.lock().keys.group_key.clone());
-        let successor = self.population.lock().build_successor(&current, self.clock.now());
+        let successor = self.population.lock().build_successor(&current, time);
         if let Some(directory) = successor {
             self.start_probe_responders();
             self.directory.send_replace(certify_directory(&current, directory, &key).await?);
