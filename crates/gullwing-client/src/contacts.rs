@@ -211,6 +211,14 @@ pub(crate) fn set_sender_blocked(
     }
 }
 
+/// Applies the block of `contact`, or its absence, to the identities that it no longer stands for.
+pub(crate) fn update_replaced_blocks(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<(), StoreError> {
+    contact.replaced_senders.iter().try_for_each(|sender| set_sender_blocked(transaction, *sender, contact.is_blocked))
+}
+
 /// Returns whether the contact of `sender` is blocked, or was blocked when it was removed.
 pub(crate) fn is_sender_blocked(transaction: &mut dyn Transaction, sender: SenderKey) -> Result<bool, StoreError> {
     match find_by_sender(transaction, sender)? {

@@ -127,6 +127,7 @@ impl Client {
             for conversation in &contact.conversations {
                 lifecycle::withdraw_conversation_messages(transaction, conversation.id)?;
             }
+            contacts::update_replaced_blocks(transaction, &contact)?;
             Ok(contacts::save_contact(transaction, &contact)?)
         })
     }
@@ -138,6 +139,7 @@ impl Client {
         self.write_with_events(|transaction| {
             let mut contact = find_contact(transaction, name)?;
             if std::mem::take(&mut contact.is_blocked) {
+                contacts::update_replaced_blocks(transaction, &contact)?;
                 contact_changes::save_changes(transaction, &mut contact, &mut events)?;
                 moves::move_to_successors(router, transaction, &mut contact)?;
                 for conversation in &contact.conversations {

@@ -36,6 +36,8 @@ pub(crate) struct ContactRecord {
     pub predecessor: Option<Certificate>,
     /// Whether `sender` is from a link that the user added, so that no other successor of `predecessor` contests it.
     pub is_added_by_link: bool,
+    /// The identities whose links the user has replaced. They write as strangers, but the contact's block covers them.
+    pub replaced_senders: Vec<SenderKey>,
     pub former_mailboxes: Vec<FormerMailbox>,
     pub claims: Vec<Claim>,
     /// The route of new messages, as the user last saw it.
@@ -160,6 +162,7 @@ impl ContactRecord {
             sender,
             predecessor: None,
             is_added_by_link: false,
+            replaced_senders: Vec::new(),
             former_mailboxes: Vec::new(),
             claims: Vec::new(),
             reported_route: conversation.peer.last_route().copied(),

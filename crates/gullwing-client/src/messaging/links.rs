@@ -109,7 +109,9 @@ fn replace_link(
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     let previous_link = contact.get_link().unwrap_or(*link);
+    contact.replaced_senders.extend(contact.list_senders());
     contact.replace_identity(link.route);
+    contacts::update_replaced_blocks(transaction, contact)?;
     (contact.reported_route, contact.voucher, contact.is_published) =
         (Some(link.route), link.voucher, link.is_published);
     contact.former_mailboxes.clear();

@@ -263,3 +263,25 @@ async fn pages_through_the_history_from_the_newest_message() {
         assert_eq!(Vec::from_iter(page.iter().map(|message| message.id)), expected_ids);
     }
 }
+
+/// Bob keeps the identity that Alice first knew, although she has added the link of the mailbox to which he moved her.
+#[tokio::test(start_paused = true)]
+async fn a_block_covers_the_identity_of_a_replaced_link() {
+    for is_blocked_first in [false, true] {
+        let (_network, alice, bob) = create_mutual_contacts();
+        let link = move_alice(&bob, "work").await;
+        alice.run_poll(Full).await;
+        if is_blocked_first {
+            alice.block_contact("bob").unwrap();
+        }
+        alice.add_contact("bob", &link).unwrap();
+        if !is_blocked_first {
+            alice.block_contact("bob").unwrap();
+        }
+        bob.save_text("alice", "blocked").await;
+        assert_eq!(alice.receive_texts(Full).await, [""; 0]);
+        alice.unblock_contact("bob").unwrap();
+        bob.save_text("alice", "unblocked").await;
+        assert!(receive_message(&alice).await.contact.starts_with("stranger-"));
+    }
+}
