@@ -40,7 +40,7 @@
 - Cost: A poll with two rounds can make an address's deferred visit twice.
 - Undone: Newer epochs waited only 2 s for fewer than n late members. A lost phone was then announced under the contact's name if the three remaining holders of the notice needed 2 to 5 s.
   `a_notice_whose_three_remaining_holders_are_slow_is_opened_before_a_later_epoch` shows it.
-- Test: `silent_members_of_another_epoch_do_not_delay_a_deferred_visit`.
+- Test: `silent_members_of_another_epoch_do_not_delay_a_deferred_fetch`.
 - Still open: k silent members can be all the remaining holders of a notice, so newer epochs wait for them. `silent_members_of_an_old_epoch_do_not_delay_a_new_message` and `five_silent_members_of_an_old_epoch_do_not_delay_a_new_message` are expected to fail.
 
 | With `--settle`, three alternating runs, alone on 32 cores | Every deferred visit on time (e447e29) | Also no second round for an address that stays incomplete |

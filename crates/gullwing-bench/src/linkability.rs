@@ -67,7 +67,7 @@ pub enum Rule {
     OneClassPerOperator,
     /// Removed by adding an identifier of the client to each of its requests.
     NothingSharedBetweenCircuits,
-    /// Removed by the clients' routing options: a poll then visits all epochs, each through the guards of its own day.
+    /// Removed by the clients' routing options: a poll then fetches all epochs, each through the guards of its own day.
     AvoidOverlaps,
     /// Removed by adding to each address the time, within 15 s, of its owner's last directory update before it.
     ImmutableOnionKey,

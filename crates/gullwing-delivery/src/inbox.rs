@@ -38,7 +38,7 @@ pub trait Inbox: Sync {
     /// depend on an unread envelope: its lookup would show the guard that it was not cover.
     fn list_required_lookups(&self, transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError>;
 
-    /// Returns the destination of the envelopes of one visit to an address of the mailbox `id`.
+    /// Returns the destination of the envelopes of one fetch to an address of the mailbox `id`.
     fn open_sink(&self, id: MailboxId) -> Box<dyn EnvelopeSink + '_>;
 
     /// Erases the keys and records of the epochs before `oldest_epoch`, which the certified time has confirmed.
@@ -48,7 +48,7 @@ pub trait Inbox: Sync {
     fn handle_event(&self, event: ReceiveEvent) -> Result<(), StoreError>;
 }
 
-/// The destination of the envelopes of one visit. It is dropped if a transaction fails.
+/// The destination of the envelopes of one fetch. It is dropped if a transaction fails.
 pub trait EnvelopeSink: Send + Sync {
     /// Applies `envelope` in the `transaction` that queues its acknowledgements. Each envelope is committed once.
     fn accept_envelope(
@@ -66,7 +66,7 @@ pub trait EnvelopeSink: Send + Sync {
     /// Marks the start of a listing, whose envelopes arrive in random order.
     fn start_listing(&mut self);
 
-    /// Marks that no further page is expected. It may be repeated, and is omitted if the visit is dropped.
+    /// Marks that no further page is expected. It may be repeated, and is omitted if the fetch is dropped.
     fn end_listing(&mut self);
 }
 

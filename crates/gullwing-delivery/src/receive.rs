@@ -4,9 +4,10 @@
 //! | --- | --- |
 //! | Address | One mailbox in one epoch. It has its own circuit and its own stored `progress`. |
 //! | `plan` | What to ask about one address. |
-//! | `visit` | The requests of one plan: it lists the relays, commits `envelopes` to the inbox and acknowledges them. |
-//! | `round` | Visits that start together. `poll` runs one for all mailboxes, and `follow` repeats one for each. |
-//! | Deferred | Said of a relay that the `assignment` leaves to a later visit, because it has another role in the round. |
+//! | `address_fetch` | A *fetch*: the requests of one plan, which list, commit and acknowledge its `envelopes`. |
+//! | Source | One storage relay of a fetch. |
+//! | `round` | Fetches that start together. `poll` runs one for all mailboxes, and `follow` repeats one for each. |
+//! | Deferred | Said of a relay that the `assignment` leaves to a later fetch, because it has another role in the round. |
 //! | Pending | Said of an envelope or message of which too little has arrived. |
 //!
 //! No module imports one of a later group in this list.
@@ -34,22 +35,22 @@ mod withheld_parts;
 mod assignment;
 mod cover;
 mod plan;
-mod redirection;
+mod replacement_holders;
 
 // One address.
+mod address_fetch;
 mod assembler;
 mod envelopes;
-mod visit;
 
 // Several addresses.
-mod deferred_visits;
+mod deferred_fetches;
 mod expiry;
 mod follow;
 mod poll;
 mod round;
 
 pub use self::deferral::get_max_delay;
-pub use self::envelopes::{count_discarded_envelopes, forget_parts};
+pub use self::envelopes::{count_discarded_envelopes, delete_parts};
 pub use self::follow::Follower;
 pub use self::poll::SEARCH_POLL_TIMEOUT;
 pub use self::progress::clear_final_responses;

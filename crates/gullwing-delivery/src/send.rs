@@ -28,7 +28,7 @@ use gullwing_routing::{Router, RoutingError};
 use gullwing_runtime::store::{Store, StoreError, Transaction};
 
 use self::epoch::{confirm_epoch, is_epoch_usable};
-use self::progress::{PROGRESS, Progress};
+use self::progress::{PROGRESS, UploadState};
 pub use self::progress::{Saved, SavedEnvelope, delete_progress, read_progress};
 use self::upload::{Upload, UploadOutcome};
 use crate::tokens::{MAX_PREFETCH_COUNT, TokenError, TokenWallet};
@@ -212,7 +212,7 @@ impl Sender {
         &self,
         transaction: &mut dyn Transaction,
         message: &OutgoingMessage,
-    ) -> Result<Option<Progress>, SendError> {
+    ) -> Result<Option<UploadState>, SendError> {
         message.check_queued(transaction)?;
         let (network_id, directory) = (self.router.network_id(), self.router.get_directory());
         Ok(PROGRESS.get(transaction, &message.id)?.filter(|progress| {
@@ -228,7 +228,7 @@ impl Sender {
         Ok(self.store.read(|transaction| self.load_seal(transaction, message))?.is_some())
     }
 
-    async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<Progress, SendError> {
+    async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<UploadState, SendError> {
         loop {
             if let Some(progress) = self.store.read(|transaction| self.load_seal(transaction, message))? {
                 return Ok(progress);
@@ -246,9 +246,9 @@ impl Sender {
     }
 
     /// Returns `None` if a concurrent send took the tokens or invalidated the seal.
-    fn try_seal_message(&self, message: &OutgoingMessage, epoch: Epoch) -> Result<Option<Progress>, SendError> {
+    fn try_seal_message(&self, message: &OutgoingMessage, epoch: Epoch) -> Result<Option<UploadState>, SendError> {
         let Some(reservation) = self.wallet.reserve_tokens(epoch, message.envelope_count)? else { return Ok(None) };
-        let progress = Progress::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
+        let progress = UploadState::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
         self.store.write(|transaction| {
             if let Some(progress) = self.load_seal(transaction, message)? {
                 return Ok(Some(progress));

@@ -8,7 +8,7 @@ pub struct RoutingOptions {
     /// Whether the directory is written to the store. Without it a reopened client starts from genesis, which
     /// suits only simulated devices whose stores are in memory.
     pub persist_directory: bool,
-    /// Whether a poll keeps each operator to one role. Without it a poll visits all epochs at once, each through the
+    /// Whether a poll keeps each operator to one role. Without it a poll fetches all epochs at once, each through the
     /// guards of its own day. One operator can then link addresses by timing, so it is turned off only to measure that.
     pub avoids_overlaps: bool,
     /// The upper bound of the random delay before a poll asks a relay that has another role in it. Epochs under 16

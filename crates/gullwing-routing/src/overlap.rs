@@ -2,7 +2,7 @@
 //!
 //! An operator that sees two of a client's circuits at nearly the same time can link them by timing: as the storage
 //! of two addresses, or as the storage of one and the guard or middle of another. The phases exclude that, except for
-//! two mailboxes of one epoch and for a poll that has to visit epochs more than one apart.
+//! two mailboxes of one epoch and for a poll that has to fetch epochs more than one apart.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

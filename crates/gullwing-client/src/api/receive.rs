@@ -14,7 +14,7 @@ impl Client {
     ///
     /// After a gap of more than an epoch, or with several mailboxes, a relay that would meet the client in two roles is
     /// *deferred*: it is asked after a random delay, if it is needed at all. `timeout` bounds the whole call, except
-    /// that [`PollMode::Full`] does not count that delay, and that only [`PollMode::Routine`] ends a visit before
+    /// that [`PollMode::Full`] does not count that delay, and that only [`PollMode::Routine`] ends a fetch before
     /// `timeout` has passed without progress. The other modes also allow their sends the whole `timeout`, and extend it
     /// by up to three times its length on a network whose connections are slow.
     ///

@@ -64,7 +64,7 @@ impl Client {
         })
     }
 
-    /// Returns whether relays answered the last visit of this client's [`Client::follow`], if there was one.
+    /// Returns whether relays answered the last fetch of this client's [`Client::follow`], if there was one.
     pub fn is_connected(&self) -> Option<bool> {
         *self.connection_state().lock()
     }

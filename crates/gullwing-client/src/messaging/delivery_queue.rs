@@ -1,7 +1,7 @@
 //! The ordering of a backlog for a following client.
 //!
 //! Relays list a mailbox in token order, which is random. A follower has no report to sort, so its deliveries are
-//! withheld until no visit to their mailbox expects another page. They are committed to the history at once.
+//! withheld until no fetch to their mailbox expects another page. They are committed to the history at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,7 +19,7 @@ const MAX_DELAY: Duration = Duration::from_mins(2);
 const MAX_DELIVERY_COUNT: usize = 20_000;
 
 struct Backlog {
-    /// The number of visits that expect another page.
+    /// The number of fetches that expect another page.
     listing_count: usize,
     started_at: Instant,
     deliveries: Vec<Delivery>,

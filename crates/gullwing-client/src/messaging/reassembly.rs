@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_delivery::inbox::{PendingMessage, ReceivedEnvelope};
-use gullwing_delivery::receive::forget_parts;
+use gullwing_delivery::receive::delete_parts;
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::identity::Certificate;
@@ -137,7 +137,7 @@ pub(crate) fn delete_contact_parts(transaction: &mut dyn Transaction, contact_id
         let partials = take_parts(transaction, id, |_, partial| partial.contact_id == Some(contact_id))?;
         if !is_message_delivered(transaction, id)? {
             let parts = partials.iter().flat_map(|partial| partial.parts.values());
-            forget_parts(transaction, &parts.map(|(id, _)| *id).collect())?;
+            delete_parts(transaction, &parts.map(|(id, _)| *id).collect())?;
         }
     }
     Ok(())

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::future_epochs::repeat_future_saves;
 use super::poll_report::PollReport;
-use super::reports::{record_answered_poll, record_complete_visit, record_connection_state, report_lost_envelopes};
+use super::reports::{record_answered_poll, record_complete_fetch, record_connection_state, report_lost_envelopes};
 use crate::conversations::{erase_expired_seeds, list_due_searches};
 use crate::identities::{self, MailboxRecord};
 use crate::messaging::accept::accept_envelope;
@@ -121,7 +121,7 @@ impl Inbox for ClientInbox<'_> {
             ReceiveEvent::RoundAnswered => record_answered_poll(client, None)?,
             ReceiveEvent::MailboxesListed { is_directory_overdue, is_current } => {
                 if !is_directory_overdue {
-                    record_complete_visit(client)?;
+                    record_complete_fetch(client)?;
                 }
                 if is_current {
                     record_answered_poll(client, Some(client.router().now() - MAX_ROUND_AGE))?;

@@ -230,7 +230,7 @@ fn build_report(
     })?;
     let mut report = PollReport { pending, is_complete, is_directory_overdue, answer_count, ..inbox.take_report() };
     if is_complete {
-        // No backlog is left, even if a follower's visit still waits for a relay.
+        // No backlog is left, even if a follower's fetch still waits for a relay.
         let mut deliveries = client.delivery_queue().take_deliveries();
         refresh_deliveries(client.store(), &mut deliveries);
         client.emit_events(deliveries.into_iter().map(Event::Delivered));

@@ -20,17 +20,17 @@ use crate::{Client, Event, MissingMessage, PollMode};
 
 const LAST_COMPLETE_POLL: Table<(), Timestamp> = Table::local("last_complete_poll");
 
-/// A following client and routine polls store the time of a complete visit at most this often, to save commits.
-const VISIT_RECORD_INTERVAL: Duration = Duration::from_secs(30);
+/// A following client and routine polls store the time of a complete fetch at most this often, to save commits.
+const FETCH_RECORD_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) fn get_last_complete_poll(transaction: &mut dyn Transaction) -> Result<Option<Timestamp>, StoreError> {
     LAST_COMPLETE_POLL.get(transaction, &())
 }
 
 /// Records that [`Client::follow`] or a routine poll has fetched every waiting message.
-pub(super) fn record_complete_visit(client: &Client) -> Result<(), StoreError> {
+pub(super) fn record_complete_fetch(client: &Client) -> Result<(), StoreError> {
     let (now, last_time) = (client.router().now(), client.store().read(get_last_complete_poll)?);
-    if last_time.is_some_and(|time| (time..time + VISIT_RECORD_INTERVAL).contains(&now)) {
+    if last_time.is_some_and(|time| (time..time + FETCH_RECORD_INTERVAL).contains(&now)) {
         return Ok(());
     }
     client.store().write(|transaction| LAST_COMPLETE_POLL.put(transaction, &(), &now))
@@ -79,7 +79,7 @@ pub(super) fn record_complete_poll(
         Ok::<_, StoreError>(has_new_revocations(transaction)? || count_due_conclusions(router, transaction)? > 0)
     };
     if mode == PollMode::Routine && !client.store().read(has_conclusions)? {
-        return if report.is_directory_overdue { Ok(()) } else { record_complete_visit(client) };
+        return if report.is_directory_overdue { Ok(()) } else { record_complete_fetch(client) };
     }
     let events = client.store().write(|transaction| {
         if !report.is_directory_overdue {

@@ -1,4 +1,4 @@
-//! Polls that have more than one epoch to visit.
+//! Polls that have more than one epoch to fetch.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -420,7 +420,7 @@ async fn a_device_that_has_stopped_polling_often_postpones_nothing() {
 async fn the_start_of_a_catch_up_does_not_ask_its_own_guard() {
     for seed in 0..16 {
         let network = TestNetwork::new();
-        // This keeps the deferred visits out of the observed seconds.
+        // This keeps the deferred fetches out of the observed seconds.
         let options = RoutingOptions { max_deferral_delay: 2 * DAY, ..RoutingOptions::default() };
         let user = User::with_options(&network, Arc::new(MemoryStore::default()), seed, options);
         sleep(2 * DAY).await;

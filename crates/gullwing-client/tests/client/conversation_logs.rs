@@ -478,7 +478,7 @@ async fn the_poll_that_reveals_a_gap_reports_it_with_two_mailboxes() {
     assert_eq!(list_missing_ids(&bob).await.len(), 2, "the gap was left to the next poll");
 }
 
-/// With many mailboxes, a deferred visit often reveals the gap, and its search may need a second delay.
+/// With many mailboxes, a deferred fetch often reveals the gap, and its search may need a second delay.
 #[tokio::test(start_paused = true)]
 async fn a_poll_is_complete_only_with_the_report_of_its_gap_and_waits_at_most_10_minutes() {
     let mut outcomes = BTreeSet::new();

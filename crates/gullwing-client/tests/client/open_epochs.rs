@@ -57,7 +57,7 @@ async fn an_old_epoch_that_was_just_listed_leaves_its_relays_to_the_current_one(
     stop_members(&network, &bob, 3).await;
     for index in 0..4 {
         bob.run_poll(Immediate).await;
-        // The interrupted poll leaves deferred visits, which are due at the next one.
+        // The interrupted poll leaves deferred fetches, which are due at the next one.
         timeout(Duration::from_secs(8), bob.run_poll(Full)).await.ok();
         sleep(Duration::from_mins(4)).await;
         network.publish_directory(&[]);
@@ -160,7 +160,7 @@ fn list_unrelated_relays(network: &TestNetwork) -> Vec<RelayIndex> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn silent_members_of_another_epoch_do_not_delay_a_deferred_visit() {
+async fn silent_members_of_another_epoch_do_not_delay_a_deferred_fetch() {
     for seed in 0..40 {
         let (network, bob) = create_recipient_with_short_deferrals(seed).await;
         network.set_silent_relays(&list_unrelated_relays(&network));
@@ -170,14 +170,14 @@ async fn silent_members_of_another_epoch_do_not_delay_a_deferred_visit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_poll_is_not_complete_because_a_concurrent_poll_has_failed_its_deferred_visit() {
+async fn a_poll_is_not_complete_because_a_concurrent_poll_has_failed_its_deferred_fetch() {
     for seed in 0..40 {
         let (network, bob) = create_recipient_with_short_deferrals(seed).await;
         let [bob, other_process] = [seed, seed + 40].map(|seed| User::open(&network, bob.store.clone(), seed));
         // The first poll's round waits for the unrelated relays, which answer its retries.
         network.set_silent_relays(&list_unrelated_relays(&network));
         let fragments = std::mem::take(&mut network.lock().nodes.fragments).into_values();
-        let fail_visit = async {
+        let fail_fetch = async {
             sleep(Duration::from_millis(1200)).await;
             let mut members = get_placement(&network, &bob).members;
             let epochs = network.lock().nodes.storage.fetched_epochs.clone();
@@ -190,7 +190,7 @@ async fn a_poll_is_not_complete_because_a_concurrent_poll_has_failed_its_deferre
             network.set_silent_relays(&[]);
             members.len()
         };
-        let (report, holder_count) = tokio::join!(bob.run_poll(Full), fail_visit);
+        let (report, holder_count) = tokio::join!(bob.run_poll(Full), fail_fetch);
         let is_seen = !report.pending.is_empty() || bob.list_received_texts() == ["hello"];
         assert!(is_seen || !report.is_complete || holder_count < 3, "seed={seed}: {report:?}");
     }

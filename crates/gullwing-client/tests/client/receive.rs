@@ -279,7 +279,7 @@ async fn a_complete_poll_emits_its_messages_although_a_follower_is_still_waiting
     let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
     bob.set_event_handler(move |event| drop(sender.send(event)));
     network.lock().faults.queueing_delay = HOUR;
-    // The follower's visit is not polled again, like one that waits for lost cells.
+    // The follower's fetch is not polled again, like one that waits for lost cells.
     let mut follower = std::pin::pin!(bob.follow());
     tokio::time::timeout(Duration::from_millis(400), &mut follower).await.unwrap_err();
     network.lock().faults.queueing_delay = Duration::ZERO;

@@ -1,4 +1,4 @@
-//! Recognizes a device that is online too rarely to leave messages for a deferred visit.
+//! Recognizes a device that is online too rarely to leave messages for a deferred fetch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Epoch;
@@ -7,7 +7,7 @@ use gullwing_runtime::store::{StoreError, Table};
 use super::receiver::Receiver;
 
 const POLL_HISTORY: Table<(), PollHistory> = Table::local("routine_poll_history");
-/// Whether the last [`super::Follower`] was too brief for a deferred visit.
+/// Whether the last [`super::Follower`] was too brief for a deferred fetch.
 const WAS_FOLLOW_BRIEF: Table<(), bool> = Table::local("was_follow_brief");
 
 /// After this many consecutive polls that were each the first of their epoch, a device counts as polling rarely.

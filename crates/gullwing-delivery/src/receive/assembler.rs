@@ -34,7 +34,7 @@ pub(crate) enum Rejection {
     UnknownIssuerKey,
 }
 
-/// The fragments of one envelope that a visit has seen.
+/// The fragments of one envelope that a fetch has seen.
 pub(crate) struct Assembly {
     pub id: EnvelopeId,
     /// Only its prefix is known while the envelope is unverified.

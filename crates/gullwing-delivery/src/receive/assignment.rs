@@ -16,40 +16,42 @@ use super::plan::{Plan, Purpose, Scope};
 
 /// Why an address gets its relays before the others, in descending order of precedence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Urgency {
+enum FetchPriority {
     /// The device may not poll again before the epoch expires.
     NearExpiry,
-    /// Its deferred visit is due.
-    VisitDue,
+    /// Its deferred fetch is due.
+    DeferralDue,
     /// It has skipped relays that a retry may need.
     RetryDue,
     None,
 }
 
-fn get_urgency(plan: &Plan) -> Urgency {
+fn get_priority(plan: &Plan) -> FetchPriority {
     match &plan.ended_deferral {
-        _ if plan.predates_mailbox() || plan.deferral.is_some() => Urgency::None,
-        _ if plan.is_near_expiry() && plan.is_unvisited() => Urgency::NearExpiry,
-        Some(deferral) if plan.is_near_expiry() && deferral.may_hide_messages => Urgency::NearExpiry,
-        Some(deferral) if deferral.needs_visit() => Urgency::VisitDue,
+        _ if plan.predates_mailbox() || plan.deferral.is_some() => FetchPriority::None,
+        _ if plan.is_near_expiry() && plan.is_unfetched() => FetchPriority::NearExpiry,
+        Some(deferral) if plan.is_near_expiry() && deferral.may_hide_messages => FetchPriority::NearExpiry,
+        Some(deferral) if deferral.needs_fetch() => FetchPriority::DeferralDue,
         Some(_) if plan.is_past_cutoff() || plan.is_exhaustive || !plan.acknowledgements.is_empty() => {
-            Urgency::RetryDue
+            FetchPriority::RetryDue
         }
-        _ => Urgency::None,
+        _ => FetchPriority::None,
     }
 }
 
 /// Sorts `plans` by their right to a relay. Ties keep the order of the mailboxes.
 pub(super) fn sort_plans(plans: &mut [Plan]) {
     plans.sort_by_cached_key(|plan| {
-        let urgency = get_urgency(plan);
-        let deadline = match urgency {
-            Urgency::NearExpiry => Some(plan.directory.parameters().calendar.get_expiry(plan.address.epoch)),
-            Urgency::VisitDue | Urgency::RetryDue => plan.ended_deferral.as_ref().map(|deferral| deferral.due_time),
-            Urgency::None => None,
+        let priority = get_priority(plan);
+        let deadline = match priority {
+            FetchPriority::NearExpiry => Some(plan.directory.parameters().calendar.get_expiry(plan.address.epoch)),
+            FetchPriority::DeferralDue | FetchPriority::RetryDue => {
+                plan.ended_deferral.as_ref().map(|deferral| deferral.due_time)
+            }
+            FetchPriority::None => None,
         };
         let may_hide_messages = plan.ended_deferral.as_ref().is_some_and(|deferral| deferral.may_hide_messages);
-        (urgency, !may_hide_messages, deadline, Reverse(plan.address.epoch))
+        (priority, !may_hide_messages, deadline, Reverse(plan.address.epoch))
     });
 }
 
@@ -63,7 +65,7 @@ pub(super) struct Schedule {
     pub needs_assignment: bool,
 }
 
-/// Selects which of `plans` are visited at `now`, and through which phases. If `is_immediate`, nothing is deferred.
+/// Selects which of `plans` are fetched at `now`, and through which phases. If `is_immediate`, nothing is deferred.
 pub(super) fn schedule_plans(
     mut plans: Vec<Plan>,
     purpose: Purpose,
@@ -74,18 +76,19 @@ pub(super) fn schedule_plans(
     if is_immediate {
         plans.iter_mut().for_each(Plan::end_deferral);
     }
-    plans.retain(|plan| !plan.is_awaiting_deferred_visit());
+    plans.retain(|plan| !plan.is_awaiting_deferred_fetch());
     sort_plans(&mut plans);
     // A subscription needs the usual guard, so it cannot make way for an address whose deferral has ended.
     let is_poll = matches!(purpose, Purpose::Poll(_));
-    let due_plan = plans.first().filter(|plan| get_urgency(plan) != Urgency::None && plan.ended_deferral.is_some());
+    let due_plan =
+        plans.first().filter(|plan| get_priority(plan) != FetchPriority::None && plan.ended_deferral.is_some());
     let due_epoch = due_plan.filter(|_| is_poll).map(|plan| plan.address.epoch);
     let select_phase = |epoch| calendar.select_forwarding_phase(now, &[epoch, due_epoch.unwrap_or(epoch)]);
-    // A guard that stores the current epoch could see the client poll and its reply arrive. Such a visit stays
+    // A guard that stores the current epoch could see the client poll and its reply arrive. Such a fetch stays
     // deferred.
     plans.retain(|plan| {
         is_immediate
-            || !plan.needs_deferred_visit()
+            || !plan.needs_deferred_fetch()
             || select_phase(plan.address.epoch) != Some(calendar.get_epoch(now).phase())
     });
     let epochs: Vec<_> = plans.iter().map(|plan| plan.address.epoch).collect();
@@ -100,26 +103,26 @@ pub(super) fn schedule_plans(
     }
 }
 
-/// The contacts of a client apart from the storage relays of a round.
-pub(super) struct Contacts {
+/// The roles in which operators have met a client, apart from the storage relays of a round.
+pub(super) struct RecentRelayRoles {
     /// For each plan, the other role in which the operator of each of its destinations has met the client, if any.
     pub overlaps: Vec<BTreeMap<RelayIndex, Overlap>>,
     /// The operators of the guards that a reply would use.
     pub reply_guard_operators: Vec<AccountId>,
 }
 
-/// Returns, for each of `plans`, the relays that it must defer. With `is_first_due`, the first one ignores `contacts`,
+/// Returns, for each of `plans`, the relays that it must defer. With `is_first_due`, the first one ignores `roles`,
 /// which could otherwise postpone it until it expires.
-pub(super) fn assign_relays(plans: &[&Plan], contacts: &Contacts, is_first_due: bool) -> Vec<Vec<RelayIndex>> {
-    let mut forwarders: Vec<_> = std::iter::zip(plans, &contacts.overlaps)
-        .map(|(plan, overlaps)| list_forwarders(plan, overlaps, &contacts.reply_guard_operators))
+pub(super) fn assign_relays(plans: &[&Plan], roles: &RecentRelayRoles, is_first_due: bool) -> Vec<Vec<RelayIndex>> {
+    let mut forwarders: Vec<_> = std::iter::zip(plans, &roles.overlaps)
+        .map(|(plan, overlaps)| list_forwarders(plan, overlaps, &roles.reply_guard_operators))
         .collect();
     if is_first_due {
         forwarders[0].clear();
     }
     let mut requests = Vec::new();
     for (index, plan) in plans.iter().enumerate().filter(|(_, plan)| !plan.predates_mailbox()) {
-        let needs_all = plan.scope == Scope::All && get_urgency(plan) != Urgency::None;
+        let needs_all = plan.scope == Scope::All && get_priority(plan) != FetchPriority::None;
         for relay in list_destinations(plan) {
             let has_acknowledgement = plan.acknowledgements.iter().any(|entry| entry.relay == relay);
             let is_needed = needs_all || plan.is_first_choice(relay) || has_acknowledgement;
@@ -158,7 +161,7 @@ fn list_forwarders(
     forwarders.sorted_by_key(|relay| Reverse(overlaps.get(relay))).take(max_count).collect()
 }
 
-/// Returns the relays to which the visit of `plan` may send a request.
+/// Returns the relays to which the fetch of `plan` may send a request.
 pub(super) fn list_destinations(plan: &Plan) -> impl Iterator<Item = RelayIndex> {
     plan.list_relays().into_iter().chain(plan.acknowledgements.iter().map(|entry| entry.relay)).unique()
 }

@@ -1,7 +1,7 @@
 //! Cover envelopes, which hide from a receive guard when messages arrive (`journal/shared-guard.md`).
 //!
 //! Each address has a secret schedule of arrivals. A fetch asks n relays to pad their pages to the number of arrivals
-//! since the last visit, and to push those that fall into a subscription. The visit then searches for, commits and
+//! since the last fetch, and to push those that fall into a subscription. The fetch then searches for, commits and
 //! acknowledges a cover envelope as it does a real one, so the guard sees the same cells at the same times.
 
 use std::time::Duration;
@@ -37,7 +37,7 @@ pub(super) struct CoverProgress {
     envelope_count: u32,
 }
 
-pub(super) fn draw_exponential_delay(rng: &mut StdRng, mean: Duration) -> Duration {
+pub(super) fn sample_exponential_delay(rng: &mut StdRng, mean: Duration) -> Duration {
     let factor = -(1.0 - rng.random::<f64>()).ln();
     Duration::try_from_secs_f64(mean.as_secs_f64() * factor).unwrap_or(Duration::MAX)
 }
@@ -50,13 +50,13 @@ fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = T
     // The first gap is a long one, or a third of all mailboxes would have an arrival right after the rollover.
     let (mut offset, mut mean_gap) = (Duration::ZERO, mean_burst_gap);
     std::iter::from_fn(move || {
-        offset = offset.saturating_add(draw_exponential_delay(&mut rng, mean_gap));
+        offset = offset.saturating_add(sample_exponential_delay(&mut rng, mean_gap));
         mean_gap = if rng.random_bool(FOLLOW_UP_PROBABILITY) { MEAN_FOLLOW_UP_DELAY } else { mean_burst_gap };
         (offset < calendar.epoch_duration()).then(|| calendar.get_start(epoch) + offset)
     })
 }
 
-/// Returns the cover of the visit of `plan`.
+/// Returns the cover of the fetch of `plan`.
 pub(super) fn plan_cover(receiver: &Receiver<'_>, plan: &Plan) -> Result<CoverRequest, StoreError> {
     let Some(mean_interval) = receiver.router().options().mean_cover_interval else {
         return Ok(CoverRequest::default());
@@ -98,7 +98,7 @@ fn update_progress(
     COVER_PROGRESS.put(transaction, &address, &progress)
 }
 
-/// Returns the id under which the visit of `plan` assembles `fragment`.
+/// Returns the id under which the fetch of `plan` assembles `fragment`.
 pub(super) fn compute_envelope_id(plan: &Plan, fragment: &CoverFragment) -> EnvelopeId {
     EnvelopeId(compute_hash("gullwing/v1/cover-envelope-id", &(plan.address, plan.now, fragment.envelope_index)))
 }

@@ -1,7 +1,7 @@
 //! Relays that are asked after a random delay, because they have just met the client in another role.
 //!
-//! A round creates a [`Deferral`], its visit records there what it had to leave undone, and
-//! [`Receiver::run_deferred_visits`] completes that when it is due. It is stored, so a later poll can do the same.
+//! A round creates a [`Deferral`], its fetch records there what it had to leave undone, and
+//! [`Receiver::run_deferred_fetches`] completes that when it is due. It is stored, so a later poll can do the same.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -44,7 +44,7 @@ impl Deferral {
     }
 
     /// Returns whether `relays` must be asked at `due_time`. Otherwise they were only skipped.
-    pub(super) fn needs_visit(&self) -> bool {
+    pub(super) fn needs_fetch(&self) -> bool {
         self.may_hide_messages || self.withholds_acknowledgements
     }
 
@@ -54,7 +54,7 @@ impl Deferral {
         if delay > get_max_delay(receiver.router()) { Duration::ZERO } else { delay }
     }
 
-    /// Stores `self`, and keeps what a concurrent visit has left undone.
+    /// Stores `self`, and keeps what a concurrent fetch has left undone.
     pub(super) fn save(&self, receiver: &Receiver<'_>, address: AddressId) -> Result<(), StoreError> {
         receiver.store().write(|transaction| {
             let mut stored = DEFERRALS.get(transaction, &address)?.unwrap_or_else(|| self.clone());
@@ -65,7 +65,7 @@ impl Deferral {
     }
 }
 
-/// Schedules a visit for the stored acknowledgements of `address`, which no running visit sends.
+/// Schedules a fetch for the stored acknowledgements of `address`, which no running fetch sends.
 pub(super) fn defer_acknowledgements(
     receiver: &Receiver<'_>,
     transaction: &mut dyn Transaction,
@@ -73,17 +73,17 @@ pub(super) fn defer_acknowledgements(
 ) -> Result<(), StoreError> {
     let deferral = DEFERRALS.get(transaction, &address)?;
     let deferral =
-        deferral.unwrap_or_else(|| Deferral::new(receiver.router().now() + draw_delay(receiver, address.epoch)));
+        deferral.unwrap_or_else(|| Deferral::new(receiver.router().now() + sample_delay(receiver, address.epoch)));
     DEFERRALS.put(transaction, &address, &Deferral { withholds_acknowledgements: true, ..deferral })
 }
 
 /// Gives each deferral that is due a new delay, before a round that directly follows another. That round would
 /// otherwise ask the deferred relays just after they have met the client in another role.
-pub(super) fn redraw_due_times(receiver: &Receiver<'_>) -> Result<(), StoreError> {
+pub(super) fn resample_due_times(receiver: &Receiver<'_>) -> Result<(), StoreError> {
     receiver.store().write(|transaction| {
         for (address, deferral) in DEFERRALS.list(transaction)? {
             if deferral.get_remaining_delay(receiver).is_zero() {
-                let due_time = receiver.router().now() + draw_delay(receiver, address.epoch);
+                let due_time = receiver.router().now() + sample_delay(receiver, address.epoch);
                 DEFERRALS.put(transaction, &address, &Deferral { due_time, ..deferral })?;
             }
         }
@@ -102,7 +102,7 @@ pub fn get_max_delay(router: &Router) -> Duration {
 
 /// Returns a delay that ends well before `epoch` expires. It has no lower bound, because a gap that never occurs would
 /// identify a pair of requests too.
-pub(super) fn draw_delay(receiver: &Receiver<'_>, epoch: Epoch) -> Duration {
+pub(super) fn sample_delay(receiver: &Receiver<'_>, epoch: Epoch) -> Duration {
     let lifetime = receiver.parameters().calendar.get_expiry(epoch).saturating_duration_since(receiver.router().now());
     get_max_delay(receiver.router()).min(lifetime / 2).mul_f64(receiver.router().fork_rng().random())
 }

@@ -75,7 +75,7 @@ pub(crate) fn commit_assembly(
     let is_new = stored_record.is_none();
     let mut record = match stored_record {
         Some(record) => {
-            // The visit that opened the envelope has searched for its holders.
+            // The fetch that opened the envelope has searched for its holders.
             assembly.search_start = assembly.search_start.filter(|_| assembly.is_opened());
             record
         }
@@ -154,7 +154,7 @@ fn open_assembly(
 
 /// Queues the tombstones of `seals`, which are of any address, and marks them as opened.
 ///
-/// The next visit to each address sends them. Sending them at once would relate the two seals by their timing.
+/// The next fetch to each address sends them. Sending them at once would relate the two seals by their timing.
 pub(super) fn discard_seals(
     receiver: &Receiver<'_>,
     transaction: &mut dyn Transaction,
@@ -178,7 +178,7 @@ pub(super) fn discard_seals(
 }
 
 /// Makes the next poll open the parts `ids` again, whose bodies are erased, if the relays still have them.
-pub fn forget_parts(transaction: &mut dyn Transaction, ids: &BTreeSet<EnvelopeId>) -> Result<(), StoreError> {
+pub fn delete_parts(transaction: &mut dyn Transaction, ids: &BTreeSet<EnvelopeId>) -> Result<(), StoreError> {
     for (id, address) in withheld_parts::take_parts(transaction, ids)? {
         ENVELOPES.delete(transaction, &id)?;
         if let Some(mut progress) = PROGRESS.get(transaction, &address)? {

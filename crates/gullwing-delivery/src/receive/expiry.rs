@@ -4,7 +4,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_runtime::store::{StoreError, Table};
 
 use super::receiver::Receiver;
-use super::{acknowledgement, cover, deferral, envelopes, progress, redirection};
+use super::{acknowledgement, cover, deferral, envelopes, progress, replacement_holders};
 
 /// The epoch before which all receive state and keys have been erased.
 const OLDEST_EPOCH: Table<(), Epoch> = Table::local("oldest_epoch");
@@ -27,7 +27,7 @@ impl Receiver<'_> {
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgement::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;
-            redirection::REDIRECTIONS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
+            replacement_holders::REDIRECTIONS.delete_matching(transaction, |_, (epoch, _)| *epoch < oldest_epoch)?;
             OLDEST_EPOCH.put(transaction, &(), &oldest_epoch)?;
             self.inbox.delete_expired_records(transaction, oldest_epoch)
         })

@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::absence::replace_brief_follow_flag;
 use super::deferral::get_max_delay;
-use super::deferred_visits::{DeferredVisit, wait_for_start};
+use super::deferred_fetches::{DeferredFetch, wait_for_start};
 use super::plan::Purpose;
 use super::receiver::Receiver;
 use super::report::PollMode;
-use super::round::Round;
+use super::round::FetchRound;
 use super::time_limit::TimeLimit;
 use crate::inbox::{Mailbox, MailboxId, ReceiveEvent};
 
@@ -41,13 +41,13 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration
 /// The longest delay of a mailbox after a connection or reconnection.
 const MAX_START_DELAY: Duration = Duration::from_secs(20);
 
-/// The time without a new envelope after which a visit ends.
+/// The time without a new envelope after which a fetch ends.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Keeps every mailbox of an inbox subscribed to or polled.
 pub struct Follower<'a> {
     receiver: &'a Receiver<'a>,
-    /// Until then, no message waits for a deferred visit.
+    /// Until then, no message waits for a deferred fetch.
     urgency_end: Instant,
     /// For each mailbox, the time from the start of its last round for which that round is current. `None` if it may have
     /// missed a message, or there was none.
@@ -72,57 +72,57 @@ impl<'a> Follower<'a> {
         tokio::select! {
             biased;
             result = clear_brief_flag => result,
-            result = self.follow_mailboxes() => result,
-            result = self.follow_deferrals() => result,
+            result = self.run_mailbox_tasks() => result,
+            result = self.run_deferral_tasks() => result,
         }
     }
 
     /// Returns the earliest start and end of the mailboxes' periods, unless a message may have been missed.
     fn find_complete_period(&self) -> Result<Option<Range<Timestamp>>, StoreError> {
-        if self.receiver.list_deferred_visits()?.iter().any(|visit| visit.may_hide_messages) {
+        if self.receiver.list_deferred_fetches()?.iter().any(|fetch| fetch.may_hide_messages) {
             return Ok(None);
         }
         let periods: Option<Vec<_>> = self.round_periods.lock().values().cloned().collect();
         Ok(periods.into_iter().flatten().reduce(|left, right| left.start.min(right.start)..left.end.min(right.end)))
     }
 
-    async fn follow_mailboxes(&self) -> Result<Infallible, StoreError> {
+    async fn run_mailbox_tasks(&self) -> Result<Infallible, StoreError> {
         let list_mailboxes = || {
             let mailboxes = self.receiver.list_mailboxes()?.into_iter();
             Ok(mailboxes.enumerate().map(|(index, Mailbox { id, .. })| (id, (id, index == 0))).collect())
         };
-        supervise_jobs(list_mailboxes, |(id, is_oldest)| self.follow_mailbox(id, is_oldest)).await
+        supervise_jobs(list_mailboxes, |(id, is_oldest)| self.run_mailbox_task(id, is_oldest)).await
     }
 
-    async fn follow_deferrals(&self) -> Result<Infallible, StoreError> {
-        let list_visits =
-            || Ok(self.receiver.list_deferred_visits()?.into_iter().map(|visit| (visit.address, visit)).collect());
-        let run_visit = |visit: DeferredVisit| async move {
-            if !self.receiver.run_deferred_visit(&visit, PollMode::Routine, FETCH_TIMEOUT).await?.is_complete {
-                self.round_periods.lock().entry(visit.address.mailbox_id).and_modify(|period| *period = None);
+    async fn run_deferral_tasks(&self) -> Result<Infallible, StoreError> {
+        let list_fetches =
+            || Ok(self.receiver.list_deferred_fetches()?.into_iter().map(|fetch| (fetch.address, fetch)).collect());
+        let run_fetch = |fetch: DeferredFetch| async move {
+            if !self.receiver.run_deferred_fetch(&fetch, PollMode::Routine, FETCH_TIMEOUT).await?.is_complete {
+                self.round_periods.lock().entry(fetch.address.mailbox_id).and_modify(|period| *period = None);
             }
             Ok(())
         };
-        supervise_jobs(list_visits, run_visit).await
+        supervise_jobs(list_fetches, run_fetch).await
     }
 
     /// Repeats a round of the mailbox `id` on its own random schedule, until it is erased. Each round renews the lease,
     /// and repairs a subscription that a relay on the path has lost.
-    async fn follow_mailbox(&self, id: MailboxId, is_oldest: bool) -> Result<(), StoreError> {
+    async fn run_mailbox_task(&self, id: MailboxId, is_oldest: bool) -> Result<(), StoreError> {
         let (receiver, calendar) = (self.receiver, self.receiver.parameters().calendar);
         let (mut rng, mut backoff) = (receiver.router().fork_rng(), RETRY_BACKOFF);
         // After an event that all mailboxes share, only one starts at once.
-        let draw_start_delay = || if is_oldest { Duration::ZERO } else { self.draw_start_delay() };
-        let (mut start_time, mut subscribed_epoch) = (Instant::now() + draw_start_delay(), None);
+        let sample_start_delay = || if is_oldest { Duration::ZERO } else { self.sample_start_delay() };
+        let (mut start_time, mut subscribed_epoch) = (Instant::now() + sample_start_delay(), None);
         self.round_periods.lock().insert(id, None);
         while let Some(mailbox) = receiver.find_mailbox(id)? {
-            wait_for_start(start_time, draw_start_delay).await;
+            wait_for_start(start_time, sample_start_delay).await;
             let (started_at, newest_epoch) = (Instant::now(), calendar.get_newest_open_epoch(receiver.router().now()));
             let max_interval = calendar.epoch_duration().mul_f64(rng.random_range(0.5..0.85));
             let interval =
                 rng.random_range(if mailbox.is_published { POLL_INTERVAL } else { RENEWAL_INTERVAL }).min(max_interval);
             let purpose = Purpose::Follow { interval, is_renewal: subscribed_epoch == Some(newest_epoch) };
-            let mut round = Round::open(receiver, purpose, |address| address.mailbox_id == mailbox.id)?;
+            let mut round = FetchRound::open(receiver, purpose, |address| address.mailbox_id == mailbox.id)?;
             let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
             subscribed_epoch = (!needs_retry).then_some(newest_epoch);
             if !needs_retry {
@@ -140,7 +140,7 @@ impl<'a> Follower<'a> {
                 }
             };
             round.receive_pushes(async { drop(timeout_at(end_time, wait_for_change).await) }).await?;
-            let restart_time = Instant::now() + draw_start_delay();
+            let restart_time = Instant::now() + sample_start_delay();
             start_time = retry_time.max(if needs_retry { restart_time } else { restart_time.min(end_time) });
         }
         self.round_periods.lock().remove(&id);
@@ -150,7 +150,7 @@ impl<'a> Follower<'a> {
     /// Returns whether `round`, of the mailbox `id`, should be repeated before `interval` has passed.
     async fn fetch_messages(
         &self,
-        round: &mut Round<'_>,
+        round: &mut FetchRound<'_>,
         id: MailboxId,
         interval: Duration,
     ) -> Result<bool, StoreError> {
@@ -170,8 +170,8 @@ impl<'a> Follower<'a> {
         }
         if report.answer_count > 0 {
             receiver.inbox.handle_event(ReceiveEvent::ClockCorrected)?;
-            let is_urgent = |visit: &DeferredVisit| visit.may_hide_messages && Instant::now() < self.urgency_end;
-            report = report.merge(receiver.run_urgent_visits(is_urgent, FETCH_TIMEOUT).await?);
+            let is_urgent = |fetch: &DeferredFetch| fetch.may_hide_messages && Instant::now() < self.urgency_end;
+            report = report.merge(receiver.run_urgent_fetches(is_urgent, FETCH_TIMEOUT).await?);
             receiver.inbox.handle_event(ReceiveEvent::RoundAnswered)?;
         }
         let period = (report.is_complete && !is_stale).then_some(start_time..start_time + interval);
@@ -198,10 +198,10 @@ impl<'a> Follower<'a> {
         while self.receiver.parameters().calendar.get_newest_open_epoch(self.receiver.router().now()) == epoch {
             sleep(CHECK_INTERVAL).await;
         }
-        sleep(self.draw_start_delay()).await;
+        sleep(self.sample_start_delay()).await;
     }
 
-    fn draw_start_delay(&self) -> Duration {
+    fn sample_start_delay(&self) -> Duration {
         let max_delay = MAX_START_DELAY.min(self.receiver.parameters().calendar.epoch_duration() / 4);
         max_delay.mul_f64(self.receiver.router().fork_rng().random())
     }

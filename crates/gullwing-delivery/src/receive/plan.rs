@@ -15,7 +15,7 @@ use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
 use super::departures::{Departures, find_departures, has_returned_holders};
-use super::progress::{PROGRESS, Progress, Query, QueryResult};
+use super::progress::{FetchState, PROGRESS, Query, QueryResult};
 use super::receiver::Receiver;
 use super::report::PollMode;
 use super::retry_schedule::RetrySchedule;
@@ -25,7 +25,7 @@ use crate::inbox::{Mailbox, MailboxSecrets};
 /// The range, in epochs, of the time after which a routine poll becomes a full one.
 const FULL_POLL_INTERVAL: std::ops::Range<f64> = 0.25..0.5;
 
-/// For how long a routine visit that cannot become complete does not repeat one of [`Progress::last_queries`].
+/// For how long a routine fetch that cannot become complete does not repeat one of [`FetchState::last_queries`].
 const MIN_QUERY_INTERVAL: Duration = Duration::from_mins(1);
 
 /// For how long the repetition of such a query yields its relay to the other addresses of a round.
@@ -34,7 +34,7 @@ const LOW_PRIORITY_DURATION: Duration = Duration::from_mins(5);
 /// An epoch that expires within this many epochs gets its relays first, and only a full poll waits for its messages.
 pub(super) const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 
-/// Why an address is visited.
+/// Why an address is fetched.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Poll(PollMode),
@@ -114,7 +114,7 @@ pub(super) fn load_plans(
     Ok(plans)
 }
 
-/// The inputs of one visit, all from one instant and one directory version.
+/// The inputs of one fetch, all from one instant and one directory version.
 pub(crate) struct Plan {
     pub address: AddressId,
     pub mailbox: Mailbox,
@@ -124,7 +124,7 @@ pub(crate) struct Plan {
     pub group: PlacementGroup,
     pub placement: Arc<Placement>,
     pub now: Timestamp,
-    pub progress: Progress,
+    pub progress: FetchState,
     pub(super) departures: Departures,
     /// The queued acknowledgements that are due.
     pub acknowledgements: Vec<Acknowledgement>,
@@ -140,9 +140,9 @@ pub(crate) struct Plan {
     pub is_explicit: bool,
     /// Whether the guards of a reply are deferred, so that it needs no others.
     pub avoids_reply_guards: bool,
-    /// The relays that this visit must not ask.
+    /// The relays that this fetch must not ask.
     pub deferral: Option<Deferral>,
-    /// The stored deferral, if it no longer applies. This visit completes what it left undone.
+    /// The stored deferral, if it no longer applies. This fetch completes what it left undone.
     pub ended_deferral: Option<Deferral>,
 }
 
@@ -171,7 +171,7 @@ impl Plan {
             || (self.departures.may_hide_messages && !inactive_members.all(|&relay| self.is_postponed(relay)))
     }
 
-    /// Returns whether a single visit since the cutoff has had enough final responses to see every saved envelope.
+    /// Returns whether a single fetch since the cutoff has had enough final responses to see every saved envelope.
     pub(super) fn is_listed(&self) -> bool {
         self.is_past_cutoff() && self.progress.last_full_poll >= Some(self.get_put_cutoff())
     }
@@ -181,7 +181,7 @@ impl Plan {
         self.is_listed() && self.progress.final_relays.contains(&relay)
     }
 
-    /// Returns whether `relay` is asked only once the other responses show that the visit can become complete.
+    /// Returns whether `relay` is asked only once the other responses show that the fetch can become complete.
     pub(super) fn is_postponed(&self, relay: RelayIndex) -> bool {
         let is_backing_off = self.departures.may_hide_messages && !self.progress.pending_retry.is_due(self.now);
         !self.is_explicit
@@ -249,10 +249,10 @@ impl Plan {
         self.push_duration.is_some()
     }
 
-    /// Lets the visit ask the deferred relays.
+    /// Lets the fetch ask the deferred relays.
     pub(crate) fn end_deferral(&mut self) {
         let Some(deferral) = self.deferral.take() else { return };
-        if deferral.needs_visit() && matches!(self.scope, Scope::Top(1..)) {
+        if deferral.needs_fetch() && matches!(self.scope, Scope::Top(1..)) {
             self.scope = Scope::Top(self.coding().fragment_count.into());
         }
         self.is_exhaustive |= deferral.may_hide_messages && self.needs_retry();
@@ -266,13 +266,13 @@ impl Plan {
         self.deferral.as_ref().is_some_and(|deferral| deferral.relays.contains(&relay))
     }
 
-    /// Returns whether a visit has asked the other relays since the cutoff, so that only the deferred visit is left.
-    pub(crate) fn is_awaiting_deferred_visit(&self) -> bool {
-        !self.is_unvisited() && self.deferral.as_ref().is_some_and(Deferral::needs_visit)
+    /// Returns whether a fetch has asked the other relays since the cutoff, so that only the deferred fetch is left.
+    pub(crate) fn is_awaiting_deferred_fetch(&self) -> bool {
+        !self.is_unfetched() && self.deferral.as_ref().is_some_and(Deferral::needs_fetch)
     }
 
-    pub(crate) fn needs_deferred_visit(&self) -> bool {
-        self.deferral.iter().chain(&self.ended_deferral).any(Deferral::needs_visit)
+    pub(crate) fn needs_deferred_fetch(&self) -> bool {
+        self.deferral.iter().chain(&self.ended_deferral).any(Deferral::needs_fetch)
     }
 
     fn read_state(
@@ -332,7 +332,7 @@ impl Plan {
 
     /// Returns whether the directory shows possible holders that the stored final responses do not account for.
     fn is_final_listing_outdated(&self) -> bool {
-        let Progress { is_closed, final_relays, final_listing_time, .. } = &self.progress;
+        let FetchState { is_closed, final_relays, final_listing_time, .. } = &self.progress;
         if *is_closed {
             return final_listing_time.is_some_and(|time| has_returned_holders(&self.directory, &self.placement, time));
         }
@@ -349,10 +349,10 @@ impl Plan {
             Scope::Top(0)
         } else if self.is_past_cutoff() {
             let is_open = self.is_explicit
-                || self.needs_deferred_visit()
+                || self.needs_deferred_fetch()
                 || !self.progress.is_exhausted(&self.placement, self.coding());
             let is_due =
-                |relay| self.needs_deferred_visit() || !(self.departures.may_hide_messages && self.is_postponed(relay));
+                |relay| self.needs_deferred_fetch() || !(self.departures.may_hide_messages && self.is_postponed(relay));
             if is_open && self.list_relays().into_iter().any(is_due) { Scope::All } else { Scope::Top(0) }
         } else if self.is_explicit
             || self.is_exhaustive
@@ -407,7 +407,7 @@ impl Plan {
     }
 
     /// Returns whether the address is open and has no final response yet.
-    pub(crate) fn is_unvisited(&self) -> bool {
+    pub(crate) fn is_unfetched(&self) -> bool {
         !self.progress.is_closed && self.progress.final_relays.is_empty()
     }
 
@@ -441,7 +441,7 @@ impl Plan {
         self.scope == Scope::All && self.list_relays().into_iter().any(has_returned)
     }
 
-    /// Returns the members that the visit may ask, the most likely holders first.
+    /// Returns the members that the fetch may ask, the most likely holders first.
     pub(crate) fn list_relays(&self) -> Vec<RelayIndex> {
         let Placement { preference_list, members, .. } = &*self.placement;
         let relays = preference_list.iter().chain(members.iter().filter(|relay| !preference_list.contains(relay)));
@@ -456,14 +456,18 @@ impl Plan {
 
     /// Stores `progress`, and closes the epoch if nothing more can arrive. Only a directory that is newer than the
     /// cutoff lists all put candidates.
-    pub(crate) fn save_progress(&mut self, receiver: &Receiver<'_>, mut progress: Progress) -> Result<(), StoreError> {
-        if !progress.is_closed && !self.may_have_unknown_holders() && !self.needs_deferred_visit() {
+    pub(crate) fn save_progress(
+        &mut self,
+        receiver: &Receiver<'_>,
+        mut progress: FetchState,
+    ) -> Result<(), StoreError> {
+        if !progress.is_closed && !self.may_have_unknown_holders() && !self.needs_deferred_fetch() {
             if progress.is_exhausted(&self.placement, self.coding()) {
                 // A pending envelope stays so until it expires, because its sender may seal the message again.
-                progress = Progress { is_closed: true, pending: progress.pending, ..Progress::default() };
+                progress = FetchState { is_closed: true, pending: progress.pending, ..FetchState::default() };
             } else if progress.pending.is_empty() && progress.final_listing_time >= Some(self.get_put_cutoff()) {
                 let final_listing_time = progress.final_listing_time;
-                progress = Progress { is_closed: true, final_listing_time, ..Progress::default() };
+                progress = FetchState { is_closed: true, final_listing_time, ..FetchState::default() };
             }
         }
         if progress != self.progress {

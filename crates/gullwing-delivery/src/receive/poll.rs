@@ -7,14 +7,14 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Transaction};
 use tokio::time::{Instant, timeout_at};
 
-use super::cover::draw_exponential_delay;
-use super::deferral::redraw_due_times;
-use super::deferred_visits::VisitSchedule;
+use super::cover::sample_exponential_delay;
+use super::deferral::resample_due_times;
+use super::deferred_fetches::FetchSchedule;
 use super::plan::{Plan, Purpose, list_addresses, load_plans};
 use super::progress::PROGRESS;
 use super::receiver::Receiver;
 use super::report::{FetchReport, PollMode, PollOutcome};
-use super::round::Round;
+use super::round::FetchRound;
 use super::time_limit::TimeLimit;
 use super::visibility::get_max_directory_age;
 use super::{absence, envelopes};
@@ -23,11 +23,11 @@ use crate::inbox::{PendingMessage, ReceiveEvent};
 /// The timeout of a poll that only makes a search.
 pub const SEARCH_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The rounds of a poll that share their deferred visits.
+/// The rounds of a poll that share their deferred fetches.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Pass {
+enum PollAttempt {
     First,
-    /// Searches a gap that the first pass found after the start of its last round. `max_delay` is what that pass has
+    /// Searches a gap that the first attempt found after the start of its last round. `max_delay` is what that attempt has
     /// left of the longest wait, and its `is_directory_overdue` applies to the whole poll.
     Second {
         max_delay: Duration,
@@ -35,8 +35,8 @@ enum Pass {
     },
 }
 
-impl Pass {
-    /// A longer delay is not shortened, because that would make the time of its visit predictable.
+impl PollAttempt {
+    /// A longer delay is not shortened, because that would make the time of its fetch predictable.
     fn get_max_delay(self) -> Duration {
         if let Self::Second { max_delay, .. } = self { max_delay } else { Duration::MAX }
     }
@@ -48,13 +48,13 @@ impl Receiver<'_> {
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         let mut rng = self.router().fork_rng();
         // The next poll reports a failure of the store.
-        let visit_delays = self.list_deferred_visits().unwrap_or_default().into_iter().map(|visit| visit.delay);
-        visit_delays.fold(draw_exponential_delay(&mut rng, mean_interval), Duration::min)
+        let fetch_delays = self.list_deferred_fetches().unwrap_or_default().into_iter().map(|fetch| fetch.delay);
+        fetch_delays.fold(sample_exponential_delay(&mut rng, mean_interval), Duration::min)
     }
 
     /// Asks the relays that `mode` selects about every address, and commits their envelopes to the inbox.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollOutcome, StoreError> {
-        self.run_pass(mode, timeout, Pass::First).await
+        self.run_attempt(mode, timeout, PollAttempt::First).await
     }
 
     /// Polls again if a search has become due since `first_outcome`, of a complete poll, started its last round.
@@ -69,9 +69,9 @@ impl Receiver<'_> {
             return Ok(None);
         }
         let max_delay = self.router().options().max_deferral_delay.saturating_sub(start_time.elapsed());
-        redraw_due_times(self)?;
-        let pass = Pass::Second { max_delay, is_directory_overdue };
-        Box::pin(self.run_pass(mode, timeout.min(SEARCH_POLL_TIMEOUT), pass)).await.map(Some)
+        resample_due_times(self)?;
+        let attempt = PollAttempt::Second { max_delay, is_directory_overdue };
+        Box::pin(self.run_attempt(mode, timeout.min(SEARCH_POLL_TIMEOUT), attempt)).await.map(Some)
     }
 
     /// Returns whether a search has become due since `start_time`. A poll from that time does not count as that search,
@@ -82,37 +82,42 @@ impl Receiver<'_> {
         Ok(searches.iter().any(|&(_, due_time)| due_time >= now - start_time.elapsed()))
     }
 
-    async fn run_pass(&self, mode: PollMode, timeout: Duration, pass: Pass) -> Result<PollOutcome, StoreError> {
+    async fn run_attempt(
+        &self,
+        mode: PollMode,
+        timeout: Duration,
+        attempt: PollAttempt,
+    ) -> Result<PollOutcome, StoreError> {
         let (mut start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
-        let schedule = &VisitSchedule::default();
+        let schedule = &FetchSchedule::default();
         let run_rounds = async {
             let (mut report, is_narrow) = self.poll_through_gate(mode, limit, schedule).await?;
-            // The search precedes the deferred visits, so that one delay serves both rounds.
+            // The search precedes the deferred fetches, so that one delay serves both rounds.
             if mode != PollMode::Routine
-                && pass == Pass::First
+                && attempt == PollAttempt::First
                 && report.is_complete
                 && self.has_new_search(start_time)?
             {
-                redraw_due_times(self)?;
+                resample_due_times(self)?;
                 start_time = Instant::now();
                 let limit = TimeLimit::new(timeout.min(SEARCH_POLL_TIMEOUT), true);
                 report = report.merge(Box::pin(self.poll_through_gate(mode, limit, schedule)).await?.0);
             }
-            let (max_delay, visit_timeout) = match mode {
+            let (max_delay, fetch_timeout) = match mode {
                 _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
                 PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
-                PollMode::Full => (pass.get_max_delay(), timeout),
+                PollMode::Full => (attempt.get_max_delay(), timeout),
                 PollMode::Immediate => (Duration::MAX, timeout),
             };
             if report.answer_count > 0 {
                 self.inbox.handle_event(ReceiveEvent::ClockCorrected)?;
             }
-            Ok((report.merge(self.run_deferred_visits(mode, max_delay, visit_timeout, schedule).await?), is_narrow))
+            Ok((report.merge(self.run_deferred_fetches(mode, max_delay, fetch_timeout, schedule).await?), is_narrow))
         };
         let ((report, is_narrow), early_report) =
-            try_join(run_rounds, self.run_early_visits(mode, limit, schedule)).await?;
+            try_join(run_rounds, self.run_early_fetches(mode, limit, schedule)).await?;
         let FetchReport { is_complete, mut is_directory_overdue, answer_count } = report.merge(early_report);
-        if let Pass::Second { is_directory_overdue: was_overdue, .. } = pass {
+        if let PollAttempt::Second { is_directory_overdue: was_overdue, .. } = attempt {
             is_directory_overdue = was_overdue;
         }
         Ok(PollOutcome { start_time, is_complete, is_narrow, is_directory_overdue, answer_count })
@@ -124,7 +129,7 @@ impl Receiver<'_> {
         &self,
         mode: PollMode,
         mut limit: TimeLimit,
-        schedule: &VisitSchedule,
+        schedule: &FetchSchedule,
     ) -> Result<(FetchReport, bool), StoreError> {
         let is_routine = mode == PollMode::Routine;
         let permit = match timeout_at(limit.deadline, self.poll_gate.acquire_permit(mode)).await {
@@ -133,7 +138,7 @@ impl Receiver<'_> {
             Err(_elapsed) => return Ok((FetchReport::default(), is_routine)),
         };
         let started_at = Instant::now();
-        // A follower stays online and makes each deferred visit at its own time, however rare its polls are.
+        // A follower stays online and makes each deferred fetch at its own time, however rare its polls are.
         let is_following = self.is_following();
         let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
         let (mut report, mut is_narrow) = (FetchReport::default(), false);
@@ -147,9 +152,9 @@ impl Receiver<'_> {
             limit.record_download_progress(self.router());
             report.is_complete = is_synchronized || is_routine;
             report.is_directory_overdue = self.may_have_unknown_holders(started_at)?;
-            let stored_visits = self.list_deferred_visits()?;
-            let mut round = Round::open(self, Purpose::Poll(mode), |_| true)?;
-            schedule.start_round(&round, stored_visits);
+            let stored_fetches = self.list_deferred_fetches()?;
+            let mut round = FetchRound::open(self, Purpose::Poll(mode), |_| true)?;
+            schedule.start_round(&round, stored_fetches);
             report = report.merge(round.fetch_messages(limit).await?);
             if report.answer_count > 0 {
                 limit.record_progress();
@@ -165,13 +170,13 @@ impl Receiver<'_> {
             }
         }
         if is_routine && report.answer_count > 0 {
-            report = report.merge(self.run_urgent_visits(|_| is_polling_rarely, limit.get_remaining_time()).await?);
+            report = report.merge(self.run_urgent_fetches(|_| is_polling_rarely, limit.get_remaining_time()).await?);
         }
         report.is_complete &= is_routine || !self.has_skipped_address()?;
         // A merged poll knows only the stored deferrals.
         if report.is_complete
             && (is_routine || !report.is_directory_overdue)
-            && self.list_unstored_visits(schedule)?.is_empty()
+            && self.list_unstored_fetches(schedule)?.is_empty()
         {
             permit.record_completion();
         }

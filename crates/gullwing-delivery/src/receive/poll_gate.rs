@@ -17,7 +17,7 @@ pub(super) const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
 pub(crate) struct PollGate {
     primary_slot: Mutex<()>,
     secondary_slot: Mutex<()>,
-    /// Has one more reference for each visit that is paging.
+    /// Has one more reference for each fetch that is paging.
     backlogs: Arc<()>,
     /// Has one more reference for each poll that waits because both slots are taken.
     blocked_polls: Arc<()>,

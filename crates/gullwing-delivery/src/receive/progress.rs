@@ -18,7 +18,7 @@ use crate::inbox::PendingMessage;
 
 /// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final response
 /// without the fragments that it served.
-pub(crate) const PROGRESS: Table<AddressId, Progress> = Table::local("receive_progress");
+pub(crate) const PROGRESS: Table<AddressId, FetchState> = Table::local("receive_progress");
 
 /// The fewer than k fragments of one envelope, each with the relay that served it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,38 +44,38 @@ impl PendingEnvelope {
 }
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Progress {
+pub(crate) struct FetchState {
     /// Whether the address is no longer fetched.
     pub is_closed: bool,
     /// The relays that gave a final response, all of whose fragments were then delivered or in `pending`.
     ///
-    /// Such a response excludes later puts, but not repairs. So these are the relays of a single visit, and are asked
-    /// again, until one visit has had enough final responses to see every saved envelope. It also has the former members
-    /// that had handed their fragments over before that visit.
+    /// Such a response excludes later puts, but not repairs. So these are the relays of a single fetch, and are asked
+    /// again, until one fetch has had enough final responses to see every saved envelope. It also has the former
+    /// members that had handed their fragments over before that fetch.
     pub final_relays: BTreeSet<RelayIndex>,
     pub pending: Vec<PendingEnvelope>,
     /// When all members are asked again, for `pending` or for what inactive members may hide.
     pub pending_retry: RetrySchedule,
-    /// The start of the last visit that saw every envelope saved before it.
+    /// The start of the last fetch that saw every envelope saved before it.
     pub last_full_poll: Option<Timestamp>,
     pub starvation: StarvationTimer,
     /// The relays that listed their fragments in the last full poll.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub listed_relays: BTreeSet<RelayIndex>,
     /// The last query of each relay that has a [`QueryResult`]. It only schedules later requests, and is no evidence
-    /// that an envelope is absent. Empty once one visit has had enough final responses.
+    /// that an envelope is absent. Empty once one fetch has had enough final responses.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub last_queries: BTreeMap<RelayIndex, Query>,
     /// The repair time that the relays last reported, if inactive members may hide a message by it.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub repair_time: Option<Timestamp>,
-    /// The timestamp of the directory of the last visit that had enough final responses by itself. A closed address keeps
-    /// it if k members gave none, and opens again if k that were inactive at that time return.
+    /// The timestamp of the directory of the last fetch that had enough final responses by itself. A closed address
+    /// keeps it if k members gave none, and opens again if k that were inactive at that time return.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub final_listing_time: Option<Timestamp>,
 }
 
-/// A fetch from one relay.
+/// A listing that was requested from one relay.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Query {
     pub time: Timestamp,
@@ -100,7 +100,7 @@ fn deserialize_trailing_field<T: BorshDeserialize + Default>(reader: &mut impl i
     }
 }
 
-impl Progress {
+impl FetchState {
     /// Makes the next poll ask every member, for an address with `put_cutoff`.
     pub(crate) fn clear_final_responses(&mut self, put_cutoff: Timestamp) {
         self.final_relays.clear();
@@ -148,19 +148,19 @@ mod tests {
         let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
         let address = AddressId { mailbox_id: MailboxId([0; _]), epoch: Epoch(0) };
         let (final_relays, last_full_poll) = ([RelayIndex(1)].into(), Some(calendar.get_put_cutoff(address.epoch)));
-        let progress = Progress { final_relays, last_full_poll, ..Progress::default() };
+        let progress = FetchState { final_relays, last_full_poll, ..FetchState::default() };
         PROGRESS.put(transaction.as_mut(), &address, &progress).unwrap();
         clear_final_responses(transaction.as_mut(), &calendar).unwrap();
-        assert!(PROGRESS.get(transaction.as_mut(), &address).unwrap() == Some(Progress::default()));
+        assert!(PROGRESS.get(transaction.as_mut(), &address).unwrap() == Some(FetchState::default()));
     }
 
     #[test]
     fn reads_records_with_and_without_listed_relays() {
-        let mut progress = Progress { last_full_poll: Some(Timestamp(1)), ..Progress::default() };
-        let Progress { is_closed, final_relays, pending, pending_retry, last_full_poll, starvation, .. } = &progress;
+        let mut progress = FetchState { last_full_poll: Some(Timestamp(1)), ..FetchState::default() };
+        let FetchState { is_closed, final_relays, pending, pending_retry, last_full_poll, starvation, .. } = &progress;
         let old_record = borsh::to_vec(&(is_closed, final_relays, pending, pending_retry, last_full_poll, starvation));
-        assert!(borsh::from_slice::<Progress>(&old_record.unwrap()).unwrap() == progress);
+        assert!(borsh::from_slice::<FetchState>(&old_record.unwrap()).unwrap() == progress);
         progress.listed_relays.insert(RelayIndex(2));
-        assert!(borsh::from_slice::<Progress>(&borsh::to_vec(&progress).unwrap()).unwrap() == progress);
+        assert!(borsh::from_slice::<FetchState>(&borsh::to_vec(&progress).unwrap()).unwrap() == progress);
     }
 }

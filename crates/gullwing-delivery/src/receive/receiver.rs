@@ -26,8 +26,8 @@ pub struct ReceiveState {
     pub(super) key_cache: KeyCache,
     /// When a round last asked other guards for a newer directory.
     pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
-    /// Each has a receiver for every deferred visit that is running for its address.
-    pub(super) running_visits: Mutex<BTreeMap<AddressId, watch::Sender<()>>>,
+    /// Each has a receiver for every deferred fetch that is running for its address.
+    pub(super) running_fetches: Mutex<BTreeMap<AddressId, watch::Sender<()>>>,
 }
 
 impl ReceiveState {
@@ -40,7 +40,7 @@ impl ReceiveState {
             poll_gate: PollGate::default(),
             key_cache: KeyCache::default(),
             directories_compared_at: Mutex::default(),
-            running_visits: Mutex::default(),
+            running_fetches: Mutex::default(),
         }
     }
 

@@ -6,8 +6,8 @@ use gullwing_protocol::time::Epoch;
 use gullwing_routing::Router;
 use parking_lot::Mutex;
 
-/// The newest past epoch from which the visits of one round have delivered. A reply can avoid the storage of only one
-/// such epoch, and most likely answers the newest, in whichever order the visits commit.
+/// The newest past epoch from which the fetches of one round have delivered. A reply can avoid the storage of only one
+/// such epoch, and most likely answers the newest, in whichever order the fetches commit.
 #[derive(Clone, Default)]
 pub(super) struct ReplyPhase(Arc<Mutex<Epoch>>);
 

@@ -32,7 +32,7 @@ pub struct PollOutcome {
     pub answer_count: usize,
 }
 
-/// The part of a [`PollOutcome`] that one visit or round determines.
+/// The part of a [`PollOutcome`] that one fetch or round determines.
 #[derive(Default)]
 pub(super) struct FetchReport {
     pub is_complete: bool,

@@ -1,4 +1,4 @@
-//! Visits that start together. Polls, subscriptions and deferred visits all run as a [`Round`].
+//! Fetches that start together. Polls, subscriptions and deferred fetches all run as a [`FetchRound`].
 
 use std::sync::Arc;
 
@@ -11,31 +11,31 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::address::AddressId;
-use super::assignment::{Contacts, Schedule, assign_relays, list_destinations, schedule_plans};
-use super::deferral::{DEFERRALS, Deferral, draw_delay};
+use super::address_fetch::AddressFetch;
+use super::assignment::{RecentRelayRoles, Schedule, assign_relays, list_destinations, schedule_plans};
+use super::deferral::{DEFERRALS, Deferral, sample_delay};
 use super::plan::{Plan, Purpose, Scope, load_plans};
 use super::receiver::Receiver;
-use super::redirection::redirect_acknowledgements;
+use super::replacement_holders::redirect_acknowledgements;
 use super::reply_phase::ReplyPhase;
 use super::report::{FetchReport, PollMode};
 use super::time_limit::TimeLimit;
-use super::visit::Visit;
 
 /// The directory intervals between two comparisons of a stale directory, as during an outage of the validators.
 const STALE_COMPARISON_INTERVAL_COUNT: u32 = 60;
 
-pub(super) struct Round<'a> {
+pub(super) struct FetchRound<'a> {
     receiver: &'a Receiver<'a>,
     purpose: Purpose,
     /// The directory and the time of the plans.
     directory: Arc<DirectoryView>,
     planned_at: Timestamp,
-    visits: Vec<Visit<'a>>,
-    /// The addresses, visited or not, at which inactive relays may hide a message.
+    fetches: Vec<AddressFetch<'a>>,
+    /// The addresses, fetched or not, at which inactive relays may hide a message.
     departed_addresses: Vec<AddressId>,
 }
 
-impl<'a> Round<'a> {
+impl<'a> FetchRound<'a> {
     /// Plans the addresses that satisfy `is_selected`, and stores which relays each defers. Sends nothing yet.
     pub(super) fn open(
         receiver: &'a Receiver<'a>,
@@ -48,34 +48,34 @@ impl<'a> Round<'a> {
         let Schedule { plans, due_epoch, mut needs_assignment } =
             schedule_plans(plans, purpose, is_immediate, receiver.parameters().calendar, round.planned_at);
         let reply_phase = ReplyPhase::default();
-        // Opening a visit records its guard and its middle as contacts.
+        // Opening a fetch records its guard and its middle as contacts.
         for (plan, phase) in plans {
             let phase = if avoids_overlaps { phase } else { Some((plan.address.epoch + 1).phase()) };
             let substitute = phase.and_then(|phase| receiver.router().find_substitute_phase(phase, plan.address.epoch));
             // The substitute may store another address of the round.
             needs_assignment |= substitute.is_some() && !is_immediate;
-            round.visits.push(Visit::open(receiver, plan, substitute.or(phase), reply_phase.clone()));
+            round.fetches.push(AddressFetch::open(receiver, plan, substitute.or(phase), reply_phase.clone()));
         }
         if needs_assignment {
-            let list_overlaps = |visit: &Visit<'_>| {
-                list_destinations(&visit.plan).filter_map(|relay| Some((relay, visit.get_overlap(relay)?))).collect()
+            let list_overlaps = |fetch: &AddressFetch<'_>| {
+                list_destinations(&fetch.plan).filter_map(|relay| Some((relay, fetch.get_overlap(relay)?))).collect()
             };
-            let contacts = Contacts {
-                overlaps: round.visits.iter().map(list_overlaps).collect(),
+            let roles = RecentRelayRoles {
+                overlaps: round.fetches.iter().map(list_overlaps).collect(),
                 reply_guard_operators: receiver.router().list_reply_guard_operators(due_epoch),
             };
-            let plans: Vec<_> = round.visits.iter().map(|visit| &visit.plan).collect();
-            let deferred_relays = assign_relays(&plans, &contacts, due_epoch.is_some());
-            for (index, (visit, relays)) in round.visits.iter_mut().zip(deferred_relays).enumerate() {
-                let may_ask_reply_guards = (index == 0 && due_epoch.is_some()) || visit.plan.is_near_expiry();
-                visit.plan.avoids_reply_guards = !may_ask_reply_guards;
-                defer_relays(receiver, &mut visit.plan, relays)?;
+            let plans: Vec<_> = round.fetches.iter().map(|fetch| &fetch.plan).collect();
+            let deferred_relays = assign_relays(&plans, &roles, due_epoch.is_some());
+            for (index, (fetch, relays)) in round.fetches.iter_mut().zip(deferred_relays).enumerate() {
+                let may_ask_reply_guards = (index == 0 && due_epoch.is_some()) || fetch.plan.is_near_expiry();
+                fetch.plan.avoids_reply_guards = !may_ask_reply_guards;
+                defer_relays(receiver, &mut fetch.plan, relays)?;
             }
         }
         Ok(round)
     }
 
-    /// Plans a visit to `address` alone, which asks its deferred relays.
+    /// Plans a fetch to `address` alone, which asks its deferred relays.
     pub(super) fn open_deferred(
         receiver: &'a Receiver<'a>,
         mode: PollMode,
@@ -84,12 +84,12 @@ impl<'a> Round<'a> {
         let (mut round, plans) = Self::load(receiver, Purpose::Poll(mode), |other| *other == address)?;
         for mut plan in plans {
             plan.end_deferral();
-            round.visits.push(Visit::open(receiver, plan, None, ReplyPhase::default()));
+            round.fetches.push(AddressFetch::open(receiver, plan, None, ReplyPhase::default()));
         }
         Ok(round)
     }
 
-    /// Returns a round without visits, and the plans that have something to send.
+    /// Returns a round without fetches, and the plans that have something to send.
     fn load(
         receiver: &'a Receiver<'a>,
         purpose: Purpose,
@@ -113,30 +113,30 @@ impl<'a> Round<'a> {
                 purpose,
                 directory,
                 planned_at,
-                visits: Vec::with_capacity(plans.len()),
+                fetches: Vec::with_capacity(plans.len()),
                 departed_addresses,
             },
             plans,
         ))
     }
 
-    /// Fetches, commits and acknowledges what the relays hold now. A subscription receives pushes while other visits
+    /// Fetches, commits and acknowledges what the relays hold now. A subscription receives pushes while other fetches
     /// are still fetching.
     pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<FetchReport, StoreError> {
-        let is_visited = |address| self.visits.iter().any(|visit| visit.plan.address == address);
-        let is_complete = self.departed_addresses.iter().copied().all(is_visited);
-        // Each visit holds a receiver until it has fetched.
-        let fetches = &watch::Sender::new(());
-        let visits = self.visits.iter_mut().map(|visit| {
-            let fetch = fetches.subscribe();
+        let is_fetched = |address| self.fetches.iter().any(|fetch| fetch.plan.address == address);
+        let is_complete = self.departed_addresses.iter().copied().all(is_fetched);
+        // Each fetch holds a receiver until it has fetched.
+        let active_fetches = &watch::Sender::new(());
+        let fetches = self.fetches.iter_mut().map(|fetch| {
+            let registration = active_fetches.subscribe();
             async move {
-                let report = visit.fetch_messages(limit).await?;
-                drop(fetch);
-                visit.receive_pushes(fetches.closed()).await.map(|()| report)
+                let report = fetch.fetch_messages(limit).await?;
+                drop(registration);
+                fetch.receive_pushes(active_fetches.closed()).await.map(|()| report)
             }
         });
         let report = FetchReport { is_complete, ..FetchReport::default() };
-        let report = try_join_all(visits).await?.into_iter().fold(report, FetchReport::merge);
+        let report = try_join_all(fetches).await?.into_iter().fold(report, FetchReport::merge);
         if let Err(error) = self.receiver.router().save_polled_operators() {
             tracing::warn!(%error, "the polled operators were not saved");
         }
@@ -146,10 +146,10 @@ impl<'a> Round<'a> {
     /// Receives pushes until `end` completes, or a subscription needs a new fetch.
     pub(super) async fn receive_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
         let stop = &CancellationToken::new();
-        self.visits.retain(|visit| visit.plan.is_subscription());
-        let subscriptions = self.visits.iter_mut().map(|visit| async move {
+        self.fetches.retain(|fetch| fetch.plan.is_subscription());
+        let subscriptions = self.fetches.iter_mut().map(|fetch| async move {
             let _stop_guard = stop.drop_guard_ref();
-            visit.receive_pushes(stop.cancelled()).await
+            fetch.receive_pushes(stop.cancelled()).await
         });
         let stop_at_end = async {
             stop.run_until_cancelled(end).await;
@@ -160,7 +160,7 @@ impl<'a> Round<'a> {
 
     /// Returns whether too few relays responded, or an envelope is pending.
     pub(super) fn needs_retry(&self) -> bool {
-        self.visits.iter().any(|visit| !visit.is_complete() || !visit.plan.progress.pending.is_empty())
+        self.fetches.iter().any(|fetch| !fetch.is_complete() || !fetch.plan.progress.pending.is_empty())
     }
 
     /// Returns whether the round has relied on hints for an address, or omitted one that accepts puts.
@@ -168,18 +168,18 @@ impl<'a> Round<'a> {
         let calendar = self.receiver.parameters().calendar;
         let omits_epoch =
             self.purpose.get_newest_epoch(calendar, self.planned_at) < calendar.get_newest_open_epoch(self.planned_at);
-        omits_epoch || self.visits.iter().any(|visit| matches!(visit.plan.scope, Scope::Top(1..)))
+        omits_epoch || self.fetches.iter().any(|fetch| matches!(fetch.plan.scope, Scope::Top(1..)))
     }
 
     pub(super) fn has_address(&self, address: AddressId) -> bool {
-        self.visits.iter().any(|visit| visit.plan.address == address)
+        self.fetches.iter().any(|fetch| fetch.plan.address == address)
     }
 
-    /// Returns the deferrals that need a visit.
+    /// Returns the deferrals that need a fetch.
     pub(super) fn list_deferrals(&self) -> impl Iterator<Item = (AddressId, &Deferral)> {
         let deferrals =
-            self.visits.iter().filter_map(|visit| Some((visit.plan.address, visit.plan.deferral.as_ref()?)));
-        deferrals.filter(|(_, deferral)| deferral.needs_visit())
+            self.fetches.iter().filter_map(|fetch| Some((fetch.plan.address, fetch.plan.deferral.as_ref()?)));
+        deferrals.filter(|(_, deferral)| deferral.needs_fetch())
     }
 
     /// Returns whether the client has installed a directory since the round was planned.
@@ -189,9 +189,9 @@ impl<'a> Round<'a> {
 
     /// Returns whether the receive guard may lack a newer directory, and other guards are due to be asked for it.
     fn start_directory_comparison(&self) -> bool {
-        let interval_count = if self.visits.iter().any(Visit::has_unknown_key) {
+        let interval_count = if self.fetches.iter().any(AddressFetch::has_unknown_key) {
             1
-        } else if self.receiver.router().is_directory_stale() && self.visits.iter().any(Visit::has_response) {
+        } else if self.receiver.router().is_directory_stale() && self.fetches.iter().any(AddressFetch::has_response) {
             STALE_COMPARISON_INTERVAL_COUNT
         } else {
             return false;
@@ -209,7 +209,7 @@ impl<'a> Round<'a> {
     /// by suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
         let (router, calendar) = (self.receiver.router(), self.receiver.parameters().calendar);
-        if self.visits.iter().any(Visit::has_response) {
+        if self.fetches.iter().any(AddressFetch::has_response) {
             timeout_at(deadline, router.wait_for_clock_check()).await.ok();
         }
         timeout_at(deadline, router.wait_for_synchronization()).await.ok();
@@ -220,7 +220,7 @@ impl<'a> Round<'a> {
         let now = router.now();
         if get_newest_epoch(now) > get_newest_epoch(self.planned_at)
             || calendar.get_oldest_retained_epoch(now) < calendar.get_oldest_retained_epoch(self.planned_at)
-            || self.visits.iter().any(Visit::is_stale)
+            || self.fetches.iter().any(AddressFetch::is_stale)
         {
             return Ok(true);
         }
@@ -228,7 +228,7 @@ impl<'a> Round<'a> {
             |plan: &Plan| plan.has_returned_candidate(&self.directory) || plan.departures.may_hide_messages;
         Ok(self.has_old_directory()
             && (!self.departed_addresses.is_empty()
-                || !self.visits.iter().all(Visit::is_complete)
+                || !self.fetches.iter().all(AddressFetch::is_complete)
                 || load_plans(self.receiver, self.purpose, |_| true)?.iter().any(has_changed)))
     }
 }
@@ -242,7 +242,7 @@ fn defer_relays(receiver: &Receiver<'_>, plan: &mut Plan, relays: Vec<RelayIndex
     let was_withholding = plan.ended_deferral.take().is_some_and(|deferral| deferral.withholds_acknowledgements);
     let deferral = plan.deferral.get_or_insert_with(|| Deferral {
         withholds_acknowledgements: was_withholding && has_holder,
-        ..Deferral::new(plan.now + draw_delay(receiver, plan.address.epoch))
+        ..Deferral::new(plan.now + sample_delay(receiver, plan.address.epoch))
     });
     deferral.relays.extend(relays);
     receiver.store().write(|transaction| DEFERRALS.put(transaction, &plan.address, deferral))

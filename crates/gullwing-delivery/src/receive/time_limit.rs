@@ -1,4 +1,4 @@
-//! The time that a poll or a visit may take.
+//! The time that a poll or a fetch may take.
 
 use std::time::Duration;
 

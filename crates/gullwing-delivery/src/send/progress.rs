@@ -10,7 +10,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Table, Transaction};
 
-pub(super) const PROGRESS: Table<MessageId, Progress> = Table::local("send_progress");
+pub(super) const PROGRESS: Table<MessageId, UploadState> = Table::local("send_progress");
 
 /// The acknowledgements of a message.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub struct SavedEnvelope {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Progress {
+pub(super) struct UploadState {
     pub epoch: Epoch,
     /// Never empty.
     pub envelopes: Vec<EnvelopeProgress>,
@@ -84,7 +84,7 @@ impl EnvelopeProgress {
     }
 }
 
-impl Progress {
+impl UploadState {
     pub(crate) fn new(epoch: Epoch, envelopes: Vec<Vec<Fragment>>) -> Self {
         let build_envelope = |fragments: Vec<Fragment>| EnvelopeProgress {
             holders: vec![None; fragments.len()],

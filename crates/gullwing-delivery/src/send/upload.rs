@@ -19,7 +19,7 @@ use itertools::Itertools as _;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::candidates::{Candidate, rank_candidates};
-use super::progress::{EnvelopeProgress, PROGRESS, Progress, delete_progress};
+use super::progress::{EnvelopeProgress, PROGRESS, UploadState, delete_progress};
 use super::{OutgoingMessage, PutError, Saved, SendError, is_epoch_usable};
 use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
 
@@ -55,7 +55,7 @@ pub(super) struct Upload<'a> {
     router: &'a Router,
     store: &'a dyn Store,
     message: &'a OutgoingMessage<'a>,
-    progress: Progress,
+    progress: UploadState,
     coding: Coding,
     exchange: Exchange,
     directory: Arc<DirectoryView>,
@@ -83,7 +83,7 @@ impl<'a> Upload<'a> {
         router: &'a Router,
         store: &'a dyn Store,
         message: &'a OutgoingMessage<'a>,
-        mut progress: Progress,
+        mut progress: UploadState,
     ) -> Self {
         let (epoch, manifest, directory) = (progress.epoch, progress.get_first_manifest(), router.get_directory());
         let key = CircuitKey::Mailbox { epoch, direction: Direction::Send, address: manifest.private.address };

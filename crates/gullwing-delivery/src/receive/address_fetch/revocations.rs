@@ -6,10 +6,10 @@ use gullwing_protocol::directory::Direction;
 use gullwing_routing::RoutingError;
 use tokio::time::{Instant, timeout_at};
 
-use super::Visit;
+use super::AddressFetch;
 use crate::receive::assembler::Assembly;
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     /// Returns whether the next commit opens a real or cover envelope.
     pub(super) fn has_complete_envelope(&self) -> bool {
         let required_count = usize::from(self.plan.coding().required_count);

@@ -1,14 +1,14 @@
-//! The transaction that stores what a visit has received, and the events that follow it.
+//! The transaction that stores what a fetch has received, and the events that follow it.
 
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_runtime::store::{StoreError, Transaction};
 
-use super::Visit;
+use super::AddressFetch;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use crate::receive::assembler::Assembler;
 use crate::receive::envelopes::commit_assembly;
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
     /// Returns whether an envelope was opened.
     pub(super) fn commit_changes(&mut self) -> Result<bool, StoreError> {

@@ -1,18 +1,18 @@
 //! The resumption of a listing that was interrupted among withheld parts.
 //!
-//! A visit with a cursor first lists from there to the end, and then lists the whole mailbox. Only that second listing
+//! A fetch with a cursor first lists from there to the end, and then lists the whole mailbox. Only that second listing
 //! counts as a response, so a wrong cursor costs time but hides nothing.
 
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_runtime::store::{StoreError, Transaction};
 use itertools::Itertools as _;
 
-use super::Visit;
+use super::AddressFetch;
 use super::paging::Pager;
-use super::source::{Source, SourceState};
+use super::source::{FetchSource, SourceState};
 use crate::receive::withheld_parts::LISTING_CURSORS;
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     /// Returns whether the current listing has omitted the token ids before the cursor.
     pub(super) fn is_resuming(&self) -> bool {
         self.sources.iter().any(|source| source.origin != TokenPrefix::MIN)
@@ -37,7 +37,8 @@ impl Visit<'_> {
     /// Returns where the k-th most advanced source should resume, which is the start once it has reached the end.
     pub(super) fn compute_cursor(&self) -> TokenPrefix {
         // A relay that has no backlog reaches the end at once, which says nothing about the holders of one.
-        let is_unfinished = |source: &Source| !source.is_finished() && (source.has_backlog || source.is_responsive());
+        let is_unfinished =
+            |source: &FetchSource| !source.is_finished() && (source.has_backlog || source.is_responsive());
         let has_unfinished_holders = self.count_sources(is_unfinished) >= self.plan.coding().required_count.into();
         let asked_sources = self.sources.iter().filter(|source| {
             source.state == SourceState::Asked

@@ -1,4 +1,4 @@
-//! The storage relays of one visit, and the paging of each.
+//! The storage relays of one fetch, and the paging of each.
 
 use std::time::Duration;
 
@@ -19,12 +19,12 @@ use crate::receive::plan::Plan;
 /// rate could otherwise mark a client.
 pub(crate) const PAGE_LENGTH: u16 = 16;
 
-/// For how long a relay pushes after a fetch. It is the same for all clients, so that it identifies none.
+/// For how long a relay pushes after a first page. It is the same for all clients, so it identifies none.
 const LEASE_S: u16 = 120;
 
 /// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
-/// paid token, so a lying relay cannot prolong a visit at no cost. A compact fragment counts as valid until it
-/// makes the visit restart the listing, which happens at most once.
+/// paid token, so a lying relay cannot prolong a fetch at no cost. A compact fragment counts as valid until it
+/// makes the fetch restart the listing, which happens at most once.
 const MAX_INVALID_PAGE_COUNT: u8 = 3;
 
 /// How far past the first n relays the holders of an already opened envelope are searched for. A fragment lies
@@ -48,11 +48,11 @@ pub(crate) fn submit_authorized_request(
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SourceState {
     Unqueried,
-    /// It is in the deferral of the address, so this visit never asks it.
+    /// It is in the deferral of the address, so this fetch never asks it.
     Deferred,
     /// It has listed all but its remaining ranges.
     Asked,
-    /// It refused the fetch for lack of capacity. Asking a substitute in an empty poll would multiply the load.
+    /// It refused a request for lack of capacity. Asking a substitute in an empty poll would multiply the load.
     Overloaded,
     Failed,
 }
@@ -75,12 +75,12 @@ impl TokenRange {
     }
 }
 
-pub(crate) struct Source {
+pub(crate) struct FetchSource {
     pub relay: RelayIndex,
     pub state: SourceState,
     /// Whether it is active, so that every full poll asks it.
     pub is_candidate: bool,
-    /// Whether it is asked only in a search, or once the other responses show that the visit can become complete.
+    /// Whether it is asked only in a search, or once the other responses show that the fetch can become complete.
     pub is_postponed: bool,
     /// The role in which its operator has just met the client for another address.
     pub overlap: Option<Overlap>,
@@ -127,10 +127,10 @@ pub(crate) struct Source {
 }
 
 /// Returns the sources of `plan`, the most likely holders first. Their listings begin at `origin`.
-pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix) -> Vec<Source> {
+pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix) -> Vec<FetchSource> {
     let fragment_count = usize::from(plan.coding().fragment_count);
     let is_active = |relay| plan.directory.is_relay_active(relay);
-    let build_source = |(rank, relay)| Source {
+    let build_source = |(rank, relay)| FetchSource {
         relay,
         state: if plan.is_deferred(relay) { SourceState::Deferred } else { SourceState::Unqueried },
         is_candidate: is_active(relay),
@@ -160,7 +160,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
     plan.list_relays().into_iter().enumerate().map(build_source).collect()
 }
 
-impl Source {
+impl FetchSource {
     /// Starts or restarts the listing with its first page.
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
         self.cancel_requests(exchange, SourceState::Asked);
@@ -181,7 +181,7 @@ impl Source {
         let (limit, lease_s, cover) = match form {
             _ if start != TokenPrefix::MIN => (PAGE_LENGTH, 0, CoverRequest::default()),
             FragmentForm::Compact => (FIRST_PAGE_LENGTH, lease_s, self.cover),
-            // The relay still has the pushes that the compact fetch requested.
+            // The relay still has the pushes that the compact request asked for.
             FragmentForm::Full => (FIRST_PAGE_LENGTH, lease_s, self.cover.without_pushes()),
         };
         range.request_id = match self.is_renewal && form == FragmentForm::Compact {
@@ -225,7 +225,7 @@ impl Source {
         }
     }
 
-    /// Handles the event of a request, if it is one of this source's fetches or subscriptions.
+    /// Handles the event of a request, if it is one of this source's pages or subscriptions.
     pub(crate) fn handle_event(&mut self, exchange: &mut Exchange, request_id: RequestId, kind: &EventKind) {
         if matches!(kind, EventKind::Completed(Response::Hint)) {
             self.hint_age = Some(Duration::ZERO);
@@ -295,7 +295,7 @@ impl Source {
         self.state == SourceState::Deferred
     }
 
-    /// Returns whether all its outstanding fetches are overdue.
+    /// Returns whether all its outstanding pages are overdue.
     pub(crate) fn is_late(&self) -> bool {
         !self.ranges.is_empty() && !self.is_responsive()
     }

@@ -1,4 +1,4 @@
-//! What one visit stores for the next: pending envelopes, final responses and poll times.
+//! What one fetch stores for the next: pending envelopes, final responses and poll times.
 
 use std::collections::BTreeSet;
 
@@ -6,13 +6,13 @@ use gullwing_protocol::cover::CoverRequest;
 use gullwing_runtime::store::StoreError;
 use tokio::time::Instant;
 
-use super::Visit;
+use super::AddressFetch;
 use super::source::SourceState;
 use crate::inbox::ReceiveEvent;
 use crate::receive::cover;
 use crate::receive::envelopes::{discard_seals, is_envelope_committed};
 use crate::receive::plan::{Plan, Scope};
-use crate::receive::progress::{PendingEnvelope, Progress, Query, QueryResult};
+use crate::receive::progress::{FetchState, PendingEnvelope, Query, QueryResult};
 use crate::receive::retry_schedule::RetrySchedule;
 use crate::receive::superseded::record_pending_envelopes;
 
@@ -20,7 +20,7 @@ use crate::receive::superseded::record_pending_envelopes;
 /// epoch stays open and later polls fetch them again.
 const MAX_STORED_PENDING_COUNT: usize = 256;
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     pub(super) fn load_pending_fragments(&mut self) {
         let Plan { progress, key, directory, is_exhaustive, .. } = &mut self.plan;
         let search_start = is_exhaustive.then(Instant::now);
@@ -78,7 +78,7 @@ impl Visit<'_> {
     }
 
     /// Updates the `final_relays` of `progress`. Returns whether every saved envelope has an honest holder among them.
-    fn record_final_responses(&self, progress: &mut Progress, is_truncated: bool) -> bool {
+    fn record_final_responses(&self, progress: &mut FetchState, is_truncated: bool) -> bool {
         let plan = &self.plan;
         if is_truncated {
             progress.clear_final_responses(plan.get_put_cutoff());
@@ -108,7 +108,7 @@ impl Visit<'_> {
     }
 
     /// Updates the `last_queries` of `progress`.
-    fn record_queries(&self, progress: &mut Progress) {
+    fn record_queries(&self, progress: &mut FetchState) {
         for source in &self.sources {
             let result = match source.state {
                 SourceState::Unqueried | SourceState::Deferred => None,
@@ -121,8 +121,8 @@ impl Visit<'_> {
         }
     }
 
-    /// Reports the `pending` envelopes that have changed, and removes those whose messages are delivered. The next visit
-    /// sends their tombstones.
+    /// Reports the `pending` envelopes that have changed, and removes those whose messages are delivered. The next
+    /// fetch sends their tombstones.
     fn record_pending_envelopes(&mut self, pending: &mut Vec<PendingEnvelope>) -> Result<(), StoreError> {
         let plan = &self.plan;
         let changes = self.receiver.store().write(|transaction| {

@@ -8,7 +8,7 @@ use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::request::FIRST_PAGE_LENGTH;
 use itertools::Itertools as _;
 
-use super::source::{PAGE_LENGTH, Source, SourceState};
+use super::source::{FetchSource, PAGE_LENGTH, SourceState};
 
 const MAX_RANGE_COUNT: usize = 32;
 
@@ -33,9 +33,9 @@ impl Pager {
     /// a source may advance past others.
     pub(super) fn list_due_pages(
         &mut self,
-        sources: &mut [Source],
+        sources: &mut [FetchSource],
         required_count: usize,
-        has_memory: impl Fn(&Source) -> bool,
+        has_memory: impl Fn(&FetchSource) -> bool,
     ) -> Vec<(usize, usize)> {
         self.start_ranges(sources, required_count);
         let last_started_byte = self.last_bytes.iter().take(self.started_range_count).next_back();
@@ -44,13 +44,14 @@ impl Pager {
             let has_memory = std::cell::LazyCell::new(|| has_memory(source));
             for (range_index, range) in source.ranges.iter().enumerate().filter(|(_, range)| range.request_id.is_none())
             {
-                let is_behind = |other: &Source| {
+                let is_behind = |other: &FetchSource| {
                     other.find_range(range.start).is_some_and(|index| other.ranges[index].start < range.start)
                 };
                 let level_count = sources.iter().filter(|other| is_paging(other) && !is_behind(other)).count();
                 // A late holder is awaited only if its envelopes would overflow the memory.
-                let is_awaited =
-                    |other: &Source| is_behind(other) && (other.is_responsive() || (other.has_backlog && !*has_memory));
+                let is_awaited = |other: &FetchSource| {
+                    is_behind(other) && (other.is_responsive() || (other.has_backlog && !*has_memory))
+                };
                 if (range_index == 0 || Some(&range.start.0[0]) <= last_started_byte)
                     && (!sources.iter().any(is_awaited) || (level_count >= required_count && *has_memory))
                 {
@@ -62,7 +63,7 @@ impl Pager {
     }
 
     /// Each decision follows the k-th most advanced source, so that fewer cannot cause requests by lying.
-    fn start_ranges(&mut self, sources: &mut [Source], required_count: usize) {
+    fn start_ranges(&mut self, sources: &mut [FetchSource], required_count: usize) {
         let paging_sources = sources.iter().filter(|source| is_paging(source) && source.page_count > 0);
         let page_counts = paging_sources.clone().map(|source| source.page_count);
         let Some(page_count) = page_counts.sorted_unstable().nth_back(required_count - 1) else { return };
@@ -83,6 +84,6 @@ impl Pager {
 }
 
 /// Returns whether `source` has announced a second page, and has not failed.
-fn is_paging(source: &Source) -> bool {
+fn is_paging(source: &FetchSource) -> bool {
     source.has_backlog && source.state == SourceState::Asked
 }

@@ -1,4 +1,4 @@
-//! One visit to one address, on that address's circuit.
+//! One fetch to one address, on that address's circuit.
 
 mod acknowledgement_queue;
 mod commit;
@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
 use self::paging::{PAGING_WINDOW, Pager};
-use self::source::{Source, SourceState, list_sources};
+use self::source::{FetchSource, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::departures::{Departures, has_just_returned};
@@ -50,7 +50,7 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time without a new envelope after which the search that a push started ends.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The time without a response after which a visit leaves its acknowledgements to a poll that it blocks.
+/// The time without a response after which a fetch leaves its acknowledgements to a poll that it blocks.
 const ACKNOWLEDGEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The time from the start of its listing for which a poll waits for a late holder of an opened envelope. One that
@@ -60,14 +60,14 @@ const LATE_HOLDER_TIMEOUT: Duration = Duration::from_millis(1800);
 /// The most events that share one transaction.
 const MAX_BATCH_LENGTH: usize = 256;
 
-pub(crate) struct Visit<'a> {
+pub(crate) struct AddressFetch<'a> {
     receiver: &'a Receiver<'a>,
     pub plan: Plan,
     opened_at: Instant,
     /// The repair time from which the departures of `plan` are.
     planned_repair_time: Option<Timestamp>,
     exchange: Exchange,
-    sources: Vec<Source>,
+    sources: Vec<FetchSource>,
     pager: Pager,
     /// The stored cursor, or the start of the mailbox.
     cursor: TokenPrefix,
@@ -76,7 +76,7 @@ pub(crate) struct Visit<'a> {
     /// Present while a backlog is being fetched or acknowledged.
     backlog_registration: Option<Arc<()>>,
     /// The relays that have served a fragment or saved an acknowledgement since the last progress. Any k count as
-    /// progress, so that a slow link causes no timeout, and fewer cannot prolong the visit.
+    /// progress, so that a slow link causes no timeout, and fewer cannot prolong the fetch.
     active_relays: BTreeSet<Destination>,
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
@@ -96,7 +96,7 @@ pub(crate) struct Visit<'a> {
     has_unreported_envelopes: bool,
 }
 
-impl<'a> Visit<'a> {
+impl<'a> AddressFetch<'a> {
     /// Selects the circuit, through `forwarding_phase` or the default one, and sends nothing yet.
     pub(super) fn open(
         receiver: &'a Receiver<'a>,
@@ -165,7 +165,7 @@ impl<'a> Visit<'a> {
         Ok(FetchReport { is_complete, answer_count, ..FetchReport::default() })
     }
 
-    /// Returns whether a visit with the current directory and progress may find more than this one did.
+    /// Returns whether a fetch with the current directory and progress may find more than this one did.
     pub(crate) fn is_stale(&self) -> bool {
         let placement = self.receiver.router().get_directory().get_placement(self.plan.address.epoch, self.plan.group);
         let is_unknown = |relay: &&RelayIndex| !self.plan.placement.preference_list.contains(relay);
@@ -177,7 +177,7 @@ impl<'a> Visit<'a> {
         } else {
             0
         };
-        // A visit without a relay to ask has met no guard, and so has not heard of a newer directory.
+        // A fetch without a relay to ask has met no guard, and so has not heard of a newer directory.
         self.sources.is_empty()
             || self.needs_newer_directory
             || (self.plan.progress.repair_time.is_some() && !self.plan.departures.may_hide_messages)
@@ -228,13 +228,16 @@ impl<'a> Visit<'a> {
             self.enforce_capacity();
             let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
-            if !self.sources.iter().any(Source::is_responsive) && self.has_enough_responses() && !self.is_resuming() {
+            if !self.sources.iter().any(FetchSource::is_responsive)
+                && self.has_enough_responses()
+                && !self.is_resuming()
+            {
                 self.sink.end_listing();
             }
             let next_search =
                 self.assembler.iter().filter_map(|assembly| assembly.search_start).filter(|start| *start > now).min();
-            let is_renewal_due =
-                self.renewal_time.is_some_and(|time| time <= now) && !self.sources.iter().any(Source::is_responsive);
+            let is_renewal_due = self.renewal_time.is_some_and(|time| time <= now)
+                && !self.sources.iter().any(FetchSource::is_responsive);
             let receipt_deadline = self.find_receipt_deadline().filter(|time| *time > now);
             let is_idle = receipt_deadline.is_none()
                 && next_search.is_none()
@@ -250,8 +253,10 @@ impl<'a> Visit<'a> {
             }
             let batch_time = self.acknowledgements.get_batch_time(now);
             let gate_check_time = stall_time.map(|time| time.max(now + MAX_SERIAL_WAIT));
-            // The deferred visit must not wait for the late relays of this one.
-            if !self.sources.iter().any(Source::is_responsive) && deferral_time.take_if(|time| *time <= now).is_some() {
+            // The deferred fetch must not wait for the late relays of this one.
+            if !self.sources.iter().any(FetchSource::is_responsive)
+                && deferral_time.take_if(|time| *time <= now).is_some()
+            {
                 self.save_deferral()?;
                 saved_deferral = self.plan.deferral.clone().filter(|deferral| !deferral.withholds_acknowledgements);
             }
@@ -402,7 +407,7 @@ impl<'a> Visit<'a> {
             return;
         }
         // An unopened envelope counts only for its holders, so invented ones pause no other relay.
-        let has_memory = |source: &Source| {
+        let has_memory = |source: &FetchSource| {
             let is_counted = |assembly: &&Assembly| assembly.is_opened() || assembly.relays.contains(&source.relay);
             self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW
         };
@@ -429,11 +434,11 @@ impl<'a> Visit<'a> {
 
     /// Returns whether a listing is unfinished. Late relays are awaited only if their responses could change the result.
     fn is_awaiting_pages(&self) -> bool {
-        if self.sources.iter().any(Source::is_responsive) {
+        if self.sources.iter().any(FetchSource::is_responsive) {
             return true;
         }
         let required_count = usize::from(self.plan.coding().required_count);
-        match self.count_sources(Source::is_late) {
+        match self.count_sources(FetchSource::is_late) {
             0 => false,
             late_count => {
                 let can_become_complete =
@@ -455,7 +460,9 @@ impl<'a> Visit<'a> {
     /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.
     fn has_enough_responses(&self) -> bool {
         match self.plan.scope {
-            Scope::Top(relay_count) => self.count_sources(Source::is_finished) >= self.limit_top_count(relay_count),
+            Scope::Top(relay_count) => {
+                self.count_sources(FetchSource::is_finished) >= self.limit_top_count(relay_count)
+            }
             Scope::All => self.count_unlisted_candidates() < self.plan.coding().required_count.into(),
         }
     }
@@ -470,10 +477,10 @@ impl<'a> Visit<'a> {
 
     /// Examines the inactive members that have not listed their fragments.
     fn find_departures(&self) -> Departures {
-        self.find_departures_except(Source::is_finished)
+        self.find_departures_except(FetchSource::is_finished)
     }
 
-    fn find_departures_except(&self, predicate: impl Fn(&Source) -> bool) -> Departures {
+    fn find_departures_except(&self, predicate: impl Fn(&FetchSource) -> bool) -> Departures {
         let sources = self.sources.iter().filter(|source| !source.is_candidate && predicate(source));
         let directory = &self.plan.directory;
         let silent_sources = self.sources.iter().filter(|source| {
@@ -496,7 +503,8 @@ impl<'a> Visit<'a> {
         if !self.plan.departures.needs_repair_time {
             return None;
         }
-        let get_operator = |source: &Source| self.plan.directory.get_relay(source.relay).map(|entry| entry.operator);
+        let get_operator =
+            |source: &FetchSource| self.plan.directory.get_relay(source.relay).map(|entry| entry.operator);
         let (calendar, epoch) = (self.plan.directory.parameters().calendar, self.plan.address.epoch);
         let reports = self
             .sources
@@ -516,13 +524,13 @@ impl<'a> Visit<'a> {
             + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
     }
 
-    fn count_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
+    fn count_sources(&self, predicate: impl Fn(&FetchSource) -> bool) -> usize {
         self.sources.iter().filter(|source| predicate(source)).count()
     }
 }
 
 /// Returns when to ask further relays for the envelope with `prefix`, of which `source` has just sent a fragment.
-fn get_search_start(plan: &Plan, source: &Source, prefix: TokenPrefix) -> Instant {
+fn get_search_start(plan: &Plan, source: &FetchSource, prefix: TokenPrefix) -> Instant {
     let is_push = plan.is_subscription() && source.find_range(prefix).is_none();
     Instant::now() + if is_push { PUSH_TIMEOUT } else { Duration::ZERO }
 }

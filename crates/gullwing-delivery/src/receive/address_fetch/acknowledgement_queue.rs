@@ -30,7 +30,7 @@ const MAX_WAITING_COUNT: usize = 25_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
-/// The delays before a visit repeats acknowledgements whose requests have failed.
+/// The delays before a fetch repeats acknowledgements whose requests have failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
 
 impl Acknowledgement {
@@ -73,7 +73,7 @@ impl Acknowledgement {
     }
 }
 
-/// Sends stored acknowledgements during one visit.
+/// Sends stored acknowledgements during one fetch.
 #[derive(Default)]
 pub(crate) struct AcknowledgementQueue {
     waiting: VecDeque<(Acknowledgement, RequestForm)>,
@@ -265,7 +265,7 @@ impl AcknowledgementQueue {
         Ok(())
     }
 
-    /// Leaves the outstanding acknowledgements to a later visit.
+    /// Leaves the outstanding acknowledgements to a later fetch.
     pub(crate) fn abandon_requests(&mut self) {
         self.waiting.clear();
         self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|(entry, _)| entry));

@@ -1,4 +1,4 @@
-//! Which relays a visit asks next.
+//! Which relays a fetch asks next.
 //!
 //! Deferred relays are never asked. A relay that *overlaps* without being deferred, as after a failover or in an
 //! immediate poll, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
@@ -7,15 +7,15 @@
 use gullwing_routing::Overlap;
 use tokio::time::Instant;
 
-use super::Visit;
-use super::source::{Source, SourceState};
+use super::AddressFetch;
+use super::source::{FetchSource, SourceState};
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Scope;
 use crate::receive::progress::QueryResult;
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     pub(super) fn select_sources(&mut self, now: Instant) {
-        // A deferred visit exists in order to ask the overlapping relays.
+        // A deferred fetch exists in order to ask the overlapping relays.
         if self.plan.ended_deferral.is_none() {
             for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried) {
                 source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
@@ -59,7 +59,7 @@ impl Visit<'_> {
         if self.sources.iter().any(|source| source.is_postponed) && self.needs_postponed_sources() {
             self.sources.iter_mut().for_each(|source| source.is_postponed = false);
         }
-        let is_due = |source: &Source| source.is_candidate && !source.is_postponed;
+        let is_due = |source: &FetchSource| source.is_candidate && !source.is_postponed;
         self.query_sources(usize::MAX, |source| is_due(source) && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
             let unlisted_count = self.plan.departures.unconfirmed_count
@@ -77,8 +77,9 @@ impl Visit<'_> {
         let tolerated_count =
             usize::from(self.plan.coding().required_count) - 1 - self.find_departures().unconfirmed_count;
         let candidates = self.sources.iter().filter(|source| source.is_candidate);
-        let is_unlisted = |source: &&Source| !(source.is_deferred() || source.is_postponed || source.is_finished());
-        let lacks_final_response = |source: &&Source| {
+        let is_unlisted =
+            |source: &&FetchSource| !(source.is_deferred() || source.is_postponed || source.is_finished());
+        let lacks_final_response = |source: &&FetchSource| {
             let last_result = self.plan.progress.last_queries.get(&source.relay).map(|query| query.result);
             let was_final = source.is_postponed && last_result == Some(QueryResult::Listed { is_final: true });
             source.is_deferred() || !(was_final || source.has_final_response())
@@ -114,7 +115,7 @@ impl Visit<'_> {
 
     /// Starts fetching from the best `count` unqueried sources that satisfy `predicate`. An overlap does not move a
     /// source out of the first n, so n-k+1 sources include an honest holder.
-    fn query_sources(&mut self, count: usize, predicate: impl Fn(&Source) -> bool) {
+    fn query_sources(&mut self, count: usize, predicate: impl Fn(&FetchSource) -> bool) {
         for _ in 0..count {
             let unqueried =
                 self.sources.iter_mut().filter(|source| source.state == SourceState::Unqueried && predicate(source));

@@ -1,16 +1,16 @@
-//! What a visit leaves undone because some of its relays are deferred.
+//! What a fetch leaves undone because some of its relays are deferred.
 
 use gullwing_runtime::store::StoreError;
 
-use super::Visit;
-use super::source::Source;
+use super::AddressFetch;
+use super::source::FetchSource;
 use crate::receive::acknowledgement::Acknowledgement;
 use crate::receive::assembler::Assembly;
 use crate::receive::deferral::DEFERRALS;
 use crate::receive::plan::Scope;
 use crate::receive::retry_schedule::RetrySchedule;
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     /// Queues stored `entries`. The holders of one that was never sent are unknown.
     pub(super) fn queue_stored_acknowledgements(&mut self, entries: Vec<Acknowledgement>) {
         let has_deferred_holder = self.sources.iter().any(|source| source.is_deferred() && source.is_first_choice);
@@ -27,7 +27,7 @@ impl Visit<'_> {
         let fragment_count = usize::from(self.plan.coding().fragment_count);
         let may_have_deferred_holder = |assembly: &Assembly| {
             let lacks_holder = assembly.count_indexes() < fragment_count;
-            // A pending envelope keeps the fragments of an earlier visit, which had other deferred relays.
+            // A pending envelope keeps the fragments of an earlier fetch, which had other deferred relays.
             assembly.relays.iter().any(|relay| self.plan.is_deferred(*relay))
                 || (lacks_holder && self.count_unread_sources(|source| source.is_likely_holder) > 0)
         };
@@ -52,10 +52,10 @@ impl Visit<'_> {
         self.acknowledgements.extend(entries);
     }
 
-    /// Counts the deferred sources that satisfy `predicate` and that this visit would otherwise ask. A postponed one
-    /// needs no deferred visit: the poll is incomplete whatever it answers.
-    fn count_unread_sources(&self, predicate: impl Fn(&Source) -> bool) -> usize {
-        let is_unread = |source: &Source| source.is_deferred() && !source.is_postponed;
+    /// Counts the deferred sources that satisfy `predicate` and that this fetch would otherwise ask. A postponed one
+    /// needs no deferred fetch: the poll is incomplete whatever it answers.
+    fn count_unread_sources(&self, predicate: impl Fn(&FetchSource) -> bool) -> usize {
+        let is_unread = |source: &FetchSource| source.is_deferred() && !source.is_postponed;
         self.count_sources(|source| is_unread(source) && predicate(source))
     }
 
@@ -80,12 +80,12 @@ impl Visit<'_> {
                 || needs_inactive_members())
     }
 
-    /// Stores what is left for the deferred visit, or deletes the deferral that this visit has completed.
+    /// Stores what is left for the deferred fetch, or deletes the deferral that this fetch has completed.
     pub(super) fn save_deferral(&mut self) -> Result<(), StoreError> {
         let (may_hide_messages, address) = (self.may_have_hidden_messages(), self.plan.address);
         if let Some(deferral) = &mut self.plan.deferral {
             deferral.may_hide_messages |= may_hide_messages;
-            return if deferral.needs_visit() { deferral.save(self.receiver, address) } else { Ok(()) };
+            return if deferral.needs_fetch() { deferral.save(self.receiver, address) } else { Ok(()) };
         }
         // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
         let is_offline = self.has_failure && !self.has_response();

@@ -1,7 +1,7 @@
 //! The verification of compact fragments, and the fallback to the full form (`journal/compact-fragments.md`).
 //!
 //! A compact fragment either becomes a verified fragment, or is dropped together with its relay's listing. Until then
-//! it only steers the search. The fallback happens once per relay and visit, which bounds the work of any lie.
+//! it only steers the search. The fallback happens once per relay and fetch, which bounds the work of any lie.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use gullwing_runtime::store::StoreError;
 use tokio::time::Instant;
 
 use super::paging::PAGING_WINDOW;
-use super::{Visit, get_search_start};
+use super::{AddressFetch, get_search_start};
 use crate::receive::assembler::Assembly;
 use crate::receive::envelopes::MANIFESTS;
 use crate::receive::plan::Plan;
@@ -27,7 +27,7 @@ const ENVELOPES_PER_YIELD: usize = 8;
 /// While the first pages arrive with shorter gaps, the link is slow, and a fallback would only queue behind them.
 const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(1);
 
-impl Visit<'_> {
+impl AddressFetch<'_> {
     pub(super) fn handle_compact_fragment(&mut self, relay: RelayIndex, fragment: CompactFragment) {
         let source = self.sources.iter_mut().find(|source| source.relay == relay);
         // The listing in full form includes whatever was pushed before it.
