@@ -58,6 +58,22 @@ The rules shrank far more than that, because the indexes, pseudonyms, endorsemen
 - Each moved conversation took the next revision, which told a contact its rank, and made its link differ from the owner's. One operation now uses one revision.
 - A poll on an open link opened envelopes before the log was current, so a revoked device had the contact's name. Only the variant of the test without a new connection failed.
 
+## Earlier scripts about moves
+
+Of the 25 reproduction scripts about moves, recovery and tip lines, 17 hold unchanged. The others depend on behaviour that this design replaces. Their replacements are in
+`crates/gullwing-client/tests/client`.
+
+| Script | Why it no longer applies | Replacement |
+| --- | --- | --- |
+| `client/three-moves-split-contact` | It compares links, and a moved contact keeps its identity. All its messages are delivered. | `move_backlogs::five_moves_with_returns_are_followed_in_every_order`, `arrival_order` |
+| `client/move-to-known-link-defeats-block` | The same. Reading it showed that a block missed the identity of a replaced link, which is fixed. | `moves::a_shared_mailbox_stays_with_the_contact_that_remains`, `contacts::a_block_covers_the_identity_of_a_replaced_link` |
+| `field/retirement-makes-untrusted-mailbox-default` | The successor's link changes to the default identity | `moves::the_successor_of_the_default_mailbox_is_the_default` |
+| `validation/thief-suppresses-conflict-report` | Two moves are no longer a conflict: the later wins, and a recovery outranks both | `lost_devices::a_copy_that_moves_is_reported_as_a_move_or_a_conflict_which_a_recovery_ends` |
+| `history/former-mailbox-writes-under-contact-name` | Its identity has no code, so the contact sees a conflict, not a move | `lost_devices::the_successors_of_a_device_without_a_code_conflict_until_the_user_adds_a_link`, `a_contact_pins_a_new_recovery_code_and_follows_its_recovery_in_every_order` |
+| `field/outbox-overtakes-waiting-move-notice` | The same, so its message waits for `contact add` | The first of those, and `lost_devices::a_message_to_a_revoked_device_waits_for_the_announcement_of_the_next` |
+| `client/retirement-omits-contact-of-two-mailboxes` | Its second retirement needs the code that the first has printed | `moves::a_retirement_notifies_a_contact_that_last_wrote_to_another_mailbox`, `recovery::each_mailbox_keeps_its_name_its_settings_and_its_own_identity` |
+| `operator/upgrade-reports-second-move-as-conflict` | A second move of format 1 looks like a thief's, and is now always a conflict | `fixtures::waiting_envelopes` |
+
 ## Limits that no design removes
 
 - **The first successor.** Before a recovery code exists, owner and thief have the same secrets, so every statement of one can be made by the other. The order of arrival decides the pin, and a conflict reports the rest.
