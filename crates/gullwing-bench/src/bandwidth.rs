@@ -174,7 +174,7 @@ fn format_contact_name(contact_index: u32) -> String {
 
 async fn send_message(fleet: &Fleet, sender: &Client, contact_name: &str, body: &[u8]) -> anyhow::Result<()> {
     for contact in sender.list_contacts()?.iter().filter(|contact| contact.name == contact_name) {
-        fleet.start_storage(contact.link.mailbox()).await;
+        fleet.start_storage(contact.link.expect("the contact was added by its link").mailbox()).await;
     }
     let report = sender.send(contact_name, body, OPERATION_TIMEOUT).await?;
     ensure!(report.status == SendStatus::Saved, "a message was not saved: {:?}", report.pending_reason);

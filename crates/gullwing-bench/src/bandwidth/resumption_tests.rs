@@ -43,7 +43,7 @@ impl Fixture {
 
     /// Sends a message without an open connection. Returns the duration and the number of resumed connections.
     async fn measure_send(&self) -> (Duration, u64) {
-        self.fleet.start_storage(self.phone.list_contacts().unwrap()[0].link.mailbox()).await;
+        self.fleet.start_storage(self.phone.list_contacts().unwrap()[0].link.unwrap().mailbox()).await;
         let start = Instant::now();
         send_message(&self.fleet, &self.phone, "peer", b"text").await.unwrap();
         let duration = start.elapsed();
@@ -73,7 +73,7 @@ fn a_send_resumes_with_one_guard_in_one_round_trip_but_not_across_the_rollover()
 fn a_restarted_guard_is_not_replaced_for_its_lost_ticket() {
     run_with_fixture(async |fixture| {
         let guards = std::mem::take(&mut *fixture.fleet.guards.lock());
-        fixture.fleet.stop_other_relays(fixture.phone.list_contacts().unwrap()[0].link.mailbox());
+        fixture.fleet.stop_other_relays(fixture.phone.list_contacts().unwrap()[0].link.unwrap().mailbox());
         for &guard in &guards {
             fixture.fleet.start_relay(guard).await;
         }

@@ -148,7 +148,7 @@ async fn run_scenario(options: CompletenessOptions) -> anyhow::Result<Completene
         let client = world.get_client(index).context("a device did not start")?;
         client.add_voucher(&world.create_voucher(hours.into()))?;
         client.add_contact("next", &world.get_link((index + 1) % device_count))?;
-        let (keys, network_id) = (world.get_link(index).keys, client.network_id());
+        let (keys, network_id) = (*world.get_link(index).mailbox(), client.network_id());
         let epochs = (calendar.get_epoch(ORIGIN).0..).take(hours as usize / 24 + 2).map(Epoch);
         let device = Device {
             index,

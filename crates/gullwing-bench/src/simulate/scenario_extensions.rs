@@ -166,7 +166,7 @@ impl Scenario {
     fn list_preferred_relays(&self, world: &World, time: Time, recipient: u32) -> Vec<Targets> {
         let (parameters, directory) = (&self.plan.parameters, DirectoryView::from_genesis(&world.genesis));
         let epoch = parameters.calendar.get_epoch(ORIGIN + (time - Time::ZERO));
-        let address = world.get_link(recipient).keys.derive_address(world.ledger.network_id(), epoch);
+        let address = world.get_link(recipient).mailbox().derive_address(world.ledger.network_id(), epoch);
         let placement =
             directory.get_placement(epoch, compute_placement_group(epoch, &address, parameters.group_count));
         placement.preference_list.iter().map(|relay| Targets::from_relays(relay.0..relay.0 + 1)).collect()
