@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_bench::simulate::world::Backup;
-use gullwing_client::{DeliveryState, Event, SendOptions};
+use gullwing_client::{DeliveryState, Event, PollMode, RecoveryOptions, SendOptions};
 use gullwing_testnet::network::Machine;
 use tokio::time::{sleep, timeout};
 
@@ -67,9 +67,12 @@ fn a_follower_concludes_a_move_before_its_next_round() {
 }
 
 #[test]
-fn a_pushed_proof_with_an_earlier_timestamp_replaces_no_move_before_the_next_round() {
+fn a_thiefs_pushed_move_replaces_no_recovery_at_a_follower() {
     run_all_seeds(async |mut fixture| {
         let (machine, mut rng) = (Machine::Client(1), fixture.world.fork_rng());
+        let code = fixture.bob.create_recovery_code().unwrap();
+        fixture.bob.retry_outbox(TIMEOUT).await.unwrap();
+        fixture.alice.poll(PollMode::Full, TIMEOUT).await.unwrap();
         let owner_backup = fixture.world.take_backup(machine, &mut rng);
         fixture.bob.create_mailbox("stolen").unwrap();
         fixture.bob.move_contact("alice", "stolen").unwrap();
@@ -84,15 +87,16 @@ fn a_pushed_proof_with_an_earlier_timestamp_replaces_no_move_before_the_next_rou
         let announce_moves = async {
             sleep(Duration::from_secs(10)).await;
             let owner = restore_client(owner_backup);
-            let link = owner.create_mailbox("new").unwrap();
-            owner.move_contact("alice", "new").unwrap();
+            let report = owner.recover(&code, &RecoveryOptions::default(), TIMEOUT).await.unwrap();
+            assert!(report.is_certified, "{report:?}");
             owner.retry_outbox(TIMEOUT).await.unwrap();
             sleep(Duration::from_secs(10)).await;
             restore_client(thief_backup).retry_outbox(TIMEOUT).await.unwrap();
-            link
+            report.link.unwrap()
         };
         let (_, link) = tokio::join!(timeout(Duration::from_secs(150), fixture.alice.follow()), announce_moves);
-        let contact = fixture.alice.list_contacts().unwrap().remove(0);
-        assert!(contact.link == link && contact.has_conflict, "{contact:?}");
+        let [contact, thief] = fixture.alice.list_contacts().unwrap().try_into().unwrap();
+        assert_eq!((contact.name.as_str(), contact.link.unwrap().mailbox()), ("bob", link.mailbox()));
+        assert_eq!(thief.revoked_contact.as_deref(), Some("bob"));
     });
 }
