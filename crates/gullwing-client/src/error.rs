@@ -1,8 +1,8 @@
 //! The errors of the public API.
 
-use gullwing_protocol::directory::AddressError;
 use gullwing_protocol::genesis::GenesisError;
 use gullwing_protocol::message::{MessageId, MessageTooLong};
+use gullwing_runtime::config::ConfigError;
 
 use crate::lists::MAX_MEMBER_COUNT;
 use crate::names::MAX_NAME_LENGTH;
@@ -99,8 +99,8 @@ pub enum ClientError {
         last_cursor: u64,
     },
     /// The proxy is not a `host:port`.
-    #[error("socks5_proxy: {0}")]
-    InvalidProxy(#[from] AddressError),
+    #[error(transparent)]
+    InvalidProxy(#[from] ConfigError),
     /// The message exceeds the length limit.
     #[error(transparent)]
     MessageTooLong(#[from] MessageTooLong),

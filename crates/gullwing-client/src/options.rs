@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::directory::validate_address;
+use gullwing_runtime::config::check_address;
 use gullwing_runtime::files::{CONFIG_FILE_NAME, FileError, WithPath as _, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ struct ConfigFile {
 
 impl ClientOptions {
     pub(crate) fn validate(&self) -> Result<(), ClientError> {
-        Ok(self.socks5_proxy.as_deref().map_or(Ok(()), validate_address)?)
+        Ok(self.socks5_proxy.as_deref().map_or(Ok(()), |address| check_address("socks5_proxy", address))?)
     }
 
     /// Returns these options, completed by `stored_options`.
@@ -78,11 +78,25 @@ impl ClientOptions {
 fn apply_config_file(options: Option<ClientOptions>, data_directory: &Path) -> Result<ClientOptions, FileError> {
     let (options, path) = (options.unwrap_or_default(), data_directory.join(CONFIG_FILE_NAME));
     let config = if path.try_exists().with_path(&path)? { read_toml(&path)? } else { ConfigFile::default() };
-    if let Some(Err(error)) = config.socks5_proxy.as_deref().map(validate_address) {
-        return Err(FileError::invalid(&path, format!("socks5_proxy: {error}")));
+    if let Some(Err(error)) = config.socks5_proxy.as_deref().map(|address| check_address("socks5_proxy", address)) {
+        return Err(FileError::invalid(&path, error));
     }
     Ok(ClientOptions {
         socks5_proxy: config.socks5_proxy.or(options.socks5_proxy),
         is_tcp_only: config.tcp_only.unwrap_or(options.is_tcp_only),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A resolver would read this loopback address as 87.0.0.1.
+    #[test]
+    fn rejects_an_octal_proxy_address_in_the_options_and_in_the_file() {
+        let (address, directory) = ("0127.0.0.1:9050", tempfile::tempdir().unwrap());
+        assert!(ClientOptions { socks5_proxy: Some(address.into()), is_tcp_only: false }.validate().is_err());
+        std::fs::write(directory.path().join(CONFIG_FILE_NAME), format!("socks5_proxy = {address:?}")).unwrap();
+        assert!(apply_config_file(None, directory.path()).unwrap_err().to_string().contains("invalid socks5_proxy"));
+    }
 }
