@@ -40,8 +40,9 @@ fn exchange_messages(alice: &TestClient, bob: &TestClient) {
 
 #[track_caller]
 fn assert_backlog(recipient: &TestClient, name: &str) {
-    let records = recipient.run_command(&["history", "--contact", name]);
-    let texts = records.iter().filter(|record| record["status"] == "delivered").map(|record| &record["text"]);
+    let records = recipient.run_command(&["history"]);
+    let is_of_contact = |record: &&serde_json::Value| record["from"] == name || record["revoked_contact"] == name;
+    let texts = records.iter().filter(is_of_contact).map(|record| &record["text"]);
     let mut texts = Vec::from_iter(texts.map(|text| text.as_str().unwrap()));
     // A resend to a replaced link is numbered after the pending message.
     texts.sort_by_key(|text| text.starts_with("pending"));
@@ -94,6 +95,11 @@ fn the_lost_phone_procedure_keeps_the_backlogs_of_both_ends() {
     }
     alice.run_command(&["receive"]);
     assert_conversation(&network, &alice, &bob);
+    // The lost phone saved the waiting message, which Alice fetched after its revocation.
+    let [record] = Vec::from_iter(alice.run_command(&["history"]).into_iter().filter(|record| record["from"] == "bob"))
+        .try_into()
+        .unwrap();
+    assert!(record["text"] == build_texts()[1]);
     assert_eq!(bob.run_command(&["history", "--limit", "1"])[0]["mailbox"], "default");
 }
 
