@@ -156,13 +156,16 @@ fn the_lost_phone_procedure_reaches_a_moved_contact_and_omits_a_blocked_one() {
     run_line("contact block carol");
     run_line(recover_line);
     let has_unacknowledged_move = || bob.run_command(&["contact", "list"])[0]["has_unacknowledged_move"] == true;
+    bob.run_command(&["receive"]);
+    assert!(has_unacknowledged_move());
     for client in [&alice, &phone, &bob, &alice, &carol] {
         client.run_command(&["receive"]);
     }
     assert_eq!(carol.run_command(&["contact", "list"])[0]["link"], old_link);
     let contact = alice.run_command(&["contact", "list"]).remove(0);
     assert!(contact["link"] == bob.get_link() && contact["has_conflict"] == false, "{contact}");
-    assert!(has_unacknowledged_move());
+    // Alice's device has answered the announcement in the new mailbox, with her own move.
+    assert_eq!(bob.run_command(&["contact", "list"])[0]["link"], alice.get_link());
     bob.run_command(&["send", "alice", "new phone", "--confirm"]);
     alice.run_command(&["receive"]);
     bob.run_command(&["receive"]);
