@@ -66,3 +66,30 @@ neither client obtained a later directory, and so the key of the report's token.
 
 - A copied data directory whose lost messages reuse numbers repeats all its unconfirmed messages below them, because it cannot tell which the recipient has.
 - Under the old formats a fork shows only when two messages have one number, so the order before that cannot be corrected.
+
+## Cost
+
+One conversation on SQLite in memory, with the scripted network, an optimized debug build and a busy machine; one run each.
+
+| Per message | 500 messages | 8,000 messages |
+| --- | --- | --- |
+| Enqueue | 0.32 ms | 0.38 ms |
+| Seal and save | 2.1 ms | 2.3 ms |
+| Confirm | 0.09 ms | 0.09 ms |
+| Receive a backlog in random order | 3.1 ms | 23.8 ms |
+
+The last row does not measure streams. A profile of it is dominated by SHA-256 and copies, apparently the scripted relays' scan of all their fragments
+per acknowledgement. No function of streams is among the 14 hottest.
+
+## Earlier scripts
+
+Of 23 reproduction scripts about restores, confirmations and the outbox, three no longer hold. One is about a lost phone without a code, and is listed in `identity.md`.
+The other two restore a sender and expect it to send without a check of its contacts. Both hold with one `contact list` after the restore, the second also with a `receive` before each reply.
+
+| Script | Replacement in `conversation_logs.rs` |
+| --- | --- |
+| `known/restored-sender-ignores-missing-report` | `a_restored_sender_repeats_the_gap_below_a_message_that_it_has_forgotten`, `a_reply_confirms_a_backup_whose_successors_are_lost` |
+| `client/restored-sender-gets-no-confirmation` | `a_restored_sender_is_confirmed_by_itself_however_many_messages_it_has_forgotten` |
+
+The new script `known/expired-messages-arrive-when-their-sender-returns` interrupts five catch-ups, and keeps a sixth recipient offline. In one run 15 of 24 messages expired, and all
+arrived once after three rounds of `receive` on both sides.
