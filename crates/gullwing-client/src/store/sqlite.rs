@@ -3,6 +3,7 @@
 //! A row holds keyed hashes of its table name and key, and its encrypted key and value. Without the passphrase
 //! the file shows only the number, order and padded size of the rows of unnamed tables.
 
+mod record_cache;
 mod writer;
 
 use std::io;
@@ -16,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
 use zeroize::Zeroizing;
 
+use self::record_cache::RecordCache;
 use self::writer::{Savepoint, Writer};
 use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
@@ -147,7 +149,7 @@ impl SqliteStore {
             AccessMode::Read => Access::Read(Snapshot::begin(self.read_connection.lock())?),
             AccessMode::Write => Access::Write(self.writer.begin_savepoint()?),
         };
-        Ok(Box::new(SqliteTransaction { connection, cipher: &self.cipher }))
+        Ok(Box::new(SqliteTransaction { connection, cipher: &self.cipher, cache: RecordCache::default() }))
     }
 }
 
@@ -214,7 +216,11 @@ impl Store for SqliteStore {
 
     fn run_write(&self, operation: &mut WriteOperation<'_>) -> Result<(), StoreError> {
         self.writer.run_transaction(|connection| {
-            operation(&mut SqliteTransaction { connection: Access::Borrowed(connection), cipher: &self.cipher })
+            operation(&mut SqliteTransaction {
+                connection: Access::Borrowed(connection),
+                cipher: &self.cipher,
+                cache: RecordCache::default(),
+            })
         })
     }
 
@@ -270,6 +276,7 @@ impl Deref for Access<'_> {
 struct SqliteTransaction<'a> {
     connection: Access<'a>,
     cipher: &'a Cipher,
+    cache: RecordCache,
 }
 
 impl SqliteTransaction<'_> {
@@ -281,10 +288,16 @@ impl SqliteTransaction<'_> {
 
 impl Transaction for SqliteTransaction<'_> {
     fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+        let record_id = encode_value(&(table, key));
+        if let Some(value) = self.cache.get(&record_id) {
+            return Ok(value);
+        }
         let key_tag = self.cipher.compute_tag(&(table, key));
         let mut statement = self.connection.prepare_cached("SELECT ciphertext FROM records WHERE key_tag = ?1")?;
         let ciphertext: Option<Vec<u8>> = statement.query_row([key_tag], |row| row.get(0)).optional()?;
-        ciphertext.map(|ciphertext| Ok(self.open_record(table, key_tag, &ciphertext)?.1)).transpose()
+        let record = ciphertext.map(|ciphertext| self.open_record(table, key_tag, &ciphertext)).transpose()?;
+        self.cache.insert(record_id, record.as_ref().map(|(_, value)| value.as_slice()));
+        Ok(record.map(|(_, value)| value))
     }
 
     fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
@@ -295,12 +308,15 @@ impl Transaction for SqliteTransaction<'_> {
              ON CONFLICT (key_tag) DO UPDATE SET ciphertext = excluded.ciphertext",
         )?;
         statement.execute((self.cipher.compute_tag(&table), key_tag, ciphertext))?;
+        self.cache.update(encode_value(&(table, key)), Some(value));
         Ok(())
     }
 
     fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
         let mut statement = self.connection.prepare_cached("DELETE FROM records WHERE key_tag = ?1")?;
-        Ok(statement.execute([self.cipher.compute_tag(&(table, key))])? > 0)
+        let row_count = statement.execute([self.cipher.compute_tag(&(table, key))])?;
+        self.cache.update(encode_value(&(table, key)), None);
+        Ok(row_count > 0)
     }
 
     fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {

@@ -66,6 +66,22 @@ fn both_stores_keep_insertion_order_and_roll_back() {
 }
 
 #[test]
+fn a_transaction_reads_its_own_writes_of_short_and_long_values() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = create_store(directory.path());
+    let mut transaction = store.begin_transaction(AccessMode::Write).unwrap();
+    for length in [None, Some(1), Some(2), Some(10_000), Some(3), None, Some(10_000), None] {
+        let value = length.map(|length| vec![7; length]);
+        match &value {
+            Some(value) => transaction.put_record("a", &[1], value).unwrap(),
+            None => _ = transaction.delete_record("a", &[1]).unwrap(),
+        }
+        assert_eq!(transaction.get_record("a", &[1]).unwrap(), value.map(Into::into));
+        assert_eq!(transaction.get_record("b", &[1]).unwrap(), None);
+    }
+}
+
+#[test]
 fn serializes_the_transactions_of_two_connections() {
     let directory = tempfile::tempdir().unwrap();
     let stores = [create_store(directory.path()), Box::new(SqliteStore::open(directory.path(), PASSPHRASE).unwrap())];
