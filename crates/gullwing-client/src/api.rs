@@ -2,6 +2,7 @@
 
 mod backup;
 pub(crate) mod contacts;
+mod data_directory;
 pub(crate) mod events;
 pub(crate) mod history;
 pub(crate) mod lists;

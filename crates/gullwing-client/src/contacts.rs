@@ -28,6 +28,7 @@ const BLOCKED_MAILBOXES: Table<MailboxId, ()> = Table::backed_up("blocked_mailbo
 const EARLY_STATES: Table<(SenderKey, LocalIdentityId), (Epoch, PeerState)> = Table::local("early_peer_states");
 
 /// The names under which a contact's messages are shown.
+#[derive(Clone)]
 pub(crate) struct ContactNames {
     pub name: String,
     /// If the contact stands for a revoked device, the name of the contact whose device it was.

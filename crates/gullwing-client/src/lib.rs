@@ -34,7 +34,6 @@ mod client;
 mod configured_sockets;
 mod contacts;
 mod conversations;
-mod data_directory;
 mod error;
 mod event_log;
 mod history;

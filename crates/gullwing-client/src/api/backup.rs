@@ -4,9 +4,9 @@ use std::path::Path;
 
 use gullwing_protocol::hash::encode_value;
 
+use super::data_directory::GENESIS;
 use crate::backup::{decrypt_snapshot, encrypt_snapshot, read_snapshot, write_snapshot};
 use crate::cipher::run_key_derivation;
-use crate::data_directory::GENESIS;
 use crate::store::SqliteStore;
 use crate::{Client, ClientError, ClientOptions};
 

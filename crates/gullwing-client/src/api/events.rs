@@ -2,7 +2,7 @@
 
 use super::history::load_message;
 use crate::event_log::{self, Entry};
-use crate::messaging::messages::find_delivery;
+use crate::messaging::messages::{NameCache, find_delivery};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, Delivery, Event, MessageDirection, MissingMessage, SendReport, contacts};
@@ -58,7 +58,7 @@ pub(super) fn load_event(
 ) -> Result<Option<Event>, StoreError> {
     Ok(match entry {
         Entry::Delivered(id) => {
-            let message = load_message(router, transaction, (MessageDirection::Incoming, id))?;
+            let message = load_message(router, transaction, (MessageDirection::Incoming, id), &mut NameCache::new())?;
             let delivery = find_delivery(transaction, id)?;
             delivery.zip(message).map(|(delivery, message)| Event::Delivered(Delivery { message, ..delivery }))
         }
@@ -66,7 +66,8 @@ pub(super) fn load_event(
             Some(Event::Saved(SendReport::from_relays(id, relays)))
         }
         Entry::DeliveryChanged(id) => {
-            load_message(router, transaction, (MessageDirection::Outgoing, id))?.map(Event::DeliveryChanged)
+            load_message(router, transaction, (MessageDirection::Outgoing, id), &mut NameCache::new())?
+                .map(Event::DeliveryChanged)
         }
         Entry::Missing(contact_id, id, epoch) => {
             let contact = contact_id.map_or(Ok(None), |id| contacts::get_contact(transaction, id))?;

@@ -5,7 +5,7 @@ use gullwing_protocol::message::MessageId;
 use crate::contacts::find_contact;
 use crate::conversations::ConversationLog;
 use crate::history::{self, HistoryKey};
-use crate::messaging::messages::build_message;
+use crate::messaging::messages::{NameCache, build_message};
 use crate::messaging::reassembly::{delete_contact_parts, delete_message_parts};
 use crate::messaging::sent_messages::describe_sent_message;
 use crate::messaging::submission::delete_sent_messages;
@@ -41,7 +41,9 @@ impl Client {
                 query.before.map(|id| history::find_start(transaction, id)?.ok_or(ClientError::UnknownMessage(id)));
             let (contact_id, limit) = (contact.map(|contact| contact.id), query.limit.unwrap_or(usize::MAX));
             let keys = history::list_page(transaction, contact_id, end.transpose()?, limit)?;
-            let messages = keys.into_iter().filter_map(|key| load_message(self.router(), transaction, key).transpose());
+            let names = &mut NameCache::new();
+            let messages =
+                keys.into_iter().filter_map(|key| load_message(self.router(), transaction, key, names).transpose());
             Ok(messages.collect::<Result<_, _>>()?)
         })
     }
@@ -81,9 +83,10 @@ pub(super) fn load_message(
     router: &Router,
     transaction: &mut dyn Transaction,
     key: HistoryKey,
+    name_cache: &mut NameCache,
 ) -> Result<Option<Message>, StoreError> {
     let Some(record) = history::get_record(transaction, key)? else { return Ok(None) };
-    let Some(mut message) = build_message(transaction, key, &record)? else { return Ok(None) };
+    let Some(mut message) = build_message(transaction, key, &record, name_cache)? else { return Ok(None) };
     match record.origin {
         Some(origin) => {
             let order = origin.order;

@@ -1,8 +1,10 @@
 //! Messages and deliveries with the names that their contacts have now.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use gullwing_protocol::message::MessageId;
 
-use crate::contacts;
+use crate::contacts::{self, ContactNames};
 use crate::history::{self, HistoryKey, HistoryRecord, Origin};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
@@ -12,13 +14,21 @@ use crate::model::order::SenderOrder;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Transaction};
 
+/// The names that one transaction has read. Decoding a contact's keys costs as much as loading a message.
+pub(crate) type NameCache = BTreeMap<ContactId, Option<ContactNames>>;
+
 /// Returns the message of `record`, without the state of its sending and without the flag that a later stream can set.
 pub(crate) fn build_message(
     transaction: &mut dyn Transaction,
     key @ (direction, id): HistoryKey,
     record: &HistoryRecord,
+    name_cache: &mut NameCache,
 ) -> Result<Option<Message>, StoreError> {
-    let Some(names) = contacts::get_names(transaction, record.contact_id)? else { return Ok(None) };
+    let names = match name_cache.entry(record.contact_id) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => entry.insert(contacts::get_names(transaction, record.contact_id)?),
+    };
+    let Some(names) = names.clone() else { return Ok(None) };
     Ok(Some(Message {
         id,
         direction,
@@ -38,14 +48,15 @@ pub(crate) fn build_message(
 
 /// Applies [`build_message`] to the message with `key`, unless it has been deleted.
 pub(crate) fn find_message(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Option<Message>, StoreError> {
-    history::get_record(transaction, key)?.map_or(Ok(None), |record| build_message(transaction, key, &record))
+    history::get_record(transaction, key)?
+        .map_or(Ok(None), |record| build_message(transaction, key, &record, &mut NameCache::new()))
 }
 
 /// Returns the received message `id` without its envelopes, unless it has been deleted.
 pub(crate) fn find_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Delivery>, StoreError> {
     let key = (MessageDirection::Incoming, id);
     let Some(record) = history::get_record(transaction, key)? else { return Ok(None) };
-    let message = build_message(transaction, key, &record)?;
+    let message = build_message(transaction, key, &record, &mut NameCache::new())?;
     Ok(message.map(|message| Delivery { message, envelope_ids: Vec::new(), order: record.position }))
 }
 

@@ -34,7 +34,7 @@ async fn measure_calls(size: usize) -> Vec<(&'static str, Cost)> {
         (User::new(&network, 1), User::open(&network, Arc::new(store), 2), User::new(&network, 3));
     bob.open_event_log().unwrap();
     let create_link = || ContactLink::from_mailbox(MailboxSecret::generate(&mut rand::rng()).keys());
-    (0..size).for_each(|index| _ = bob.add_contact(&format!("contact-{index}"), &create_link()).unwrap());
+    (0..size).for_each(|index| bob.add_contact(&format!("contact-{index}"), &create_link()).unwrap());
     for (name, user, message_count) in [("carol", &carol, SMALL_SIZE), ("alice", &alice, size)] {
         bob.add_contact(name, &user.get_link(None).unwrap()).unwrap();
         user.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
