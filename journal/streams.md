@@ -91,5 +91,6 @@ The other two restore a sender and expect it to send without a check of its cont
 | `known/restored-sender-ignores-missing-report` | `a_restored_sender_repeats_the_gap_below_a_message_that_it_has_forgotten`, `a_reply_confirms_a_backup_whose_successors_are_lost` |
 | `client/restored-sender-gets-no-confirmation` | `a_restored_sender_is_confirmed_by_itself_however_many_messages_it_has_forgotten` |
 
-The new script `known/expired-messages-arrive-when-their-sender-returns` interrupts five catch-ups, and keeps a sixth recipient offline. In one run 15 of 24 messages expired, and all
+`known/deferred-holders-let-message-expire` never brings the sender back. `the_messages_that_an_interrupted_catch_up_left_to_expire_arrive_when_their_sender_returns` does.
+A variant of that script on real processes, which is not kept, interrupted five catch-ups, and kept a sixth recipient offline. In one run 15 of 24 messages expired, and all
 arrived once after three rounds of `receive` on both sides.

@@ -24,6 +24,15 @@ pub(crate) fn derive_root_key(mailbox_seed: &Secret) -> [u8; 32] {
     EdwardsPoint::mul_base(&derive_root_scalar(mailbox_seed)).compress().0
 }
 
+/// Decodes a stored root key, which [`BlindingFactor::blind_public_key`] requires to be a curve point.
+pub(crate) fn read_root_key(reader: &mut impl std::io::Read) -> std::io::Result<[u8; 32]> {
+    let key = borsh::BorshDeserialize::deserialize_reader(reader)?;
+    match CompressedEdwardsY(key).decompress() {
+        Some(_) => Ok(key),
+        None => Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "root_key is not a curve point")),
+    }
+}
+
 /// A multiplier of a root key. It is always a hash, so a sender that controls its input still cannot make
 /// it 1, or relate it to the factor of an address.
 pub(crate) struct BlindingFactor(Scalar);

@@ -9,7 +9,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use parking_lot::Mutex;
 use rand::CryptoRng;
 
-use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
+use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key, read_root_key};
 use crate::decryption_cache::DecryptionCache;
 use crate::define_bytes_type;
 use crate::directory::GuardHalf;
@@ -44,14 +44,12 @@ impl MailboxKeys {
     /// Decodes keys from authenticated local storage, without the subgroup checks that they passed before they were
     /// stored.
     pub fn deserialize_trusted(reader: &mut impl io::Read) -> io::Result<Self> {
-        let keys = Self::deserialize_unchecked(reader)?;
-        match CompressedEdwardsY(keys.root_key).decompress() {
-            Some(_) => Ok(keys),
-            None => Err(io::Error::new(io::ErrorKind::InvalidData, "root_key is not a curve point")),
-        }
+        let root_key = read_root_key(reader)?;
+        let (encryption_key, blinding_seed) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { root_key, encryption_key, blinding_seed })
     }
 
-    /// Unless the keys are this client's own, they must pass [`Self::is_valid`] before any other use.
+    /// The keys must pass [`Self::is_valid`] before any other use.
     pub(crate) fn deserialize_unchecked(reader: &mut impl io::Read) -> io::Result<Self> {
         let (root_key, encryption_key, blinding_seed) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { root_key, encryption_key, blinding_seed })
@@ -167,7 +165,7 @@ impl MailboxSecret {
 
 impl BorshDeserialize for MailboxSecret {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (seed, keys) = (Secret::deserialize_reader(reader)?, MailboxKeys::deserialize_unchecked(reader)?);
+        let (seed, keys) = (Secret::deserialize_reader(reader)?, MailboxKeys::deserialize_trusted(reader)?);
         Ok(Self { seed, keys, cache: DecryptionCache::default() })
     }
 }

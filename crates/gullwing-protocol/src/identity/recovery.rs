@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use super::certificate::{CERTIFICATE_LABEL, CertificateBody, CertificateForm, Origin, compute_identity_id};
 use super::{Certificate, Credentials, DeviceSecret, IdentityId, Revocation, RevocationId};
-use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key};
+use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key, read_root_key};
 use crate::genesis::NetworkId;
 use crate::hash::{compute_hash, compute_truncated_hash};
 use crate::secret::Secret;
@@ -138,6 +138,7 @@ fn derive_recovery_factor(seed_secret: &Secret, origin: &Origin) -> BlindingFact
 /// Lets a device create identities that its user's [`RecoveryCode`] recovers. It can sign for none of them.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct IdentitySeed {
+    #[borsh(deserialize_with = "read_root_key")]
     master_key: [u8; 32],
     index: u8,
     secret: Secret,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::identity::{
-    Certificate, Credentials, RecoveryCode, RecoveryCodeError, Revocation, Route, SignedRoute,
+    Certificate, Credentials, IdentitySeed, RecoveryCode, RecoveryCodeError, Revocation, Route, SignedRoute,
 };
 use gullwing_protocol::mailbox::MailboxSecret;
 use rand::SeedableRng as _;
@@ -101,6 +101,15 @@ fn rejects_a_route_to_which_a_third_party_has_attached_itself_as_the_predecessor
     let endorsed = credentials.with_predecessor(&Credentials::from_mailbox(&attacker));
     let bytes = [encode_value(&(endorsed.certificate(), endorsed.endorsement(), route)), signature].concat();
     assert!(!borsh::from_slice::<SignedRoute>(&bytes).unwrap().is_valid());
+}
+
+#[test]
+fn refuses_stored_keys_that_cannot_be_blinded() {
+    let invalid_point = encode_value(&(2u8, [0u8; 31]));
+    let mut mailbox = encode_value(&MailboxSecret::from_bytes([1; 32]));
+    mailbox[32..64].copy_from_slice(&invalid_point);
+    assert!(borsh::from_slice::<MailboxSecret>(&mailbox).is_err());
+    assert!(borsh::from_slice::<IdentitySeed>(&[invalid_point, vec![0; 33]].concat()).is_err());
 }
 
 #[test]
