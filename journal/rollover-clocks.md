@@ -49,3 +49,6 @@ development build, so CPU times are not comparable. No run had a violation.
 | Bytes per device | 78,900 | 86,500 |
 
 The bytes grow because the run's first 70 s lie within the margin. The slowest sends were not traced. Some now wait for a comparison of the clocks and are sealed again.
+
+One run after the change of identities gave 651 ms and 1,016 ms for the first two rows. `linkability` for `polling` and `mailboxes`, without
+its controls, has no finding above chance before or after this change.
