@@ -53,8 +53,10 @@ impl Recorder {
             }
             Event::Saved(report) => {
                 tracing::debug!(device, id = ?report.id, "saved");
-                let message = &mut self.history.messages[self.message_indexes[&report.id]];
-                message.save.get_or_insert_with(|| Save::new(time, &report, &self.relays));
+                // A client also saves control messages of its own, which deliver nothing.
+                if let Some(&index) = self.message_indexes.get(&report.id) {
+                    self.history.messages[index].save.get_or_insert_with(|| Save::new(time, &report, &self.relays));
+                }
             }
             _ => {}
         }
