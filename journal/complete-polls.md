@@ -38,3 +38,62 @@ The simulator's `false_complete` check found three more cases after the first fi
 
 A promise check found a false `missing`: a send that is pending across a rollover leaves an incomplete seal in a closed epoch, and
 is then delivered from the next. Such an envelope now stays pending until it expires.
+
+## False alarms under ordinary churn
+
+At a67b550, any k departures within 5 minutes made polls incomplete until the address expired, even after a confirmed repair. Relays never
+confirmed after three overlapping departures. And an epoch closed only with final responses from all but k − 1 members, departed ones included.
+A model of those rules predicted 19% incomplete full polls. `gullwing-bench completeness` measures it on the product's code, with 48 relays and 8 devices:
+
+| Week | Incomplete full polls, before | After | Routine polls of a closed epoch, before | After |
+| --- | --- | --- | --- | --- |
+| Seed 1 | 0 of 941 | 0 of 946 | 816 of 1,765 | 0 of 1,778 |
+| Seed 2 | 0 of 860 | 0 of 866 | 879 of 1,812 | 0 of 1,826 |
+| Seed 1, `--compression 4` | 727 of 780 | 0 of 944 | 0 of 1,442, since few polls were complete | 0 of 1,776 |
+| Seeds 2 and 3, `--compression 4` | not run to the end | 0 of 1,729 | | 0 of 3,558 |
+
+The two uncompressed weeks did not show the predicted 19%. By calculation such a network has under one joint departure a week, which then affects
+nearly every poll for days, so two weeks cannot estimate the rate. Compression keeps the timers, and so makes them 16 times as frequent.
+The changes were measured only together, and before clients changed to the new identities.
+
+| Option | Result |
+| --- | --- |
+| Only accept confirmed repairs at the client | By calculation 2.5% stay incomplete, because relays stop confirming |
+| Let the client tolerate n − 1 unconfirmed departures | Not built: it gives up the tolerance for n − k liars, and a confirmation takes only minutes |
+| Let relays confirm whenever fewer than n are absent | Not built: it confirms beside a saved envelope that has fallen below k indexes |
+| **Confirm unless an envelope has n − a to n − 1 indexes, with a members absent** | Chosen. The client keeps its bound of k |
+
+- **A lost disk** counts as absent until its relay's repair time passes the start of its process. A flag for the whole epoch would accumulate, and
+  stop a group after five losses in a week. No stored format changes.
+- **An abandoned seal** would block a group after three joint departures, so a holder disregards those that its last confirming scan saw. At first every
+  member did. A test showed that members without fragments run no rounds, and so missed the sender's later attempt.
+- **An exhaustive scan** skipped ranges in which fewer than k members had anything, which is exactly what a stranded envelope looks like. It now lists them.
+- **Closing** needs one final listing with a directory from after the cutoff. The epoch opens again if k members that were inactive return, so a
+  false confirmation loses no message that still exists.
+- **n joint departures** stay beyond any confirmation, because relays behind a partition accept puts for a week. A separate model of a large network
+  gives 0.29% incomplete polls from that rule. No week above met it.
+
+### A wrong guess: that the stranding reports were replaced
+
+They were deleted, on the guess that they covered only lost disks and more than n − k liars. A model reviewer showed otherwise. If repair is blocked and **one**
+member falsely lists the missing index during the first departure, that departure is confirmed. The envelope later falls to two indexes with too few
+members absent, passes for an abandoned seal, and all five departures are confirmed. `receive` then exits with 0 once no holder is left.
+The reports had covered that case. At 9d5e3062 it is open.
+
+## The holder whose page is late
+
+A poll ended once an envelope was open, and anti-entropy then erased a late holder's fragment unpaid.
+
+| Option | Result |
+| --- | --- |
+| Send it a receipt without its page | Not built: it pays a relay that has discarded its shard and stalls |
+| Pay it in the next poll | Its fragment is erased within a minute |
+| Wait 2 s or 1 s from the end of the search, or 2 s from its fetch | A routine poll with a silent holder took 3.3 s, 2.525 s and 2.55 s, against the tested 2.5 s |
+| **Wait 1.8 s from its fetch** | Chosen to fit that limit. A page that is 1.5 s late is paid, where 0.6 s was not |
+
+A later page stays unpaid, because a client cannot tell it from silence. Delivery does not wait, and cover is treated alike.
+
+## Simulator seed 1713
+
+The first guess was that a lying member supplied the third honest index. The trace shows the sender's retry, at about 314 s, before a check at 330 s.
+A correction that postponed only saved envelopes therefore still failed. The check now postpones any stored envelope with fewer than k honest indexes.
