@@ -5,5 +5,5 @@
 - Cause: The outbox skipped its poll if any mailbox's last round had been answered.
 - Fix: A follower polls before its first attempt for a message or an undelayed notice, and after each attempt that the network or the store failed.
 - Cost: A routine poll, which concurrent retries share, and up to 20 s before each such attempt.
-- Test: `moves::a_followers_outbox_waits_for_a_notice_after_a_brief_outage_and_in_a_later_mailbox`.
+- Test: `crossed_moves::a_followers_outbox_waits_for_an_announcement_after_a_brief_outage_and_in_a_later_mailbox`.
 - The outbox still proceeded after an incomplete poll: see [outbox-overtakes-unfetched-notice](outbox-overtakes-unfetched-notice.md).

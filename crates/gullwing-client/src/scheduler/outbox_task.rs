@@ -1,5 +1,6 @@
 //! The retries of a follower.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -14,28 +15,35 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::poll::receive_messages;
 use super::retry::{MAX_RETRY_DELAY, RetryPolicy, is_withdrawal, list_released_records, run_attempts};
+use crate::messaging::outbox::Payload;
 use crate::store::StoreError;
-use crate::{Client, ClientError, PollMode};
+use crate::{Client, ClientError, ErrorKind, PollMode};
 
 /// How often the outbox is listed, and how long a new message is left to the process that queued it.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
-/// The longest time for which the outbox waits for the poll that follows an outage.
+/// The longest time for which the outbox waits for one poll.
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Retries each pending message on its own backoff, so that one that keeps failing does not delay the others.
 pub(super) async fn run_outbox_task(client: &Client) -> Result<Infallible, StoreError> {
     let last_poll_time = Mutex::new(None);
     let (mut retries, mut scan_time) = (FuturesUnordered::new(), Instant::now());
+    let mut attempted_ids = BTreeSet::new();
     loop {
         tokio::select! {
             biased;
             Some(()) = retries.next() => continue,
             () = sleep_until(scan_time) => {}
         }
-        for (id, record) in list_released_records(client)? {
+        let records = list_released_records(client)?;
+        attempted_ids = records.iter().map(|(id, _)| *id).filter(|id| attempted_ids.contains(id)).collect();
+        for (id, record) in records {
             if !client.active_sends().contains(id) {
                 let delay = record.get_delay(client.router()).max(SCAN_INTERVAL);
-                retries.push(retry_message(client, id, delay, &last_poll_time));
+                // A poll at the time of each confirmation would relate the two.
+                let is_confirmation = record.due_at.is_some() && matches!(record.payload, Payload::Control { .. });
+                let needs_poll = attempted_ids.insert(id) && !is_confirmation;
+                retries.push(retry_message(client, id, delay, needs_poll, &last_poll_time));
             }
         }
         scan_time = Instant::now() + SCAN_INTERVAL.mul_f64(client.router().fork_rng().random_range(1.0..1.25));
@@ -43,30 +51,48 @@ pub(super) async fn run_outbox_task(client: &Client) -> Result<Infallible, Store
 }
 
 /// Attempts the message `id` after `delay`, until it is saved, held or withdrawn. The next scan finds a held one again.
-async fn retry_message(client: &Client, id: MessageId, mut delay: Duration, last_poll_time: &Mutex<Option<Instant>>) {
+/// It polls before the first attempt if `needs_poll`, and after each failure of the network or the store.
+async fn retry_message(
+    client: &Client,
+    id: MessageId,
+    mut delay: Duration,
+    mut needs_poll: bool,
+    last_poll_time: &Mutex<Option<Instant>>,
+) {
     let (_send, mut backoff) = (client.active_sends().join_send(id), Backoff::new(SCAN_INTERVAL, MAX_RETRY_DELAY));
     loop {
         sleep(delay).await;
         let attempt = async {
-            Box::pin(poll_after_outage(client, last_poll_time)).await?;
+            Box::pin(fetch_announcements(client, needs_poll, last_poll_time)).await?;
             let deadline = compute_deadline(Duration::MAX);
             run_attempts(client, id, RetryPolicy::Follow, Duration::ZERO, deadline, &Notify::new()).await
         };
-        if attempt.await.map_or_else(|error| is_withdrawal(&error), |_| true) {
-            return;
-        }
+        let Some(error) = attempt.await.err().filter(|error| !is_withdrawal(error)) else { return };
+        needs_poll = matches!(error.kind(), ErrorKind::Network | ErrorKind::Storage);
         delay = backoff.next_delay(&mut client.router().fork_rng());
     }
 }
 
-/// Polls once a guard answers, unless the follower is connected. A waiting announcement then redirects the pending
-/// messages even while the validators are down. Concurrent attempts share a poll, and its failure holds none.
-async fn poll_after_outage(client: &Client, last_poll_time: &Mutex<Option<Instant>>) -> Result<(), ClientError> {
+/// Polls once a guard answers, if `needs_poll` or the follower is disconnected. An announcement can wait in a mailbox that
+/// has had no round yet, or after an outage that no round has noticed. It then redirects the pending messages even while
+/// the validators are down. Concurrent attempts share a poll, and its failure holds none.
+async fn fetch_announcements(
+    client: &Client,
+    needs_poll: bool,
+    last_poll_time: &Mutex<Option<Instant>>,
+) -> Result<(), ClientError> {
     let mut poll_time = last_poll_time.lock().await;
-    if *client.connection_state().lock() != Some(true) && poll_time.is_none_or(|time| time.elapsed() > MAX_RETRY_DELAY)
+    let max_age = if needs_poll { SCAN_INTERVAL } else { MAX_RETRY_DELAY };
+    if (needs_poll || *client.connection_state().lock() != Some(true))
+        && poll_time.is_none_or(|time| time.elapsed() > max_age)
     {
-        client.wallet().synchronize_router().await?;
-        receive_messages(client, PollMode::Routine, POLL_TIMEOUT).await?;
+        // An outage can begin during the first poll.
+        for _ in 0..2 {
+            client.wallet().synchronize_router().await?;
+            if receive_messages(client, PollMode::Routine, POLL_TIMEOUT).await?.answer_count > 0 {
+                break;
+            }
+        }
         *poll_time = Some(Instant::now());
     }
     Ok(())
