@@ -256,14 +256,19 @@ async fn check_mailbox_separation(has_gaps: bool, seed: u64) -> bool {
         relays.map(|relay| (relay, observation.channel_ids.last()))
     });
     assert!(contacts.collect::<BTreeSet<_>>().iter().tuple_windows().all(|(first, second)| first.0 != second.0));
-    let is_complete = bob.run_poll(Full).await.is_complete;
+    let mut report = bob.run_poll(Full).await;
+    let is_complete = report.is_complete;
     // A mailbox whose holders are deferred is read last.
     assert_eq!(bob.list_received_texts().into_iter().sorted().collect_vec(), names, "seed={seed}");
-    if !is_complete {
-        network.publish_directory(&[]);
-        assert!(bob.run_poll(Full).await.is_complete, "seed={seed}");
-    }
     assert_acknowledged(&network, names.len());
+    if !is_complete {
+        assert!(report.retry_deadline.is_some() && report.missing.len() < names.len(), "seed={seed}: {report:?}");
+        network.publish_directory(&[]);
+        let next_report = bob.run_poll(Full).await;
+        assert!(next_report.is_complete, "seed={seed}");
+        report.missing.extend(next_report.missing);
+    }
+    assert_eq!(report.missing.len(), if has_gaps { names.len() } else { 0 }, "seed={seed}");
     is_complete
 }
 

@@ -164,7 +164,7 @@ async fn reports_no_false_gap_after_a_removal() {
 #[tokio::test(start_paused = true)]
 async fn reports_no_false_gap_for_a_lost_device() {
     for has_move in [false, true] {
-        let (_network, alice, lost_device, code) = create_recoverable_contacts();
+        let (network, alice, lost_device, code) = create_recoverable_contacts();
         send_three_texts(&alice, &lost_device).await;
         let backup = lost_device.copy_identity(3);
         // These are fetched only after the revocation.
@@ -178,6 +178,15 @@ async fn reports_no_false_gap_for_a_lost_device() {
         send_three_texts(&alice, &lost_device).await;
         send_three_texts(&alice, &bob).await;
         assert_eq!(alice.list_received_texts().len(), 11);
+        // A revoked device cannot cause a report.
+        for (sender, is_reported) in [(&lost_device, false), (&bob, true)] {
+            sender.save_text("alice", "lost").await;
+            network.lock().nodes.fragments.clear();
+            let id = sender.list_history(None).unwrap().pop().map(|message| message.id);
+            sender.save_text("alice", "last").await;
+            let missing_ids = Vec::from_iter(alice.run_poll(Full).await.missing.iter().map(|message| message.id));
+            assert_eq!(missing_ids, Vec::from_iter(is_reported.then_some(id)), "has_move={has_move}");
+        }
     }
 }
 

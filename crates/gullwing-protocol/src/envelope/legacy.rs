@@ -158,3 +158,94 @@ impl borsh::BorshSerialize for UnprefixedBytes<'_> {
         writer.write_all(self.0)
     }
 }
+
+/// Anyone can still seal these formats, so their decoder must reject what the released one did.
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::envelope::plaintext::compute_mac;
+    use crate::hash::encode_value;
+
+    const CODING: Coding = Coding { required_count: 3, fragment_count: 5 };
+    const INFO: [u8; 32] = [0; 32];
+    /// The index, the count and the body length of a valid part.
+    const VALID_PART: (u16, u16, usize) = (0, 1, 4);
+
+    fn create_mailbox(seed_byte: u8) -> MailboxSecret {
+        MailboxSecret::from_bytes([seed_byte; 32])
+    }
+
+    /// Returns a plaintext of format 3 in which mailbox 1 claims to be the sender, the previous sender and an earlier one.
+    fn encode_plaintext(
+        senders: [MailboxKeys; 3],
+        (part_index, part_count, body_length): (u16, u16, usize),
+    ) -> Vec<u8> {
+        let recipient = *create_mailbox(2).keys();
+        let key = create_mailbox(1).compute_shared_secret(recipient.encryption_key());
+        let key = key.derive_secret("gullwing/v1/sender-mac-key");
+        let part = (MessageSeed([0; 16]), false, Timestamp(0), part_index, part_count, vec![0u8; body_length]);
+        let header = (1u32, None::<MessageReference>, 0u32, 2u8, [0u8; 5]);
+        let content = encode_value(&(senders[0], Some(senders[1]), None::<AdvertisedKey>, part, Some(header)));
+        let digest = compute_hash("gullwing/v1/envelope-content", &(INFO, recipient, UnprefixedBytes(&content)));
+        let earlier_mac = compute_mac(&key, &compute_hash("gullwing/v1/earlier-sender", &(digest, 0u8)));
+        let macs = [compute_mac(&key, &digest); 2];
+        [encode_value(&macs), content, encode_value(&(1u8, senders[2], earlier_mac))].concat()
+    }
+
+    fn decode_as_recipient(plaintext: &[u8]) -> Option<EnvelopeContent> {
+        decode_plaintext(plaintext, &INFO, CODING, &create_mailbox(2))
+    }
+
+    #[test]
+    fn rejects_any_sender_that_the_author_does_not_hold_or_whose_root_key_has_a_low_order() {
+        let author = *create_mailbox(1).keys();
+        assert_eq!(
+            decode_as_recipient(&encode_plaintext([author; 3], VALID_PART)).unwrap().former_senders,
+            [author; 2]
+        );
+        let bytes = [&[0; 32], &encode_value(&author)[32..]].concat();
+        for keys in [*create_mailbox(3).keys(), MailboxKeys::deserialize_unchecked(&mut bytes.as_slice()).unwrap()] {
+            for index in 0..3 {
+                let mut senders = [author; 3];
+                senders[index] = keys;
+                assert_eq!(decode_as_recipient(&encode_plaintext(senders, VALID_PART)), None, "index={index}");
+            }
+        }
+    }
+
+    #[test]
+    fn rejects_parts_of_no_valid_message() {
+        for part in [(0, 0, 1), (2, 2, 1), (0, 63, 1), (61, 62, 450), (0, 1, 1068)] {
+            assert_eq!(decode_as_recipient(&encode_plaintext([*create_mailbox(1).keys(); 3], part)), None, "{part:?}");
+        }
+    }
+
+    /// A MAC proves only the encryption key.
+    #[test]
+    fn the_other_keys_of_a_victim_do_not_give_its_identity() {
+        let [author, victim] = [1, 3].map(|byte| *create_mailbox(byte).keys());
+        let mut bytes = encode_value(&victim);
+        bytes[32..64].copy_from_slice(&encode_value(&author)[32..64]);
+        let plaintext = encode_plaintext([borsh::from_slice(&bytes).unwrap(); 3], VALID_PART);
+        let content = decode_as_recipient(&plaintext).unwrap();
+        assert_ne!(content.certificate.identity_id(), Certificate::from_mailbox(&victim).identity_id());
+    }
+
+    proptest! {
+        /// No MAC covers the list of earlier senders, so a change there can omit one or name another mailbox.
+        #[test]
+        fn rejects_any_changed_or_truncated_plaintext(index: prop::sample::Index, difference in 1u8..) {
+            let author = *create_mailbox(1).keys();
+            let mut plaintext = encode_plaintext([author; 3], VALID_PART);
+            let (offset, original) = (index.index(plaintext.len()), decode_as_recipient(&plaintext).unwrap());
+            let list_offset = plaintext.len() - encode_value(&(1u8, author, Mac::default())).len();
+            let truncated = decode_as_recipient(&plaintext[..offset]);
+            plaintext[offset] ^= difference;
+            for content in truncated.into_iter().chain(decode_as_recipient(&plaintext)) {
+                prop_assert!(offset >= list_offset && content.former_senders != original.former_senders);
+            }
+        }
+    }
+}
