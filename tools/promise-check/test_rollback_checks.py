@@ -58,6 +58,9 @@ class RollbackCheckTest(unittest.TestCase):
     def test_message_that_disappears_without_a_rollback_fails(self) -> None:
         self.assert_failed_checks({"other_pair_receive": {"client": "bob", "event": "rollback_history"}}, "durability")
 
+    def test_rollback_does_not_excuse_the_loss_of_a_later_delivery(self) -> None:
+        self.assert_failed_checks({"incomplete_history": {"result": DELIVERED[:1]}}, "durability")
+
     def test_exit_code_0_fails_only_if_the_missed_message_was_saved_before_the_receive(self) -> None:
         self.assert_failed_checks({"incomplete_receive": {"exit_code": 0}}, "completeness", "coverage")
         self.assert_failed_checks({"incomplete_receive": {"exit_code": 0, "start": 7.2}}, "coverage")
@@ -73,7 +76,7 @@ class RollbackCheckTest(unittest.TestCase):
     def test_second_delivery_fails_unless_a_rollback_undid_the_first(self) -> None:
         self.assert_failed_checks({"final_receive": {"result": DELIVERED}})
         modifications = {"incomplete_history": {"result": DELIVERED[:1]}, "final_receive": {"result": DELIVERED}}
-        self.assert_failed_checks(modifications, "uniqueness")
+        self.assert_failed_checks(modifications | {"final_history": {"result": DELIVERED}}, "uniqueness")
         self.assert_failed_checks({"final_history": {"result": DELIVERED * 2}}, "uniqueness")
 
     def test_wrong_text_id_sender_or_recipient_fails(self) -> None:

@@ -21,8 +21,12 @@ ALLOWED_EXIT_CODES = {
 
 @dataclass
 class ConversationMessage(Message):
-    """`delivered_at` is the start of the `receive` after which the recipient's history first had the message."""
+    """`delivered_at` is the start of the `receive` after which the recipient's history first had the message.
 
+    `last_delivered_at` is later if a rollback undid that delivery, and the message arrived again.
+    """
+
+    last_delivered_at: float = math.inf
     confirmed_at: float = math.inf
 
 
@@ -42,18 +46,23 @@ class Conversations(Record):
             message = ConversationMessage(send["client"], send["peer"], text, send["start"], send["id"], saved_at)
             self.messages[text] = message
         receive_starts: dict[str, float] = {}
+        texts: dict[str, set[str]] = {}
         for event in self.list_events(*RECEIVE_EVENTS, "rollback_history"):
             if event["event"] in RECEIVE_EVENTS:
                 receive_starts[event["client"]] = event["start"]
             else:
-                self._index_history(event, receive_starts.get(event["client"], math.inf))
+                client = event["client"]
+                self._index_history(event, receive_starts.get(client, math.inf), texts.get(client, set()))
+                texts[client] = {item.get("text", "") for item in list_deliveries(event)}
 
-    def _index_history(self, history: Json, receive_start: float) -> None:
+    def _index_history(self, history: Json, receive_start: float, previous_texts: set[str]) -> None:
         for item in history["result"]:
             if (message := self.messages.get(item.get("text"))) is None:
                 continue
             if item["status"] == "delivered" and history["client"] == message.recipient:
                 message.delivered_at = min(message.delivered_at, receive_start)
+                if message.text not in previous_texts:
+                    message.last_delivered_at = receive_start
             if item["status"] == "saved":
                 message.saved_at = min(message.saved_at, history["time"])
             if item.get("delivery") == "confirmed":
@@ -81,7 +90,7 @@ def check_durability(record: Conversations) -> Iterator[str]:
     stored = {item.get("text") for history in record.final_histories.values() for item in list_deliveries(history)}
     for message in record.messages.values():
         if math.isfinite(min(message.saved_at, message.delivered_at)) and message.text not in stored:
-            if not record.count_undone_operations([(message.recipient, message.delivered_at)]):
+            if not record.count_undone_operations([(message.recipient, message.last_delivered_at)]):
                 yield f"{message} is not in the recipient's history"
 
 

@@ -184,6 +184,21 @@ fn excuses_a_fragment_only_if_a_rollback_undid_its_last_delivery_and_it_cannot_b
 }
 
 #[test]
+fn excuses_a_recoverable_part_only_if_a_rollback_undid_its_delivery_and_another_part_cannot_be_rebuilt() {
+    let text = "day_length_s = 60\nevent = [{kind = 'rollback', device_range = [1, 2], start_s = 21, end_s = 30}]";
+    for (delivery_s, other_index_count, late_count) in [(22.0, 0, 0), (22.0, 2, 0), (22.0, 3, 6), (20.5, 0, 3)] {
+        let mut history = build_history(&[delivery_s]);
+        let save = history.messages[0].save.as_mut().unwrap();
+        save.envelopes = [3, 4].map(|id| SavedEnvelope { id: Digest(id), ..save.envelopes[0].clone() }).into();
+        history.deliveries[0].envelopes = [Digest(3), Digest(4)].into();
+        let mut fragments = Vec::from_iter((0..3).map(|index| (Digest(3), index)));
+        fragments.extend((0..other_index_count).map(|index| (Digest(4), index)));
+        history.inventories.push(Inventory { relay: 0, fragments });
+        assert_eq!(compute_verdict(&history, text, 20.0).violations.late_deletion, late_count);
+    }
+}
+
+#[test]
 fn a_complete_poll_must_return_or_report_each_recoverable_message() {
     let count_violations = |delivery_s: f64, pending_count: u32, workload_text: &str| {
         let (start, end) = (Time::from_seconds(20.0), Time::from_seconds(21.0));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash as _, Hasher as _};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_client::{Client, Event, PollMode};
 use gullwing_ledger::report::{Query, RelayState};
@@ -12,6 +13,7 @@ use gullwing_relay::replication::run_replication;
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_testnet::network::{Machine, Packet, Route, Tap, Transit};
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom as _;
@@ -33,6 +35,8 @@ use crate::time::Time;
 
 /// Far more than a device spends. A client prefetches in proportion to it, and tokens are costly to simulate.
 const VOUCHER_TOKEN_COUNT: u64 = 96;
+/// The resolution of the repair deadlines. It divides `REPAIR_DEADLINE_S`.
+const REPAIR_CHECK_INTERVAL_S: usize = 10;
 
 #[derive(Debug, Clone, Copy)]
 enum Step {
@@ -40,7 +44,6 @@ enum Step {
     TakeBackups { fault_index: usize },
     StartFault { fault_index: usize },
     EndFault { fault_index: usize },
-    StartRepairDeadline,
     CheckRepairs,
 }
 
@@ -161,17 +164,12 @@ impl Execution {
 
     /// Runs the load and the drain.
     pub(super) async fn run_steps(&mut self, scenario: &Scenario) -> anyhow::Result<()> {
-        // An envelope's deadline starts at the first of these steps at which honest relays can repair it.
-        let mut postponed_ids = BTreeSet::new();
+        let mut deadlines = BTreeMap::new();
         for (time, step) in list_steps(scenario) {
             self.wait_until(time).await;
             match step {
                 Step::Operate { device, operation } => self.start_operation(device, operation)?,
-                Step::StartRepairDeadline => postponed_ids = list_unrepairable_envelopes(&self.schedule, &self.world)?,
-                Step::CheckRepairs => {
-                    self.check_repairs(|id| !postponed_ids.contains(id)).await?;
-                    postponed_ids = &postponed_ids - &list_unrepairable_envelopes(&self.schedule, &self.world)?;
-                }
+                Step::CheckRepairs => self.check_due_repairs(time, &mut deadlines).await?,
                 Step::TakeBackups { fault_index } => {
                     let machines = scenario.faults[fault_index].targets.list_machines();
                     machines.for_each(|machine| self.take_backup(machine, fault_index));
@@ -191,8 +189,28 @@ impl Execution {
             }
         }
         self.wait_until(Time::from_seconds(LOAD_S + DRAIN_S)).await;
-        if !postponed_ids.is_empty() {
-            self.check_repairs(|id| postponed_ids.contains(id)).await?;
+        Ok(())
+    }
+
+    /// Checks the envelopes whose repair deadline is `time`. That of most starts when the faults end. `deadlines` has
+    /// the others, of which honest relays then had fewer than k indexes. Theirs starts at the first step with k.
+    async fn check_due_repairs(
+        &self,
+        time: Time,
+        deadlines: &mut BTreeMap<Digest, Option<Time>>,
+    ) -> anyhow::Result<()> {
+        let (start, duration) = (Time::from_seconds(LOAD_S), Duration::from_secs_f64(REPAIR_DEADLINE_S));
+        if time == start || (time <= start + duration && deadlines.values().any(Option::is_none)) {
+            let unrepairable_ids = list_unrepairable_envelopes(&self.schedule, &self.world)?;
+            if time == start {
+                deadlines.extend(unrepairable_ids.iter().map(|id| (*id, None)));
+            }
+            for (_, deadline) in deadlines.iter_mut().filter(|(id, _)| !unrepairable_ids.contains(id)) {
+                deadline.get_or_insert(time + duration);
+            }
+        }
+        if time == start + duration || deadlines.values().contains(&Some(time)) {
+            self.check_repairs(|id| deadlines.get(id).copied().unwrap_or(Some(start + duration)) == Some(time)).await?;
         }
         Ok(())
     }
@@ -355,8 +373,9 @@ fn list_steps(scenario: &Scenario) -> Vec<(Time, Step)> {
             steps.push((Time(fault.interval.start.0 / 2), Step::TakeBackups { fault_index }));
         }
     }
-    steps.push((Time::from_seconds(LOAD_S), Step::StartRepairDeadline));
-    steps.push((Time::from_seconds(LOAD_S + REPAIR_DEADLINE_S), Step::CheckRepairs));
+    let check_offsets_s = (0..=DRAIN_S as u32).step_by(REPAIR_CHECK_INTERVAL_S);
+    steps
+        .extend(check_offsets_s.map(|offset_s| (Time::from_seconds(LOAD_S + f64::from(offset_s)), Step::CheckRepairs)));
     steps.sort_by_key(|(time, _)| *time);
     steps
 }
