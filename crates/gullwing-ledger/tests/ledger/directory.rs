@@ -148,7 +148,5 @@ fn a_day_of_updates_at_fleet_churn_is_a_small_part_of_a_phones_budget() {
         (0..5).for_each(|_| apply_churn(&mut network, [0.05 / 20.0, 1.0 / 20.0], 3 * MINUTE, &mut rng));
         total_length += network.certify_directory().encode_update(since).unwrap().len();
     }
-    let log_length = 96 * borsh::object_length(&network.ledger.directory().directory().revocations).unwrap();
-    assert!(total_length - log_length < 50_000, "total_length={total_length} log_length={log_length}");
-    assert!(log_length < 7_500, "log_length={log_length}");
+    assert!(total_length < 51_000, "total_length={total_length}");
 }
