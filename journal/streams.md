@@ -65,7 +65,7 @@ neither client obtained a later directory, and so the key of the report's token.
 ## Limits
 
 - A copied data directory whose lost messages reuse numbers repeats all its unconfirmed messages below them, because it cannot tell which the recipient has.
-- Under the old formats a fork shows only when two messages have one number, so the order before that cannot be corrected.
+- A fork of a copied directory, or under the old formats, shows only when two messages have one number. The order before that is not corrected, [as it was](test-changes.md) at a67b550.
 
 ## Cost
 

@@ -1,0 +1,92 @@
+# Check of the tests that changed with identities and complete polls
+
+A fault test that is wrong may be replaced only by one as strict, and someone other than its author must check that. The checker here is a model that wrote none of the changes.
+It compared the test names and bodies of a67b550 with today's, read the diffs, and ran an old scenario on the new code wherever a replacement looked weaker. Nobody has checked
+its own additions. Of 1,539 test names, 105 were gone and 123 had another body.
+
+## What the replacements had hidden
+
+| Lost scenario | Result on the new code | Now |
+| --- | --- | --- |
+| A follower starts with a pending message, while an announcement waits in its second mailbox | The message went to the old mailbox. While the validators are down, that is the lost phone | Fixed: the follower polls first again. `crossed_moves.rs` |
+| Repair is blocked, one member falsely lists an index, and all holders leave apart. Stranding reports covered that | Every departure was confirmed, which allows a false exit code 0 | Open: see [complete polls](complete-polls.md) |
+| Forged senders, keys of low order and invalid parts in the formats 1 to 3, which anyone can still seal | All rejected, but the decoder had no negative test | `envelope/legacy.rs` |
+| A sender's data directory is rolled back. Most tests had changed to a restore, which starts a new stream | No false confirmation, false report or loss. Confirmations are slower, and the order is worse | `rollbacks.rs` |
+| A thief uses a number from before a move of format 2. The test's thief had changed to the next number | It gets the name | A known issue, with an expected-to-fail test |
+| The deleted unit tests of the migration, a real gap after a recovery, and six scenarios of crossed moves | All hold | `waiting_envelopes.rs`, `contacts.rs`, `crossed_moves.rs` |
+
+## Checkers
+
+| Change | Verdict |
+| --- | --- |
+| The excuse for the outbox hold | Gone. `unsaved`, the scenarios and the existing workloads are those of a67b550 |
+| `late_deletion` after a rollback needs every part of the seal | Right, and now has a unit test. It also excuses such a part after its epoch has closed, which only `acknowledges_the_parts_of_an_abandoned_seal_once_its_epoch_is_closed` checks |
+| `unrepaired` counts members that hold another envelope of the token | Stricter |
+| The repair deadline starts at k honest indexes | Right, but it sampled twice, and so allowed up to 180 s. It now allows 90 to 100 s. An envelope that is read before its deadline is not checked, as before |
+| The recorder ignores saves of control messages | Right. A scenario's message whose save it ignored would be reported as `unsaved` |
+| The relay fixture starts a promoted member with an intact store | Right. Every earlier storage test also passes without that |
+
+**`check_late_confirmations`** of the testers' history checker is wrong as claimed: it expects a reply to confirm a message whose only delivery so far a rollback had undone. Exempting recipients
+with a rollback would be too lenient. The strict rule expects the confirmation if the recipient printed or listed the message before the reply started, at a time that does not lie between
+a copy and a rollback to it that precedes the reply. On three constructed records, that accepted the reported history, and still rejected the two in which the recipient had the message.
+No recorded history was checked with it.
+
+`tools/promise-check` has no check of late confirmations, and its check of false ones rightly takes the first delivery. Its `durability` made the opposite error: an undone first delivery excused
+the loss of a second. It now takes the last one.
+
+## As strict as before
+
+- The client's tests against a false exit code 0 or a false `saved` have their assertions and timing. The two exceptions were expected to fail, and are under the limits below.
+- The count of a routine poll's fetches is taken at 23:56, because polls now ask the next day from 23:58. A new test pins that boundary.
+- The issuer's restore tests restart the validators, or the debit log would bypass the checkpoint that they test. `restore.rs` has the case without a restart.
+- The resumption tests' tap still silences the guard from the first flight. That flight is now padding of 250 bytes instead of puts. No test bounds a guard that fails after its greeting, which took 1,049 ms.
+- The follower's byte budget holds with the revocation log (1,315,488 of 1,350,000), so the test includes it again.
+- The send of 60 kB has 59 envelopes instead of 57, and the old limit per envelope. With 57 it takes 302 to 308 kB of the old 312.
+- `catch_up.rs` asserted an order and a complete first poll that held for one placement only. It has 20 now. The acknowledgements are again required after the first poll, and every gap must be reported
+  exactly once. Only 5 of the 20 polls with gaps are complete at once.
+
+## What stays weaker
+
+| Case | Why |
+| --- | --- |
+| A move locks out no copy, and of two moves the later wins | The design. Only `recover` does, and it wins in every order. Without a code from before the loss, each contact must add the new link |
+| A pending message can overtake an announcement that a poll failed to fetch | The hold is gone. The log protects it, except after a plain move or while the validators are down |
+| A lost phone's messages from before the loss are a stranger's if fetched after the revocation | They cannot be told from the thief's |
+| After `mailbox move`, a contact that adds that mailbox's own link sees a stranger | That link is another identity. Equal mailboxes prove nothing, since a thief can name any. The test now uses a retirement, whose successor keeps the identity |
+| Envelopes of the formats 1 and 2: a second move, reversed notices, and names around a move | Names are never revised. a67b550 handled most of these, so they are a price, not impossible |
+| Two copies of a directory can be listed out of order for good | A position is assigned once, and the header has no flag for monotonic timestamps. a67b550 passed the first of the two new expected-to-fail tests, and by reading the second |
+| Confirmations after a restore take an automatic exchange, and after a rollback up to three replies | A query names one message. Before, the first reply sufficed up to about 130 forgotten messages, and not beyond |
+| A rolled-back sender repeats more messages, and a lost message below a deleted one is reported without its id | Headers no longer carry prefixes or withdrawals |
+| A day of directory updates may have 51,000 bytes instead of 50,000 | It has 50,404 with the log's summary. The replacement had allowed 57,500 |
+| A phone's old byte budgets hold only without the log | With it, the test's idle phone takes 35,277 bytes against 30,500, and has its own limits. `docs/performance.md` reports the missed goal |
+| The upgrade tests poll until the relays are empty | A restore sends reports. Those polls could also repeat a failed deletion |
+
+## Reproduction scripts
+
+The replacements in [identity.md](identity.md) and [streams.md](streams.md) omitted steps of most scripts. These tests follow the scripts' steps, on the scripted network instead of real processes.
+
+| Script | Test in `crossed_moves.rs` | As strict? |
+| --- | --- | --- |
+| `three-moves-split-contact` | `a_long_message_between_three_moves_is_delivered_in_every_order` | Yes |
+| `move-to-known-link-defeats-block` | `a_move_to_a_mailbox_that_was_another_contact_keeps_confirmations_and_blocks` | Yes |
+| `retirement-makes-untrusted-mailbox-default` | `a_new_contact_after_a_retirement_gets_the_successor_and_no_untrusted_mailbox` | Yes |
+| `thief-suppresses-conflict-report` | `a_strangers_move_to_a_former_mailbox_takes_over_no_contact_and_hides_no_conflict` | Yes, with `recover` as the procedure |
+| `outbox-overtakes-waiting-move-notice` | `a_message_that_waits_for_three_epochs_reaches_only_the_device_that_recovered_without_a_code` | Nothing leaks, but the delivery needs `contact add` |
+| `retirement-omits-contact-of-two-mailboxes` | `a_recovery_reaches_both_names_of_a_contact_that_last_wrote_to_the_tip_line` | Yes with a code. Without one, as above |
+| `former-mailbox-writes-under-contact-name` | The listed replacements | Yes after `recover`, and not after a plain retirement |
+| `upgrade-reports-second-move-as-conflict` | The listed replacement | No. It now expects the conflict that the script forbade |
+| `restored-sender-ignores-missing-report` | `rollbacks::the_messages_that_a_recipient_has_lost_are_repeated_although_their_sender_went_back_too` | Yes, after a check of the contacts |
+| `restored-sender-gets-no-confirmation` | The listed replacement | The same |
+
+## Limits that are called impossible to fix
+
+| Limit | Verdict on the argument |
+| --- | --- |
+| A shared wrong clock without validators | Sound, while sends must work without them. A complete poll then misses a `saved` message. The new test pins only its late arrival |
+| A restored issuer without any validator, a relay without CPU time, a restart without `credits`, a validator's old disk, invented traffic, false hints, the first successor | Sound: each shows two executions that the deciding party cannot tell apart |
+| A token on a silently failed link | Sound for a failure just before the puts. The longer window of a resumed send is a choice that saves a round trip |
+| A reused token | Sound under the rule that sends need no ledger. Paying the lowest hash is rightly rejected, since a sender can grind it |
+| Three lagging guards | Not impossible: asking all five would end it, at a cost in privacy. The answer is true, so it is no known issue |
+| Every member has had another index, no spare relay, half of a group | Sound only for today's code of n fragments, as [the entry](limits-of-repair.md) says. A permanent index per operator would remove them |
+| Two colluding operators | Sound for n − k = 2. It can lose a saved message under churn, so it stays a known issue |
+| Two old shares | Sound for that key. A recovery with a new key is possible, and was not built |
