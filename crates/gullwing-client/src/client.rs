@@ -30,6 +30,7 @@ pub struct Client(Arc<ClientState>);
 
 struct ClientState {
     store: Arc<dyn Store>,
+    has_created_store: bool,
     clock: Arc<dyn Clock>,
     router: Router,
     wallet: TokenWallet,
@@ -60,12 +61,13 @@ impl Client {
     ) -> Result<Self, ClientError> {
         let (store, clock) = (environment.store.clone(), environment.clock.clone());
         let router = Router::open(environment)?;
-        prepare_store(&router, &*store, create_secret)?;
+        let has_created_store = prepare_store(&router, &*store, create_secret)?;
         let wallet = TokenWallet::open(router.clone(), store.clone());
         Ok(Self(Arc::new(ClientState {
             sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
             receive_state: ReceiveState::new(router.clone(), store.clone()),
             store,
+            has_created_store,
             clock,
             router,
             wallet,
@@ -186,6 +188,11 @@ impl Client {
 
     pub(crate) fn store(&self) -> &dyn Store {
         &*self.0.store
+    }
+
+    /// Returns whether the store was empty when this client opened it.
+    pub(crate) fn has_created_store(&self) -> bool {
+        self.0.has_created_store
     }
 
     pub(crate) fn router(&self) -> &Router {

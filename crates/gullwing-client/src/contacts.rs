@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::identity::{Certificate, RevocationId, SignedRoute};
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_routing::revocations::{unwatch_revocation, watch_revocation};
+use gullwing_routing::revocations::{RevocationStatus, get_revocation_status, unwatch_revocation, watch_revocation};
 
 pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
@@ -169,6 +169,22 @@ fn delete_index_entry<K: BorshSerialize + BorshDeserialize>(
     if index.get(transaction, key)? == Some(id) { index.delete(transaction, key).map(drop) } else { Ok(()) }
 }
 
+/// Returns the ids of the generations after that of `certificate` whose predecessors are all revoked. Their devices can
+/// write before any announcement of theirs has arrived.
+pub(crate) fn list_later_revocation_ids(
+    transaction: &mut dyn Transaction,
+    certificate: &Certificate,
+) -> Result<Vec<RevocationId>, StoreError> {
+    let (mut ids, mut previous_id) = (Vec::new(), certificate.revocation_id());
+    for id in certificate.list_later_revocation_ids() {
+        if get_revocation_status(transaction, &std::mem::replace(&mut previous_id, id))? != RevocationStatus::Revoked {
+            break;
+        }
+        ids.push(id);
+    }
+    Ok(ids)
+}
+
 /// Deletes the entries of `contact`, and stops watching its revocations except `retained_ids`.
 fn delete_index_entries(
     transaction: &mut dyn Transaction,
@@ -179,7 +195,12 @@ fn delete_index_entries(
     for sender in contact.list_senders() {
         delete_index_entry(transaction, &CONTACTS_BY_SENDER, &sender, contact.id)?;
     }
-    for id in contact.list_revocation_ids() {
+    let certificate = *contact.get_shared_state().certificate();
+    let later_ids = match retained_ids.contains(&certificate.revocation_id()) {
+        true => Vec::new(),
+        false => list_later_revocation_ids(transaction, &certificate)?,
+    };
+    for id in contact.list_revocation_ids().into_iter().chain(later_ids) {
         delete_index_entry(transaction, &CONTACTS_BY_REVOCATION, &id, contact.id)?;
         if !retained_ids.contains(&id) && !CONTACTS_BY_REVOCATION.contains(transaction, &id)? {
             unwatch_revocation(transaction, &id)?;

@@ -92,12 +92,13 @@ pub(crate) fn mark_restore(transaction: &mut dyn Transaction) -> Result<(), Stor
     PENDING_RESTORE.put(transaction, &(), &())
 }
 
-/// Gives an empty `store` its first mailbox, migrates an earlier release's, and completes a restore.
+/// Gives an empty `store` its first mailbox, migrates an earlier release's, and completes a restore. Returns whether
+/// it was empty.
 pub(crate) fn prepare_store(
     router: &Router,
     store: &dyn Store,
     create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret + Send,
-) -> Result<(), ClientError> {
+) -> Result<bool, ClientError> {
     // An existing identity opens without a write, so a suspended writer does not delay a reader.
     let is_prepared = store.read(|transaction| {
         Ok::<_, StoreError>(
@@ -106,12 +107,13 @@ pub(crate) fn prepare_store(
         )
     })?;
     if is_prepared {
-        return Ok(());
+        return Ok(false);
     }
     store.erase(|transaction| {
+        let is_empty = identities::list_mailboxes(transaction)?.is_empty();
         match RECORD_VERSION.get(transaction, &())? {
             Some(CURRENT_RECORD_VERSION) => {}
-            None if identities::list_mailboxes(transaction)?.is_empty() => {
+            None if is_empty => {
                 identities::create_mailbox(
                     router,
                     transaction,
@@ -124,7 +126,8 @@ pub(crate) fn prepare_store(
         if PENDING_RESTORE.delete(transaction, &())? {
             record_restore(router, transaction)?;
         }
-        Ok(RECORD_VERSION.put(transaction, &(), &CURRENT_RECORD_VERSION)?)
+        RECORD_VERSION.put(transaction, &(), &CURRENT_RECORD_VERSION)?;
+        Ok(is_empty)
     })
 }
 

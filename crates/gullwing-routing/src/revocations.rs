@@ -19,6 +19,8 @@ const WHOLE_LOG: Table<(), Vec<RevocationId>> = Table::backed_up("revocation_log
 const WATCHED_IDS: Table<RevocationId, RevocationStatus> = Table::backed_up("watched_revocations");
 /// The watched ids whose status is [`RevocationStatus::Unknown`].
 const UNKNOWN_IDS: Table<RevocationId, ()> = Table::backed_up("unknown_revocations");
+/// The watched ids whose status is [`RevocationStatus::Revoked`].
+const REVOKED_IDS: Table<RevocationId, ()> = Table::backed_up("known_revocations");
 /// The watched ids that are revoked, until [`take_new_revocations`] returns them.
 const NEW_IDS: Table<RevocationId, ()> = Table::backed_up("new_revocations");
 
@@ -61,6 +63,7 @@ pub fn watch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) ->
 pub fn unwatch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) -> Result<(), StoreError> {
     WATCHED_IDS.delete(transaction, id)?;
     UNKNOWN_IDS.delete(transaction, id)?;
+    REVOKED_IDS.delete(transaction, id)?;
     NEW_IDS.delete(transaction, id).map(drop)
 }
 
@@ -77,6 +80,11 @@ pub fn has_new_revocations(transaction: &mut dyn Transaction) -> Result<bool, St
 /// Returns the watched ids whose status is [`RevocationStatus::Unknown`].
 pub fn list_unknown_revocations(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
     Ok(UNKNOWN_IDS.list(transaction)?.into_iter().map(|(id, ())| id).collect())
+}
+
+/// Returns the watched ids whose status is [`RevocationStatus::Revoked`].
+pub fn list_known_revocations(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
+    Ok(REVOKED_IDS.list(transaction)?.into_iter().map(|(id, ())| id).collect())
 }
 
 /// Returns the last epoch in which an earlier release can have sealed an envelope. It is `None` if the network was
@@ -101,7 +109,10 @@ fn set_status(
     WATCHED_IDS.put(transaction, id, &status)?;
     UNKNOWN_IDS.delete(transaction, id)?;
     match status {
-        RevocationStatus::Revoked => NEW_IDS.put(transaction, id, &())?,
+        RevocationStatus::Revoked => {
+            REVOKED_IDS.put(transaction, id, &())?;
+            NEW_IDS.put(transaction, id, &())?;
+        }
         RevocationStatus::Unknown => UNKNOWN_IDS.put(transaction, id, &())?,
         RevocationStatus::NotRevoked => {}
     }

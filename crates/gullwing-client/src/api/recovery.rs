@@ -23,7 +23,7 @@ pub struct RecoveryOptions {
     pub mailbox: Option<String>,
     /// The existing mailbox to which the contacts of `mailbox` move, in place of a new one with the same name.
     pub successor: Option<String>,
-    /// The links of further mailboxes of the lost device, which the store lacks.
+    /// The links of further mailboxes of the lost device, even if the store lacks them.
     pub links: Vec<ContactLink>,
 }
 
@@ -53,16 +53,6 @@ pub struct RecoveryReport {
     pub link: Option<ContactLink>,
     /// Why the revocations are not certified.
     pub pending_reason: Option<String>,
-}
-
-fn compute_scope(transaction: &mut dyn Transaction, options: &RecoveryOptions) -> Result<Scope, ClientError> {
-    let mut scope = recovery::compute_scope(transaction, options.mailbox.as_deref(), options.successor.as_deref())?;
-    // The mailbox of a new store is not the lost device's.
-    if recovery::is_store_unused(transaction)? {
-        scope = Scope::default();
-        scope.identity_ids.insert(identities::find_identity_id(transaction, None)?);
-    }
-    Ok(scope)
 }
 
 impl Client {
@@ -119,7 +109,7 @@ impl Client {
             if revocations::is_recovery_interrupted(transaction, options.compute_hash())? {
                 return Ok(RecoveryPlan { is_resumed: true, ..RecoveryPlan::default() });
             }
-            let (scope, mut plan) = (compute_scope(transaction, options)?, RecoveryPlan::default());
+            let (scope, mut plan) = (self.compute_scope(transaction, options)?, RecoveryPlan::default());
             for mailbox in identities::list_mailboxes(transaction)? {
                 let is_replaced = mailbox.last_epoch.is_none() && scope.mailbox_ids.contains(&mailbox.id);
                 plan.mailboxes.extend(is_replaced.then_some(mailbox.name));
@@ -132,7 +122,8 @@ impl Client {
     }
 
     /// Revokes the keys of a lost device, replaces them, and queues the announcements for [`Client::retry_outbox`]. The
-    /// store is a restored backup of any age, or a new one, which gets the default identity without its contacts.
+    /// store is a restored backup of any age, or one that this client has just created, which gets the default identity
+    /// without its contacts.
     ///
     /// It retries until `timeout`, and can be interrupted at any point. Until the report says that it is certified, a repeated call continues it.
     pub async fn recover(
@@ -185,6 +176,21 @@ impl Client {
         Ok(RecoveryReport { is_certified: false, link, pending_reason: Some(reason) })
     }
 
+    fn compute_scope(
+        &self,
+        transaction: &mut dyn Transaction,
+        options: &RecoveryOptions,
+    ) -> Result<Scope, ClientError> {
+        let RecoveryOptions { mailbox, successor, links } = options;
+        let mut scope = recovery::compute_scope(transaction, mailbox.as_deref(), successor.as_deref(), links)?;
+        // Only the mailbox of a store that was created for this recovery is not the lost device's.
+        if self.has_created_store() && recovery::is_store_unused(transaction)? {
+            scope = Scope::default();
+            scope.identity_ids.insert(identities::find_identity_id(transaction, None)?);
+        }
+        Ok(scope)
+    }
+
     async fn replace_lost_keys(&self, code: &RecoveryCode, options: &RecoveryOptions) -> Result<(), ClientError> {
         let (router, options_hash) = (self.router(), options.compute_hash());
         let find_key = |certificate| code.find_recovery_key(certificate);
@@ -192,7 +198,7 @@ impl Client {
         for link in &options.links {
             linked_keys.push((find_key(link.certificate()).ok_or(ClientError::UnrecoverableLink)?, *link));
         }
-        let Some((scope, stored_identities)) = self.store().write(|transaction| {
+        let Some((scope, has_code, lost_identities)) = self.store().read(|transaction| {
             let seed = identities::get_seed(transaction)?;
             if seed.as_ref().is_some_and(|seed| !seed.is_derived_from(code)) {
                 return Err(ClientError::IncorrectRecoveryCode);
@@ -200,18 +206,19 @@ impl Client {
             if revocations::is_recovery_interrupted(transaction, options_hash)? {
                 return Ok(None);
             }
-            let scope = compute_scope(transaction, options)?;
-            if seed.is_none() {
+            let scope = self.compute_scope(transaction, options)?;
+            let lost_identities = match seed {
+                Some(_) => identities::list_identities(transaction)?,
                 // The store is new, or its backup precedes the code.
-                recovery::install_code(transaction, code, scope.mailbox_ids.is_empty())?;
-            }
-            Ok(Some((scope, identities::list_identities(transaction)?)))
+                None => recovery::derive_successors(transaction, code, scope.mailbox_ids.is_empty())?,
+            };
+            Ok(Some((scope, seed.is_some(), lost_identities)))
         })?
         else {
             return Ok(());
         };
         let mut renewals = Vec::new();
-        for identity in stored_identities.iter().filter(|identity| scope.identity_ids.contains(&identity.id)) {
+        for identity in lost_identities.iter().filter(|identity| scope.identity_ids.contains(&identity.id)) {
             let certificate = identity.credentials.certificate();
             let key = code.find_recovery_key(certificate).ok_or(ClientError::IncorrectRecoveryCode)?;
             let (mut credentials, mut revocations) =
@@ -219,12 +226,18 @@ impl Client {
             if let Some(predecessor) = &identity.predecessor {
                 credentials = credentials.with_predecessor(predecessor);
                 revocations.extend(predecessor.sign_revocation(&router.network_id()));
+                // The default mailbox of this store has this successor if another was the default at the code's creation.
+                let successor = *code.derive_successor(predecessor).certificate();
+                if !has_code && successor != *certificate {
+                    let key = code.find_recovery_key(&successor).expect("the code derived `successor`");
+                    revocations.extend(revocations::issue_next_generation(router, &key, 1).await?.1);
+                }
             }
             renewals.push(Renewal { credentials, revocations, link: None });
         }
         for (key, link) in linked_keys {
             let id = key.identity_id();
-            if !stored_identities.iter().any(|identity| identity.has_public_id(id))
+            if !lost_identities.iter().any(|identity| identity.has_public_id(id))
                 && renewals.iter().all(|renewal| renewal.credentials.certificate().identity_id() != id)
             {
                 let (credentials, revocations) =
@@ -233,13 +246,16 @@ impl Client {
             }
         }
         self.store().erase(|transaction| {
+            if identities::get_seed(transaction)?.is_none() {
+                recovery::install_code(transaction, code, scope.mailbox_ids.is_empty())?;
+            }
             // Another process may have run the same recovery meanwhile, and one generation must have only one key.
             let list_certificates = |identities: &[identities::IdentityRecord]| {
                 Vec::from_iter(
-                    identities.iter().take(stored_identities.len()).map(|other| *other.credentials.certificate()),
+                    identities.iter().take(lost_identities.len()).map(|other| *other.credentials.certificate()),
                 )
             };
-            if list_certificates(&identities::list_identities(transaction)?) != list_certificates(&stored_identities) {
+            if list_certificates(&identities::list_identities(transaction)?) != list_certificates(&lost_identities) {
                 return Err(ClientError::ConcurrentRecovery);
             }
             recovery::replace_keys(router, transaction, code, &scope, renewals)?;

@@ -200,7 +200,7 @@ impl ContactRecord {
     pub(crate) fn get_reply_index(&self) -> usize {
         let get_rank = |index: &usize| {
             let Conversation { peer, last_written_at, identity_id, .. } = &self.conversations[*index];
-            (peer.last_route() == peer.get_current_route(), last_written_at, identity_id)
+            (!peer.is_outdated(), last_written_at, identity_id)
         };
         (0..self.conversations.len()).max_by_key(get_rank).expect("a contact has a conversation")
     }
@@ -254,6 +254,13 @@ impl ContactRecord {
         for conversation in &mut self.conversations {
             (conversation.peer, conversation.advertised_key) = (route.into(), None);
         }
+    }
+
+    /// Makes the identity of `certificate` succeed the contact's generation 0, which has endorsed it.
+    pub(crate) fn pin_successor(&mut self, certificate: Certificate, predecessor: Option<Certificate>) {
+        self.sender = SenderKey::Identity(certificate.identity_id());
+        (self.predecessor, self.is_added_by_link) = (predecessor, false);
+        self.merge_peer_state(0, certificate.into());
     }
 
     /// Records that the identity of `route` claims to succeed this contact, unless that is known.

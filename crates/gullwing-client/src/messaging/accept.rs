@@ -105,6 +105,11 @@ fn update_contact(
     if attribution != Attribution::Forgeable {
         state = state.with_activity(envelope.route_revision, epoch);
     }
+    if let Relation::RevokedSuccessor(owner) = &relation {
+        let mut owner = ContactRecord::clone(owner);
+        owner.pin_successor(envelope.certificate, predecessor);
+        contact_changes::save_changes(transaction, &mut owner, events)?;
+    }
     let is_claim =
         matches!(relation, Relation::Claimant(_)) && envelope.route.is_some() && attribution != Attribution::Blocked;
     let mut contact = match contact {
@@ -127,9 +132,7 @@ fn update_contact(
         }
     };
     match (&relation, envelope.route) {
-        (Relation::Successor, _) => {
-            (contact.sender, contact.predecessor, contact.is_added_by_link) = (key, predecessor, false)
-        }
+        (Relation::Successor, _) => contact.pin_successor(envelope.certificate, predecessor),
         (Relation::LegacyPredecessor, _) => state = contact.get_shared_state(),
         (Relation::LegacySuccessor(former_mailboxes), Some(route)) => {
             contact.former_mailboxes.retain(|former| former.id != (&route.route().mailbox).into());

@@ -6,7 +6,7 @@ use gullwing_protocol::message::PartFormat;
 use gullwing_protocol::time::Epoch;
 use gullwing_routing::revocations::get_upgrade_epoch;
 
-use super::routes::is_revoked;
+use super::routes::{is_contact_revoked, is_revoked};
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
 use crate::identities::{self, Binding};
 use crate::model::attribution::Attribution;
@@ -32,6 +32,8 @@ pub(super) enum Relation {
     Same,
     /// It becomes that of [`Sender::contact`], whose generation 0 has endorsed it.
     Successor,
+    /// It becomes that of this contact too, but the envelope's device is revoked.
+    RevokedSuccessor(Box<ContactRecord>),
     /// It claims to succeed this contact, and only the user can decide that.
     Claimant(Box<ContactRecord>),
     /// [`Sender::contact`] had it before a move of an earlier release.
@@ -63,7 +65,8 @@ pub(super) fn identify_sender(
     let owner = find_owner(transaction, certificate)?;
     let is_device_revoked = is_device_revoked(transaction, certificate, owner.as_ref())?;
     let (owner, relation) = match get_legacy_mailbox(envelope) {
-        _ if is_device_revoked || owner.as_ref().is_some_and(|owner| !owner.is_stranger) => (owner, Relation::Same),
+        _ if owner.as_ref().is_some_and(|owner| !owner.is_stranger) => (owner, Relation::Same),
+        Some(_) if is_device_revoked => (owner, Relation::Same),
         Some(sender_id) => {
             relate_legacy_mailbox(transaction, (mailbox_id, &binding), epoch, envelope, sender_id, owner)?
         }
@@ -93,7 +96,19 @@ pub(super) fn identify_sender(
         (owner, relation)
     } else {
         is_blocked |= contacts::is_sender_blocked(transaction, key)?;
-        (contacts::find_by_sender(transaction, key)?, Relation::Same)
+        // A contact that is still at an unrevoked generation 0 writes to the revoked device, which has that key too.
+        let relation = match (owner, relation) {
+            (Some(owner), Relation::Successor) if is_device_revoked => Relation::RevokedSuccessor(owner.into()),
+            (_, Relation::Claimant(contact))
+                if is_device_revoked
+                    && contact.predecessor.is_none()
+                    && !is_contact_revoked(transaction, &contact)? =>
+            {
+                Relation::Claimant(contact)
+            }
+            _ => Relation::Same,
+        };
+        (contacts::find_by_sender(transaction, key)?, relation)
     };
     let attribution = match &contact {
         _ if is_blocked => Attribution::Blocked,

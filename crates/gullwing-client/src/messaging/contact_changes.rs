@@ -7,7 +7,7 @@ use gullwing_protocol::identity::SignedRoute;
 use super::{lifecycle, reassembly};
 use crate::contacts::{self, ClaimStatus, ContactRecord, Conversation, RouteStatus, SenderKey};
 use crate::model::event::{ContactChange, ContactChangeReason, Event};
-use crate::model::peer_state::{PeerVersion, get_device_generation};
+use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::{event_log, history, identities, lists};
@@ -42,8 +42,11 @@ pub(super) fn describe_change(
     other_route: SignedRoute,
 ) -> ContactChange {
     let (link, other_link) = (contact.build_link(route), contact.build_link(other_route));
+    // A thief of generation 0 can create a code too, so only the code of the identity that the user knew counts.
+    let (certificate, other_certificate) = (route.certificate(), other_route.certificate());
     let is_recovery = reason == ContactChangeReason::Moved
-        && route.certificate().generation() > get_device_generation(other_route.certificate());
+        && certificate.identity_id() == other_certificate.identity_id()
+        && certificate.generation() > other_certificate.generation();
     ContactChange { name: contact.name.clone(), reason, link, other_link, claimant: None, is_recovery }
 }
 

@@ -59,14 +59,14 @@ pub(crate) fn add_contact(
             }
         }
     };
-    // The link of a generation 0 does not vouch for the successor that the contact already has.
+    // The link of a generation 0 does not vouch for the successor that the contact already has, nor against another.
     if route.certificate().generation() > 0 || contact.predecessor.is_none() {
         (contact.sender, contact.is_added_by_link) = (sender, true);
         contact.predecessor = contact.predecessor.or(route.endorsement().map(|endorsement| endorsement.predecessor()));
+        contact.claims.iter_mut().for_each(|claim| claim.status = ClaimStatus::Resolved);
     }
     contact.voucher = link.voucher.or(contact.voucher);
     contact.is_published = link.is_published;
-    contact.claims.iter_mut().for_each(|claim| claim.status = ClaimStatus::Resolved);
     let reply_index = contact.get_reply_index();
     let index = match mailbox_id {
         Some(mailbox_id) => select_mailbox(router, transaction, &mut contact, mailbox_id)?,

@@ -39,18 +39,19 @@ pub(crate) struct Renewal {
     pub link: Option<ContactLink>,
 }
 
-/// Gives each identity its successor of generation 1 under `code`. That of the default mailbox gets the one which the
-/// code alone determines, and no endorsement if `is_default_unused`, which says that nobody knows its link.
-pub(crate) fn install_code(
+/// Returns each identity with its successor of generation 1 under `code`. That of the default mailbox gets the one which
+/// the code alone determines, and no endorsement if `is_default_unused`, which says that nobody knows its link.
+pub(crate) fn derive_successors(
     transaction: &mut dyn Transaction,
     code: &RecoveryCode,
     is_default_unused: bool,
-) -> Result<(), ClientError> {
+) -> Result<Vec<IdentityRecord>, ClientError> {
     if identities::get_seed(transaction)?.is_some() {
         return Err(ClientError::RecoveryCodeExists);
     }
     let default_id = identities::find_identity_id(transaction, None)?;
-    for mut identity in identities::list_identities(transaction)? {
+    let mut successors = identities::list_identities(transaction)?;
+    for identity in &mut successors {
         let credentials = match identity.id == default_id {
             true if is_default_unused => code.derive_default_credentials(),
             true => code.derive_default_credentials().with_predecessor(&identity.credentials),
@@ -58,6 +59,17 @@ pub(crate) fn install_code(
         };
         let predecessor = std::mem::replace(&mut identity.credentials, credentials);
         identity.predecessor = identity.credentials.endorsement().map(|_| predecessor);
+    }
+    Ok(successors)
+}
+
+/// Stores the result of [`derive_successors`], and the first seed of `code`.
+pub(crate) fn install_code(
+    transaction: &mut dyn Transaction,
+    code: &RecoveryCode,
+    is_default_unused: bool,
+) -> Result<(), ClientError> {
+    for identity in derive_successors(transaction, code, is_default_unused)? {
         identities::save_identity(transaction, &identity)?;
     }
     Ok(identities::save_seed(transaction, &code.derive_seed(0))?)
@@ -124,12 +136,13 @@ pub(crate) fn record_restore(router: &Router, transaction: &mut dyn Transaction)
     lifecycle::start_new_streams(router, transaction)
 }
 
-/// Returns what a recovery of `mailbox`, or of all mailboxes, replaces. A new generation must not receive in a stolen
-/// mailbox, so this includes each identity that receives in a replaced mailbox, and each mailbox of such an identity.
+/// Returns what a recovery of `mailbox` and `links`, or of all mailboxes, replaces. A new generation must not receive in a
+/// stolen mailbox, so this includes each identity that receives in a replaced mailbox, and each mailbox of such an identity.
 pub(crate) fn compute_scope(
     transaction: &mut dyn Transaction,
     mailbox: Option<&str>,
     successor: Option<&str>,
+    links: &[ContactLink],
 ) -> Result<Scope, ClientError> {
     let (mut scope, mut bindings) = (Scope::default(), identities::list_bindings(transaction)?);
     bindings.retain(|(_, binding)| !binding.is_revoked);
@@ -140,6 +153,13 @@ pub(crate) fn compute_scope(
     };
     let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
     scope.mailbox_ids.insert(mailbox.id);
+    // A store from before the code knows a link's identity only as its generation 0.
+    let predecessors = links.iter().filter_map(|link| link.route.endorsement().map(Endorsement::predecessor));
+    let certificates = Vec::from_iter(links.iter().map(|link| *link.certificate()).chain(predecessors));
+    for identity in identities::list_identities(transaction)? {
+        let is_linked = certificates.iter().any(|certificate| identity.has_public_id(certificate.identity_id()));
+        scope.identity_ids.extend(is_linked.then_some(identity.id));
+    }
     if successor.is_some() {
         let successor_id = identities::find_mailbox_in_use(transaction, successor)?.id;
         if successor_id == mailbox.id {

@@ -2,7 +2,9 @@
 
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::identity::{Credentials, RecoveryKey, Revocation, RevocationId};
-use gullwing_routing::revocations::{list_unknown_revocations, take_new_revocations};
+use gullwing_routing::revocations::{
+    RevocationStatus, get_revocation_status, list_known_revocations, list_unknown_revocations, take_new_revocations,
+};
 
 use super::lifecycle;
 use crate::routing::Router;
@@ -15,12 +17,21 @@ const PENDING_REVOCATIONS: Table<RevocationId, Revocation> = Table::backed_up("p
 /// The hash of the options of the recovery that queued them. A restored copy starts a new recovery instead.
 const INTERRUPTED_RECOVERY: Table<(), [u8; 32]> = Table::local("interrupted_recovery");
 
-/// Returns the named contacts' ids whose status is unknown. A lookup for a stranger would show the guard that an envelope
-/// was real.
+/// Returns the named contacts' ids whose status is unknown, up to the first generation of each that is not revoked. A
+/// lookup for a stranger would show the guard that an envelope was real.
 pub(crate) fn list_required_lookups(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
     let mut ids = Vec::new();
     for id in list_unknown_revocations(transaction)? {
         ids.extend(contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id));
+    }
+    for id in list_known_revocations(transaction)? {
+        if let Some(contact) = contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger)
+            && let Some(id) =
+                contacts::list_later_revocation_ids(transaction, contact.get_shared_state().certificate())?.pop()
+            && get_revocation_status(transaction, &id)? == RevocationStatus::Unknown
+        {
+            ids.push(id);
+        }
     }
     Ok(ids)
 }

@@ -56,7 +56,7 @@ pub(crate) enum RouteError {
 }
 
 /// Returns the generation of `certificate`, with 0 counted as 1: a new recovery code leaves both on one device.
-pub(crate) fn get_device_generation(certificate: &Certificate) -> u16 {
+fn get_device_generation(certificate: &Certificate) -> u16 {
     certificate.generation().max(1)
 }
 
@@ -148,6 +148,13 @@ impl PeerState {
     /// Returns whether a later generation has replaced the device of `certificate`.
     pub(crate) fn supersedes(&self, certificate: &Certificate) -> bool {
         get_device_generation(certificate) < self.certificate.generation()
+    }
+
+    /// Returns whether the last route, or without one the last envelope, is from a device that has been replaced.
+    pub(crate) fn is_outdated(&self) -> bool {
+        let route_generation = self.route.map(|route| route.certificate().generation());
+        let generation = route_generation.or(self.activity.map(|activity| activity.generation));
+        generation.is_some_and(|generation| generation.max(1) < self.certificate.generation())
     }
 
     /// Returns whether two devices use the current generation.

@@ -467,3 +467,83 @@ async fn an_old_link_does_not_lead_to_the_successor_that_its_revoked_device_endo
     assert_held(&alice, "revoked").await;
     assert_ne!(find_sender(&alice, "forged").unwrap(), "bob");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_code_that_the_thief_has_created_is_not_reported_as_a_recovery() {
+    let (network, alice, thief) = create_mutual_contacts();
+    let (code, events) = (thief.create_recovery_code().unwrap(), alice.record_events());
+    // The announcement overtakes the revocation of generation 0.
+    network.certify_revocations(&[]);
+    network.lock().nodes.log.is_ledger_stopped = true;
+    thief.mint_tokens(2);
+    thief.recover(&code, &RecoveryOptions::default(), TIMEOUT).await.unwrap();
+    flush_outbox(&thief).await;
+    alice.run_poll(Full).await;
+    let [change] = list_contact_changes(&events).try_into().unwrap();
+    assert_eq!((change.reason, change.link.certificate().generation(), change.is_recovery), (Moved, 2, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_link_of_generation_0_does_not_decide_a_conflict_of_its_successors() {
+    let (_network, alice, thief) = create_mutual_contacts();
+    let (bob, old_link) = (thief.restore_identity(3), thief.get_link(None).unwrap());
+    thief.create_recovery_code().unwrap();
+    flush_outbox(&thief).await;
+    alice.run_poll(Full).await;
+    bob.run_recovery(&bob.create_recovery_code().unwrap(), &RecoveryOptions::default()).await;
+    alice.run_poll(Full).await;
+    alice.add_contact("bob", &old_link).unwrap();
+    assert_held(&alice, "two parties").await;
+
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    flush_outbox(&alice).await;
+    assert_eq!(bob.receive_texts(Full).await, ["secret"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_announcement_of_a_code_counts_even_if_it_is_fetched_after_the_revocation() {
+    for is_owner_first in [false, true] {
+        let (network, alice, thief) = create_mutual_contacts();
+        let code = thief.create_recovery_code().unwrap();
+        flush_outbox(&thief).await;
+        let (announcement, bob) = (take_envelopes(&network), User::new(&network, 3));
+        // Without a backup, the log gets no entry for generation 0.
+        bob.run_recovery(&code, &RecoveryOptions::default()).await;
+        bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        sleep(REVOCATION_DELAY).await;
+        if is_owner_first {
+            bob.save_text("alice", "recovered").await;
+            alice.run_poll(Full).await;
+        }
+        deliver_envelopes(&network, &alice, &announcement).await;
+        assert_held(&alice, if is_owner_first { "two parties" } else { "revoked" }).await;
+
+        if is_owner_first {
+            alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        } else {
+            bob.save_text("alice", "recovered").await;
+            alice.run_poll(Full).await;
+        }
+        flush_outbox(&alice).await;
+        assert_eq!(find_sender(&alice, "recovered").unwrap(), "bob");
+        assert_eq!(thief.receive_texts(Full).await, [""; 0]);
+        assert_eq!(bob.receive_texts(Full).await, ["secret"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conversation_that_the_thief_has_started_without_a_route_holds_no_reply_after_the_recovery() {
+    let (network, alice, thief, code) = create_recoverable_contacts();
+    let backup = thief.copy_identity(3);
+    thief.remove_contact("alice").unwrap();
+    thief.add_contact("alice", &alice.create_mailbox("work").unwrap()).unwrap();
+    // The route does not fit a full envelope, and no token is left for the announcement.
+    thief.save_text("alice", &"x".repeat(network.genesis.parameters.coding.body_capacity())).await;
+    assert_eq!(receive_message(&alice).await.mailbox, "work");
+    assert_eq!(get_contact(&alice, "bob").link, None);
+
+    let bob = backup.recover_identity(&code, 4).await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "reply").await;
+    assert_eq!(bob.receive_texts(Full).await, ["reply"]);
+}

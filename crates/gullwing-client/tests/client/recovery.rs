@@ -279,3 +279,52 @@ async fn messages_to_oneself_continue_after_a_recovery() {
     let message = receive_message(&bob).await;
     assert!(message.contact == "me" && message.mailbox == "default" && !get_contact(&bob, "me").has_conflict);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_before_the_code_revokes_a_mailbox_that_has_since_ceased_to_be_the_default() {
+    let (network, alice, phone) = create_mutual_contacts();
+    let bob = phone.restore_identity(3);
+    phone.create_mailbox("private").unwrap();
+    phone.publish_mailbox("default", None).unwrap();
+    let code = phone.create_recovery_code().unwrap();
+    alice.add_contact("bob", &phone.get_link(Some("default")).unwrap()).unwrap();
+    // An attempt that reaches no relay must leave nothing that changes the next one.
+    network.lock().faults.is_device_offline = true;
+    assert!(bob.recover(&code, &RecoveryOptions::default(), TIMEOUT).await.unwrap().link.is_none());
+    assert!(!bob.get_status().unwrap().has_recovery_code);
+    network.lock().faults.is_device_offline = false;
+
+    bob.run_recovery(&code, &RecoveryOptions::default()).await;
+    sleep(REVOCATION_DELAY).await;
+    phone.save_text("alice", "forged").await;
+    assert_eq!(receive_message(&alice).await.revoked_contact.as_deref(), Some("bob"));
+    assert!(get_contact(&alice, "bob").is_revoked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_locks_out_the_copy_of_a_store_without_a_contact_or_a_code() {
+    let network = TestNetwork::new();
+    let (alice, first_process) = (User::new(&network, 1), User::new(&network, 2));
+    let (thief, bob) = (first_process.copy_identity(3), User::open(&network, first_process.store.clone(), 4));
+    bob.run_recovery(&RecoveryCode::generate(&mut StdRng::seed_from_u64(5)), &RecoveryOptions::default()).await;
+    alice.add_contact("bob", &thief.get_link(None).unwrap()).unwrap();
+    alice.run_poll(Full).await;
+    assert!(get_contact(&alice, "bob").is_revoked);
+
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    alice.save_text("bob", "secret").await;
+    assert_eq!(thief.receive_texts(Full).await, [""; 0]);
+    assert_eq!(bob.receive_texts(Full).await, ["secret"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_adds_its_stored_mailbox_to_the_recovery_of_another() {
+    let (_network, _alice, phone, code) = create_recoverable_contacts();
+    let links = vec![phone.create_mailbox("work").unwrap()];
+    phone.create_mailbox("other").unwrap();
+    let (bob, options) =
+        (phone.restore_identity(3), RecoveryOptions { mailbox: Some("default".into()), successor: None, links });
+    assert_eq!(bob.plan_recovery(&options).unwrap().mailboxes, ["default", "work"]);
+    bob.run_recovery(&code, &options).await;
+    assert_eq!(["default", "work", "other"].map(|mailbox| get_generation(&bob, mailbox)), [2, 2, 1]);
+}

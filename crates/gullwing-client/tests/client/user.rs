@@ -152,7 +152,7 @@ impl User {
 
     /// Recovers with new tokens, and saves the announcements that no hold prevents.
     pub async fn run_recovery(&self, code: &RecoveryCode, options: &RecoveryOptions) {
-        self.mint_tokens(2 * self.list_mailboxes().unwrap().len() + options.links.len());
+        self.mint_tokens(2 * self.list_mailboxes().unwrap().len() + options.links.len() + 1);
         let report = self.recover(code, options, TIMEOUT).await.unwrap();
         assert!(report.is_certified, "{report:?}");
         self.mint_tokens(2 * self.list_outbox().unwrap().len());

@@ -119,6 +119,13 @@ impl Certificate {
         RevocationId::compute(&key, self.generation(), self.device_index())
     }
 
+    /// Returns the entries of the later generations of this identity, in their order. Generation 0 has none.
+    pub fn list_later_revocation_ids(&self) -> impl Iterator<Item = RevocationId> + use<> {
+        let generations = (self.generation()..=u16::MAX).skip(1);
+        let key = self.get_recovery_parameters().map(|(recovery_key, _)| recovery_key);
+        generations.map_while(move |generation| Some(RevocationId::compute(&key?, generation, 0)))
+    }
+
     pub(super) fn get_recovery_parameters(&self) -> Option<([u8; 32], Origin)> {
         match &self.0 {
             CertificateForm::Mailbox(_) => None,

@@ -25,10 +25,16 @@ impl AddressFetch<'_> {
         let (receiver, exchange) = (self.receiver, &self.exchange);
         let update = async {
             exchange.confirm_revocations().await?;
-            for id in receiver.store().read(|transaction| receiver.inbox.list_required_lookups(transaction))? {
-                receiver.router().look_up_revocation(id, Direction::Receive).await?;
+            // The result of one lookup can require another.
+            loop {
+                let ids = receiver.store().read(|transaction| receiver.inbox.list_required_lookups(transaction))?;
+                if ids.is_empty() {
+                    return Ok(());
+                }
+                for id in ids {
+                    receiver.router().look_up_revocation(id, Direction::Receive).await?;
+                }
             }
-            Ok(())
         };
         let result = timeout_at(deadline, update).await.unwrap_or(Err(RoutingError::Timeout));
         result.inspect_err(|error| tracing::debug!(%error, "opening envelopes with the stored revocation log")).is_ok()
