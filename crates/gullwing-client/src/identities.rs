@@ -30,12 +30,17 @@ pub(crate) struct IdentityRecord {
     pub predecessor: Option<Credentials>,
     /// The highest revision of any route, which is 0 until the first move or restore.
     pub last_revision: u32,
+    /// Secret, so that the revisions of two identities do not show that they moved at the same time. It is the same for
+    /// all generations: with a lower one, revisions would stay above the time, and no longer order the copies of a store.
+    pub revision_offset: u32,
 }
 
 impl IdentityRecord {
     pub(crate) fn new(credentials: Credentials) -> Self {
         let id = LocalIdentityId(credentials.certificate().identity_id().0);
-        Self { id, credentials, predecessor: None, last_revision: 0 }
+        let hash = u32::from_le_bytes(compute_truncated_hash("gullwing/v4/revision-offset", &credentials));
+        let revision_offset = hash >> (u32::BITS - REVISION_OFFSET_BIT_COUNT);
+        Self { id, credentials, predecessor: None, last_revision: 0, revision_offset }
     }
 
     /// Returns whether a peer that writes to `id` means this identity.
@@ -44,11 +49,9 @@ impl IdentityRecord {
             || self.credentials.endorsement().is_some_and(|endorsement| endorsement.predecessor().identity_id() == id)
     }
 
-    /// Returns a revision above all that this device has used, and that any copy of it has used before `now`. The secret
-    /// offset keeps the revisions of two identities from showing that they moved at the same time.
+    /// Returns a revision above all that this device has used, and that any copy of it has used before `now`.
     pub(crate) fn advance_revision(&mut self, now: Timestamp) -> u32 {
-        let hash = u32::from_le_bytes(compute_truncated_hash("gullwing/v4/revision-offset", &self.credentials));
-        let time = now.0 / 1000 + u64::from(hash >> (u32::BITS - REVISION_OFFSET_BIT_COUNT));
+        let time = now.0 / 1000 + u64::from(self.revision_offset);
         self.last_revision = self.last_revision.saturating_add(1).max(time.try_into().unwrap_or(u32::MAX));
         self.last_revision
     }

@@ -50,7 +50,7 @@ pub(crate) struct Binding {
     pub identity_ids: Vec<LocalIdentityId>,
     /// The revision of the current link's route.
     pub revision: u32,
-    /// Whether the mailbox was created for writing to one published link, and so never becomes the default by itself.
+    /// Whether its identity may be one for writing to a published link, so that it never becomes the default by itself.
     pub is_pseudonym: bool,
     /// Whether it is from a backup, so that another device may have its secret.
     pub is_restored: bool,

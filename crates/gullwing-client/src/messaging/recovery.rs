@@ -221,7 +221,10 @@ pub(crate) fn replace_keys(
             let name = identities::find_unused_name(transaction, RECOVERED_PREFIX)?;
             let mailbox = insert_mailbox(router, transaction, &name)?;
             identities::save_mailbox(transaction, &MailboxRecord { is_published, voucher, ..mailbox })?;
-            identities::bind_new_identity(transaction, mailbox.id, credentials)?;
+            let identity_id = identities::bind_new_identity(transaction, mailbox.id, credentials)?;
+            // A link does not show what its identity was used for.
+            let binding = Binding { is_pseudonym: true, ..Binding::new(identity_id) };
+            identities::save_binding(transaction, mailbox.id, &binding)?;
         }
     }
     identities::save_seed(transaction, &code.derive_seed(seed_index))?;

@@ -41,7 +41,10 @@ pub(crate) enum Hold {
     Blocked,
     #[error("the contact's device is revoked: wait for the announcement of its new one, or add its new link")]
     Revoked,
-    #[error("the contact's current mailbox is not known: wait for its next message, or add its link")]
+    #[error(
+        "the contact's current mailbox is not known: wait for its next message, or add its link with the mailbox that \
+         this message is from"
+    )]
     NoRoute,
     #[error("two parties claim to be the contact: verify the contact, and add its link again")]
     Conflict,

@@ -11,8 +11,9 @@ use tokio::time::{sleep, timeout};
 use crate::contacts::move_alice;
 use crate::identity::receive_message;
 use crate::lost_devices::REVOCATION_DELAY;
+use crate::move_backlogs::move_to_mailbox;
 use crate::moves::{flush_outbox, get_contact, retire_mailbox, send_delayed_messages, take_envelopes, writes_to};
-use crate::network::TestNetwork;
+use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts, create_recoverable_contacts};
 
 fn get_generation(user: &User, mailbox: &str) -> u16 {
@@ -327,4 +328,53 @@ async fn a_link_adds_its_stored_mailbox_to_the_recovery_of_another() {
     assert_eq!(bob.plan_recovery(&options).unwrap().mailboxes, ["default", "work"]);
     bob.run_recovery(&code, &options).await;
     assert_eq!(["default", "work", "other"].map(|mailbox| get_generation(&bob, mailbox)), [2, 2, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_undoes_the_moves_that_followed_a_recovery() {
+    for seed in 10..18 {
+        let (_network, alice, phone, code) = create_recoverable_contacts();
+        let second_phone = phone.recover_identity(&code, seed).await;
+        let backup = second_phone.copy_identity(3);
+        for mailbox in ["work", "travel"] {
+            move_to_mailbox(&second_phone, mailbox).await;
+        }
+        alice.run_poll(Full).await;
+        sleep(HOUR).await;
+        let bob = backup.restore_identity(4);
+        bob.save_text("alice", "restored").await;
+        alice.run_poll(Full).await;
+        alice.save_text("bob", "reply").await;
+        assert_eq!(bob.receive_texts(Full).await, ["reply"], "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pseudonym_that_its_link_has_recovered_does_not_become_the_default() {
+    let (network, _alice, phone, code) = create_recoverable_contacts();
+    phone.publish_mailbox("default", None).unwrap();
+    let bob = phone.restore_identity(3);
+    phone.add_contact("newsroom", &User::new(&network, 4).publish_mailbox("default", None).unwrap()).unwrap();
+    let links = vec![phone.get_link(Some("pseudonym-1")).unwrap()];
+    bob.run_recovery(&code, &RecoveryOptions { links, ..RecoveryOptions::default() }).await;
+    bob.add_contact("carol", &User::new(&network, 5).get_link(None).unwrap()).unwrap();
+    assert_eq!(get_contact(&bob, "carol").mailbox, "default");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_message_of_another_identity_leaves_once_the_link_is_added_for_its_mailbox() {
+    let (_network, alice, phone, code) = create_recoverable_contacts();
+    alice.create_mailbox("work").unwrap();
+    alice.add_contact_to_mailbox("bob", &phone.get_link(None).unwrap(), Some("work")).unwrap();
+    let bob = phone.recover_identity(&code, 3).await;
+    sleep(REVOCATION_DELAY).await;
+    alice.mint_tokens(4);
+    alice.send("bob", b"held", TIMEOUT).await.unwrap();
+    alice.run_poll(Full).await;
+    // Bob could recognize the mailbox of a link that he gave only to her default identity.
+    for (mailbox, expected_texts) in [(None, &[][..]), (Some("work"), &["held"])] {
+        alice.add_contact_to_mailbox("bob", &bob.get_link(None).unwrap(), mailbox).unwrap();
+        alice.retry_outbox(TIMEOUT).await.unwrap();
+        assert_eq!(bob.receive_texts(Full).await, expected_texts);
+    }
 }
