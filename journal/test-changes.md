@@ -9,7 +9,7 @@ its own additions. Of 1,539 test names, 105 were gone and 123 had another body.
 | Lost scenario | Result on the new code | Now |
 | --- | --- | --- |
 | A follower starts with a pending message, while an announcement waits in its second mailbox | The message went to the old mailbox. While the validators are down, that is the lost phone | Fixed: the follower polls first again. `crossed_moves.rs` |
-| Repair is blocked, one member falsely lists an index, and all holders leave apart. Stranding reports covered that | Every departure was confirmed, which allows a false exit code 0 | Open: see [complete polls](complete-polls.md) |
+| Repair is blocked, one member falsely lists an index, and all holders leave apart. Stranding reports covered that | Every departure was confirmed, which allows a false exit code 0 | Fixed for one liar, with `a_false_listing_confirms_no_later_departure_while_repair_is_blocked`. [Complete polls](complete-polls.md) has the remaining bound |
 | Forged senders, keys of low order and invalid parts in the formats 1 to 3, which anyone can still seal | All rejected, but the decoder had no negative test | `envelope/legacy.rs` |
 | A sender's data directory is rolled back. Most tests had changed to a restore, which starts a new stream | No false confirmation, false report or loss. Confirmations are slower, and the order is worse | `rollbacks.rs` |
 | A thief uses a number from before a move of format 2. The test's thief had changed to the next number | It gets the name | A known issue, with an expected-to-fail test |
@@ -24,6 +24,7 @@ its own additions. Of 1,539 test names, 105 were gone and 123 had another body.
 | `unrepaired` counts members that hold another envelope of the token | Stricter |
 | The repair deadline starts at k honest indexes | Right, but it sampled twice, and so allowed up to 180 s. It now allows 90 to 100 s. An envelope that is read before its deadline is not checked, as before |
 | The recorder ignores saves of control messages | Right. A scenario's message whose save it ignored would be reported as `unsaved` |
+| Settlement reads the balances again until they agree around the query of the relays | Right. It removes a race of the checker, and compares the same amounts |
 | The relay fixture starts a promoted member with an intact store | Right. Every earlier storage test also passes without that |
 
 **`check_late_confirmations`** of the testers' history checker is wrong as claimed: it expects a reply to confirm a message whose only delivery so far a rollback had undone. Exempting recipients
@@ -49,11 +50,12 @@ the loss of a second. It now takes the last one.
 
 | Case | Why |
 | --- | --- |
+| A poll trusts a confirmed repair of up to four joint departures | The purpose of the change. By reading, false listings together with the loss of every holder can still give exit code 0 |
 | A move locks out no copy, and of two moves the later wins | The design. Only `recover` does, and it wins in every order. Without a code from before the loss, each contact must add the new link |
 | A pending message can overtake an announcement that a poll failed to fetch | The hold is gone. The log protects it, except after a plain move or while the validators are down |
 | A lost phone's messages from before the loss are a stranger's if fetched after the revocation | They cannot be told from the thief's |
 | After `mailbox move`, a contact that adds that mailbox's own link sees a stranger | That link is another identity. Equal mailboxes prove nothing, since a thief can name any. The test now uses a retirement, whose successor keeps the identity |
-| Envelopes of the formats 1 and 2: a second move, reversed notices, and names around a move | Names are never revised. a67b550 handled most of these, so they are a price, not impossible |
+| Envelopes of the formats 1 and 2: a second move, and the names around a move | Names are never revised. a67b550 handled most of these, so they are a price, not impossible |
 | Two copies of a directory can be listed out of order for good | A position is assigned once, and the header has no flag for monotonic timestamps. a67b550 passed the first of the two new expected-to-fail tests, and by reading the second |
 | Confirmations after a restore take an automatic exchange, and after a rollback up to three replies | A query names one message. Before, the first reply sufficed up to about 130 forgotten messages, and not beyond |
 | A rolled-back sender repeats more messages, and a lost message below a deleted one is reported without its id | Headers no longer carry prefixes or withdrawals |
