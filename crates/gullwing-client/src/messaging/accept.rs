@@ -5,7 +5,7 @@ use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
 use super::attribution::{Relation, Sender, identify_sender};
 use super::messages::{CompletedMessage, insert_received_message};
 use super::reassembly::PartialMessage;
-use super::{announcements, contact_changes, headers, reassembly, routes};
+use super::{announcements, contact_changes, headers, moves, reassembly, routes};
 use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::{Delivery, Event};
@@ -197,6 +197,7 @@ fn record_envelope(
     if delivered_id.is_some() {
         (conversation.is_used, conversation.last_written_at) = (true, conversation.last_written_at.max(written_at));
     }
+    moves::follow_peer_to_successor(router, transaction, conversation, mailbox_id)?;
     let identity = identities::get_identity(transaction, conversation.identity_id)?;
     let is_current = mailbox_id == conversation.mailbox_id
         && envelope.recipient_id == identity.credentials.certificate().identity_id();

@@ -110,6 +110,22 @@ pub(crate) fn move_to_successors(
     Ok(())
 }
 
+/// Moves `conversation` to `mailbox_id`, to which its peer has written, if that succeeds its retired mailbox and has its
+/// identity. The peer has the new link then, even if it was not told.
+pub(super) fn follow_peer_to_successor(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    conversation: &mut Conversation,
+    mailbox_id: MailboxId,
+) -> Result<(), StoreError> {
+    if identities::get_successor(transaction, conversation.mailbox_id)? == Some(mailbox_id)
+        && identities::get_binding(transaction, mailbox_id)?.identity_ids.contains(&conversation.identity_id)
+    {
+        change_route(router, transaction, conversation, (mailbox_id, &mut Revisions::new()))?;
+    }
+    Ok(())
+}
+
 /// Retires `mailbox`, and moves its named contacts to `successor`.
 pub(crate) fn retire_mailbox(
     router: &Router,

@@ -378,3 +378,21 @@ async fn a_held_message_of_another_identity_leaves_once_the_link_is_added_for_it
         assert_eq!(bob.receive_texts(Full).await, expected_texts);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_writes_to_the_new_link_gets_replies() {
+    let (network, _alice, phone, code) = create_recoverable_contacts();
+    let source = User::new(&network, 3);
+    source.add_contact("bob", &phone.get_link(None).unwrap()).unwrap();
+    source.save_text("bob", "first").await;
+    let name = receive_message(&phone).await.contact;
+    let bob = phone.recover_identity(&code, 4).await;
+    assert!(matches!(bob.send(&name, b"early", TIMEOUT).await, Err(ClientError::ContactWithoutMailbox(_))));
+    source.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    source.save_text("bob", "second").await;
+    assert_eq!(receive_message(&bob).await.contact, name);
+    bob.save_text(&name, "reply").await;
+    assert_eq!(receive_message(&source).await.contact, "bob");
+    assert_eq!(bob.get_safety_number(&name).unwrap(), source.get_safety_number("bob").unwrap());
+    assert!(!get_contact(&bob, &name).has_unacknowledged_move);
+}
