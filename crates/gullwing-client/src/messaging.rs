@@ -9,6 +9,7 @@ pub(crate) mod contact_changes;
 pub(crate) mod delivery_queue;
 pub(crate) mod events;
 pub(crate) mod headers;
+mod legacy_moves;
 pub(crate) mod lifecycle;
 pub(crate) mod links;
 pub(crate) mod messages;

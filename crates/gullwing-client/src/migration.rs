@@ -178,3 +178,6 @@ fn take_keys<K: BorshDeserialize, C: FromIterator<K>>(
 ) -> Result<C, StoreError> {
     Ok(take_table(transaction, name)?.into_iter().map(|(key, ())| key).collect())
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
 use super::attribution::{Relation, Sender, identify_sender};
 use super::messages::{CompletedMessage, insert_received_message};
 use super::reassembly::PartialMessage;
-use super::{announcements, contact_changes, headers, moves, reassembly, routes};
+use super::{announcements, contact_changes, headers, legacy_moves, moves, reassembly, routes};
 use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::{Delivery, Event};
@@ -31,6 +31,9 @@ pub(crate) fn accept_envelope(
     envelope.route.iter().try_for_each(|route| contacts::convert_mailbox_block(transaction, route))?;
     let sender = identify_sender(transaction, mailbox_id, epoch, envelope)?;
     let Sender { attribution, identity_id, owner_conversation_id, .. } = sender;
+    if attribution == Attribution::Stranger && matches!(sender.key, SenderKey::Identity(_)) {
+        legacy_moves::save_early_move(transaction, mailbox_id, epoch, envelope)?;
+    }
 
     let (id, is_content) = (part.seed.derive_id(), part.kind.is_content());
     let is_new_content = is_content && !received_ids::is_message_delivered(transaction, id)?;
@@ -135,11 +138,10 @@ fn update_contact(
         (Relation::Successor, _) => contact.pin_successor(envelope.certificate, predecessor),
         (Relation::LegacyPredecessor, _) => state = contact.get_shared_state(),
         (Relation::LegacySuccessor(former_mailboxes), Some(route)) => {
-            contact.former_mailboxes.retain(|former| former.id != (&route.route().mailbox).into());
-            contact.former_mailboxes.extend(former_mailboxes);
-            contact.replace_identity(route);
-            if let Some(stranger) = contacts::find_by_sender(transaction, key)? {
-                contact_changes::merge_stranger(router, transaction, &mut contact, stranger)?;
+            let first_move = (former_mailboxes.clone(), route);
+            legacy_moves::follow_moves(router, transaction, &mut contact, mailbox_id, first_move)?;
+            if contact.sender != key {
+                state = contact.get_shared_state();
             }
         }
         _ => {}

@@ -4,8 +4,8 @@ use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::identity::{Certificate, IdentityId};
 use gullwing_protocol::message::PartFormat;
 use gullwing_protocol::time::Epoch;
-use gullwing_routing::revocations::get_upgrade_epoch;
 
+use super::legacy_moves::precedes_upgrade;
 use super::routes::{is_contact_revoked, is_revoked};
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
 use crate::identities::{self, Binding};
@@ -186,7 +186,7 @@ fn relate_legacy_mailbox(
     sender_id: MailboxId,
     stranger: Option<ContactRecord>,
 ) -> Result<(Option<ContactRecord>, Relation), StoreError> {
-    if get_upgrade_epoch(transaction)?.is_none_or(|upgrade_epoch| epoch > upgrade_epoch) {
+    if !precedes_upgrade(transaction, epoch)? {
         return Ok((stranger, Relation::Same));
     }
     let header = &envelope.part.header;
@@ -197,11 +197,31 @@ fn relate_legacy_mailbox(
             && epoch <= former.last_epoch
             && header.sequence.max(last_sequence) <= former.last_sequence
     };
-    if let Some(contact) =
-        former_owner.filter(|owner| owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move))
-    {
-        return Ok((Some(contact), Relation::LegacyPredecessor));
-    }
+    let former_owner =
+        former_owner.filter(|owner| owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move));
+    let moved = relate_former_senders(transaction, (mailbox_id, binding), epoch, envelope, sender_id, stranger)?;
+    Ok(match (former_owner, moved) {
+        // A stranger that has left the mailbox may be the contact whose move to it arrives only now.
+        (Some(owner), moved @ (Some(ContactRecord { is_stranger: false, .. }), Relation::LegacySuccessor(_)))
+            if owner.is_stranger =>
+        {
+            moved
+        }
+        (Some(owner), _) => (Some(owner), Relation::LegacyPredecessor),
+        (None, moved) => moved,
+    })
+}
+
+/// Relates the mailbox `sender_id` to the contact of the latest known mailbox from which `envelope` proves a move.
+fn relate_former_senders(
+    transaction: &mut dyn Transaction,
+    (mailbox_id, binding): (MailboxId, &Binding),
+    epoch: Epoch,
+    envelope: &OpenedEnvelope,
+    sender_id: MailboxId,
+    stranger: Option<ContactRecord>,
+) -> Result<(Option<ContactRecord>, Relation), StoreError> {
+    let last_sequence = envelope.part.header.previous.map_or(0, |previous| previous.sequence);
     let mut former_mailboxes = Vec::new();
     for keys in envelope.former_senders.iter().filter(|keys| MailboxId::from(*keys) != sender_id) {
         former_mailboxes.push(FormerMailbox { id: keys.into(), last_epoch: epoch, last_sequence });

@@ -228,5 +228,6 @@ pub(crate) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_e
         let identity_ids = BTreeSet::from_iter(conversations.map(|conversation| conversation.identity_id));
         identities::delete_unused_identities(transaction, |id| identity_ids.contains(&id))?;
     }
+    super::legacy_moves::delete_expired_moves(transaction, oldest_epoch)?;
     contacts::delete_expired_states(transaction, oldest_epoch)
 }

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize as _;
 use gullwing_protocol::envelope::{EnvelopeContent, OpenedEnvelope};
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::identity::{RevocationId, SignedRoute};
+use gullwing_protocol::identity::{Credentials, RecoveryCode, RevocationId, Route, SignedRoute};
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::message::{
     ConversationHeader, MessageId, MessageKind, MessageReference, MessageSeed, PartFormat, split_message,
@@ -34,14 +34,16 @@ struct LegacyEnvelope {
     sequence: u32,
     previous_sequence: u32,
     epoch_offset: u32,
+    /// The route of a sender that has since been upgraded, whose envelope then has today's format.
+    upgraded_route: Option<SignedRoute>,
 }
 
 fn build_notice(mailboxes: &'static [u8], previous_sequence: u32) -> LegacyEnvelope {
-    LegacyEnvelope { mailboxes, sequence: 0, previous_sequence, epoch_offset: 0 }
+    LegacyEnvelope { mailboxes, sequence: 0, previous_sequence, epoch_offset: 0, upgraded_route: None }
 }
 
 fn build_message(mailboxes: &'static [u8], sequence: u32) -> LegacyEnvelope {
-    LegacyEnvelope { mailboxes, sequence, previous_sequence: sequence - 1, epoch_offset: 0 }
+    LegacyEnvelope { mailboxes, sequence, previous_sequence: sequence - 1, epoch_offset: 0, upgraded_route: None }
 }
 
 fn derive_keys(index: u8) -> MailboxKeys {
@@ -77,19 +79,21 @@ fn create_client(revoked_ids: &[RevocationId]) -> Client {
 /// Lets the default mailbox of `client` accept `envelopes`. Returns the changes, and whether Bob wrote each message.
 fn accept_envelopes(client: &Client, envelopes: &[LegacyEnvelope]) -> (Vec<ContactChangeReason>, Vec<bool>) {
     let (router, link, mut events) = (client.router(), client.get_link(None).unwrap(), Vec::new());
-    for &LegacyEnvelope { mailboxes, sequence, previous_sequence, epoch_offset } in envelopes {
+    for &LegacyEnvelope { mailboxes, sequence, previous_sequence, epoch_offset, upgraded_route } in envelopes {
         let (seed, coding) = (MessageSeed(rand::random()), client.parameters().coding);
         let kind = if sequence == 0 { MessageKind::CONTROL } else { MessageKind::TEXT };
         let mut part = split_message(seed, kind, router.now(), &[], coding).unwrap().remove(0);
         let previous = MessageReference { sequence: previous_sequence, id: MessageId([0; 16]) };
         let previous = (previous_sequence > 0).then_some(previous);
-        (part.format, part.header) =
-            (PartFormat::Legacy, ConversationHeader { sequence, previous, ..Default::default() });
-        let route = SignedRoute::from_mailbox(&derive_keys(mailboxes[0]));
+        (part.format, part.header) = (
+            upgraded_route.map_or(PartFormat::Legacy, |_| PartFormat::Version4),
+            ConversationHeader { sequence, previous, ..Default::default() },
+        );
+        let route = upgraded_route.unwrap_or(SignedRoute::from_mailbox(&derive_keys(mailboxes[0])));
         let content = EnvelopeContent {
             certificate: *route.certificate(),
-            endorsement: None,
-            route_revision: 0,
+            endorsement: route.endorsement().copied(),
+            route_revision: route.route().revision,
             route: Some(route),
             recipient_id: link.certificate().identity_id(),
             former_senders: mailboxes[1..].iter().copied().map(derive_keys).collect(),
@@ -187,11 +191,81 @@ fn follows_the_second_of_two_moves_that_a_version_1_contact_began() {
     assert!(is_bob_at(&client, 2), "the second move was not followed");
 }
 
-/// Format 2 proves only the latest move.
+/// Format 2 proves only the latest move, and a full envelope proves none.
 #[test]
-#[should_panic(expected = "the second move was not followed")]
-fn follows_two_version_2_moves_whose_notices_are_opened_in_reverse_order() {
+fn follows_three_version_2_moves_in_every_order() {
+    let envelopes = [
+        build_notice(&[1, 0], 0),
+        build_message(&[1], 1),
+        build_notice(&[2, 1], 1),
+        build_message(&[2, 1], 2),
+        build_notice(&[3, 2], 2),
+    ];
+    for order in (0..envelopes.len()).permutations(envelopes.len()) {
+        let client = create_client(&[]);
+        let (reasons, _) = accept_envelopes(&client, &Vec::from_iter(order.iter().map(|index| envelopes[*index])));
+        assert!(is_bob_at(&client, 3) && !reasons.contains(&Conflict), "order={order:?}, reasons={reasons:?}");
+        assert_eq!(accept_envelopes(&client, &[build_message(&[3], 3)]), (vec![], vec![true]), "order={order:?}");
+    }
+}
+
+#[test]
+fn two_moves_from_an_intermediate_mailbox_are_a_conflict_in_every_order() {
+    let envelopes = [build_notice(&[1, 0], 0), build_notice(&[2, 1], 0), build_notice(&[3, 1], 0)];
+    for envelopes in envelopes.into_iter().permutations(envelopes.len()) {
+        let client = create_client(&[]);
+        accept_envelopes(&client, &envelopes);
+        assert!(client.list_recipients("bob").unwrap()[0].has_conflict);
+    }
+}
+
+#[test]
+fn an_early_move_does_not_count_after_the_upgrade() {
     let client = create_client(&[]);
-    accept_envelopes(&client, &[build_notice(&[2, 1], 0), build_notice(&[1, 0], 0)]);
-    assert!(is_bob_at(&client, 2), "the second move was not followed");
+    let late_notice = LegacyEnvelope { epoch_offset: 2, ..build_notice(&[2, 1], 0) };
+    assert_eq!(accept_envelopes(&client, &[late_notice, build_notice(&[1, 0], 0)]).0, [Moved]);
+    assert!(is_bob_at(&client, 1));
+}
+
+#[test]
+fn a_recovery_code_that_is_created_after_a_move_is_pinned_in_every_order() {
+    let credentials = Credentials::from_mailbox(&MailboxSecret::from_bytes([1; 32]));
+    let successor = RecoveryCode::generate(&mut StdRng::seed_from_u64(0)).derive_successor(&credentials);
+    let route = successor.sign_route(Route { revision: 1, mailbox: derive_keys(1) });
+    let build_upgraded_message =
+        |sequence| LegacyEnvelope { upgraded_route: Some(route), ..build_message(&[1], sequence) };
+    let envelopes = [build_notice(&[1, 0], 0), build_message(&[1, 0], 1), build_upgraded_message(2)];
+    for envelopes in envelopes.into_iter().permutations(envelopes.len()) {
+        let client = create_client(&[]);
+        accept_envelopes(&client, &envelopes);
+        assert_eq!(accept_envelopes(&client, &[build_upgraded_message(3)]), (vec![], vec![true]));
+        assert_eq!(client.list_history(Some("bob")).unwrap().len(), 3);
+        assert_eq!(client.list_recipients("bob").unwrap()[0].link, Some(route.into()));
+    }
+}
+
+#[test]
+fn crossing_moves_leave_one_conversation_in_every_order() {
+    let envelopes = [build_message(&[1, 0], 1), build_message(&[1], 2)];
+    for envelopes in envelopes.into_iter().permutations(envelopes.len()) {
+        let client = create_client(&[]);
+        let former_link = client.get_link(None).unwrap();
+        client.create_mailbox("work").unwrap();
+        let mailbox_id = MailboxId::from(client.get_link(Some("work")).unwrap().mailbox());
+        // The migration leaves this record after a saved notice of a move from the default mailbox to `work`.
+        let record_local_move = |transaction: &mut dyn Transaction| {
+            let mut bob = contacts::find_by_name(transaction, "bob")?.unwrap();
+            let conversation = &mut bob.conversations[0];
+            conversation.identity_id = identities::get_binding(transaction, mailbox_id)?.get_identity_id();
+            conversation.mailbox_id = mailbox_id;
+            conversation.former_mailbox_ids = vec![former_link.mailbox().into()];
+            conversation.former_identity_ids = vec![former_link.certificate().identity_id()];
+            contacts::save_contact(transaction, &bob)
+        };
+        client.store().write(record_local_move).unwrap();
+        accept_envelopes(&client, &envelopes);
+        let bob = client.store().read(|transaction| contacts::find_by_name(transaction, "bob")).unwrap().unwrap();
+        assert_eq!(Vec::from_iter(bob.conversations.iter().map(|conversation| conversation.mailbox_id)), [mailbox_id]);
+        assert_eq!(client.list_history(Some("bob")).unwrap().len(), 2);
+    }
 }
