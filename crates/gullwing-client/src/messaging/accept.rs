@@ -31,9 +31,7 @@ pub(crate) fn accept_envelope(
     envelope.route.iter().try_for_each(|route| contacts::convert_mailbox_block(transaction, route))?;
     let sender = identify_sender(transaction, mailbox_id, epoch, envelope)?;
     let Sender { attribution, identity_id, owner_conversation_id, .. } = sender;
-    if attribution == Attribution::Stranger && matches!(sender.key, SenderKey::Identity(_)) {
-        legacy_moves::save_early_move(transaction, mailbox_id, epoch, envelope)?;
-    }
+    legacy_moves::save_early_move(transaction, &sender, mailbox_id, epoch, envelope)?;
 
     let (id, is_content) = (part.seed.derive_id(), part.kind.is_content());
     let is_new_content = is_content && !received_ids::is_message_delivered(transaction, id)?;

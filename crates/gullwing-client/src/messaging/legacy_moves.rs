@@ -9,10 +9,12 @@ use gullwing_protocol::message::PartFormat;
 use gullwing_protocol::time::Epoch;
 use gullwing_routing::revocations::get_upgrade_epoch;
 
+use super::attribution::{Relation, Sender};
 use super::contact_changes::merge_stranger;
 use super::routes::is_revoked;
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
 use crate::identities;
+use crate::model::attribution::Attribution;
 use crate::model::ids::MailboxId;
 use crate::routing::Router;
 use crate::store::{StoreError, Table, Transaction};
@@ -27,15 +29,28 @@ pub(super) fn precedes_upgrade(transaction: &mut dyn Transaction, epoch: Epoch) 
     Ok(get_upgrade_epoch(transaction)?.is_some_and(|upgrade_epoch| epoch <= upgrade_epoch))
 }
 
-/// Keeps the latest move that a stranger's `envelope` proves to the local mailbox `mailbox_id`.
+/// Keeps the latest move that a stranger's `envelope` proves to the local mailbox `mailbox_id`, or a contact's return
+/// from a mailbox that it is not yet known to have had.
 pub(super) fn save_early_move(
     transaction: &mut dyn Transaction,
+    sender: &Sender,
     mailbox_id: MailboxId,
     epoch: Epoch,
     envelope: &OpenedEnvelope,
 ) -> Result<(), StoreError> {
     let (Some(keys), Some(route)) = (envelope.former_senders.first(), envelope.route) else { return Ok(()) };
-    if envelope.part.format != PartFormat::Legacy || !precedes_upgrade(transaction, epoch)? {
+    let is_early = match (sender.attribution, &sender.relation, &sender.contact) {
+        (Attribution::Stranger, ..) => matches!(sender.key, SenderKey::Identity(_)),
+        (Attribution::Contact, Relation::Same, Some(contact)) => {
+            contact.former_mailboxes.iter().all(|former| former.id != keys.into())
+        }
+        _ => false,
+    };
+    if !is_early
+        || *keys == route.route().mailbox
+        || envelope.part.format != PartFormat::Legacy
+        || !precedes_upgrade(transaction, epoch)?
+    {
         return Ok(());
     }
     let last_sequence = envelope.part.header.previous.map_or(0, |previous| previous.sequence);
@@ -59,10 +74,13 @@ pub(super) fn follow_moves(
     let mut next_move = Some((former_mailboxes, route));
     while let Some((former_mailboxes, route)) = next_move.take() {
         let sender_id = MailboxId::from(&route.route().mailbox);
+        let last_sequence = former_mailboxes.first().map_or(0, |former| former.last_sequence);
         contact.former_mailboxes.retain(|former| former.id != sender_id);
         contact.former_mailboxes.extend(former_mailboxes);
         contact.replace_identity(route);
-        if let Some(stranger) = contacts::find_by_sender(transaction, contact.sender)? {
+        if let Some(stranger) =
+            contacts::find_by_sender(transaction, contact.sender)?.filter(|other| other.id != contact.id)
+        {
             join_stranger(router, transaction, contact, stranger)?;
         }
         if contact.is_stranger {
@@ -73,8 +91,13 @@ pub(super) fn follow_moves(
         EARLY_MOVES.delete(transaction, &[mailbox_id, sender_id])?;
         for (former, target) in moves.into_iter().flatten() {
             let key = SenderKey::Identity(target.certificate().identity_id());
-            // No move takes the identity of a named contact, which includes a return to this one's stored identity.
-            if contacts::find_by_sender(transaction, key)?.is_some_and(|owner| !owner.is_stranger) {
+            let is_obsolete = match contacts::find_by_sender(transaction, key)? {
+                // A return after fewer messages than this move has ended an earlier stay in the mailbox.
+                Some(owner) if owner.id == contact.id => former.last_sequence < last_sequence,
+                // No move takes the identity of another named contact.
+                owner => owner.is_some_and(|owner| !owner.is_stranger),
+            };
+            if is_obsolete {
                 continue;
             }
             match next_move {

@@ -269,3 +269,27 @@ fn crossing_moves_leave_one_conversation_in_every_order() {
         assert_eq!(client.list_history(Some("bob")).unwrap().len(), 2);
     }
 }
+
+#[test]
+fn follows_a_return_to_the_first_mailbox_in_every_order() {
+    let envelopes = [
+        build_notice(&[1, 0], 0),
+        build_message(&[1, 0], 1),
+        build_notice(&[0, 1, 0], 1),
+        build_message(&[0, 1, 0], 2),
+    ];
+    for order in (0..envelopes.len()).permutations(envelopes.len()) {
+        let client = create_client(&[]);
+        let (reasons, has_name) =
+            accept_envelopes(&client, &Vec::from_iter(order.iter().map(|index| envelopes[*index])));
+        assert!(is_bob_at(&client, 0) && !reasons.contains(&Conflict), "order={order:?}, reasons={reasons:?}");
+        assert_eq!(has_name, [true; 2], "order={order:?}");
+    }
+}
+
+#[test]
+fn an_early_return_does_not_undo_a_later_move() {
+    let client = create_client(&[]);
+    accept_envelopes(&client, &[build_notice(&[0, 1], 1), build_notice(&[1, 0], 2)]);
+    assert!(is_bob_at(&client, 1));
+}
