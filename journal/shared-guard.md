@@ -138,3 +138,20 @@ about the mailbox, and the half is random to everyone who lacks both secrets. An
 
 A stored sample of a whole class is split into its halves in order, so the upgrade keeps a client's guards. The control of `shared-guard`
 had used the option. It is now a network whose operators are all in one half, so the client has no path for it.
+
+## The revocation log made cover recognizable
+
+A fetch confirms the log before it opens an envelope, and cover took the same code path. Yet `shared-guard --seed-count 10 --relay-count 24
+--pair-count 20 --epoch-count 1 --population following` rated a real burst above a cover burst with probability 0.62, against 0.49 at a67b550.
+
+The printed bursts had the first acknowledgement 75 ms after the first fragment, or 225 ms if the client first asked for a suffix. A response of *any* guard
+confirmed the log. Most real envelopes are replies, so a send guard had just responded, and the request was missing. Equal code is not enough
+if it reads state that only real traffic changes.
+
+| Responses that count for a fetch | Real pushes with a request | Cover pushes with one | Detection |
+| --- | --- | --- | --- |
+| Those of any guard | 345 of 1,301 | 353 of 704 | 0.62 |
+| Those of the fetch's own class (built) | 614 of 1,300 | 362 of 703 | 0.53 |
+
+The remaining difference from 0.49 was not traced. It may come from real envelopes that follow each other more closely than cover, which the guard sees anyway.
+The fix delays a fifth of the real pushes by a round trip. A send still counts every guard's response, which saves it a round trip and is in the threat model.

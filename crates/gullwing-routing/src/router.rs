@@ -282,7 +282,7 @@ impl Router {
         let take_permission = |context: &mut Context| {
             let has_resumed =
                 context.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(context.now));
-            has_resumed && context.is_log_confirmed(Direction::Send) && std::mem::take(&mut context.may_seal_early)
+            has_resumed && context.is_log_confirmed(set.into()) && std::mem::take(&mut context.may_seal_early)
         };
         tokio::select! {
             biased;

@@ -123,6 +123,24 @@ async fn a_send_on_an_idle_link_confirms_the_log_in_the_round_trip_of_its_probe(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_receive_guard_is_asked_for_a_suffix_whether_or_not_the_client_has_just_sent() {
+    for has_sent in [false, true] {
+        let network = create_network(100);
+        let device = Device::with_contact(&network, 0).await;
+        device.router.confirm_revocations(Direction::Receive).await.unwrap();
+        sleep(Duration::from_secs(90)).await;
+        if has_sent {
+            device.prepare_seal().await;
+        }
+        for expected_duration in [DEVICE_ROUND_TRIP_TIME, Duration::ZERO] {
+            let started_at = Instant::now();
+            device.router.confirm_revocations(Direction::Receive).await.unwrap();
+            assert_eq!(started_at.elapsed(), expected_duration, "has_sent={has_sent}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sleep_of_the_device_ends_the_confirmation() {
     let device = Device::with_contact(&create_network(1), 0).await;
     assert!(device.router.is_revocation_log_confirmed());

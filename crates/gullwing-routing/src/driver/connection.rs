@@ -49,7 +49,7 @@ impl Dialer<'_> {
         if self.keeps_other_dials() {
             self.wait_for_preferred_guard(started_at).await;
         }
-        self.shared.receive_suffix(self.plan.id, &mut greeting, true);
+        self.shared.receive_suffix(&self.plan, &mut greeting, true);
         self.shared.update_state(|state| {
             state.handle_cell(self.plan.id, greeting, received_at);
             state.context.handle_open(&self.plan);

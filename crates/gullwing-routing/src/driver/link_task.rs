@@ -66,7 +66,7 @@ async fn transfer_cells(
         loop {
             let mut cell = read_cell(&mut stream).await?;
             let is_greeting = shared.read_context(|context| context.links.is_resuming(plan.id));
-            shared.receive_suffix(plan.id, &mut cell, is_greeting);
+            shared.receive_suffix(&plan, &mut cell, is_greeting);
             shared.update_state(|state| {
                 state.handle_cell(plan.id, cell, state.context.get_clock_reading());
                 if is_greeting {

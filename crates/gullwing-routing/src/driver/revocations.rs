@@ -13,9 +13,9 @@ use super::shared::Shared;
 use crate::clock::ClockReading;
 use crate::context::{Context, Task};
 use crate::error::RoutingError;
-use crate::guard_link::LinkId;
+use crate::guard_link::{LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
-use crate::revocations::confirmation::Offer;
+use crate::revocations::confirmation::{ConfirmationScope, Offer};
 use crate::revocations::cursor::{Progress, advance_cursor, load_cursor};
 use crate::timers::Timers;
 
@@ -27,7 +27,8 @@ const MAX_ATTEMPT_COUNT: usize = 6;
 impl Shared {
     /// Applies the suffix in `cell`, if it is a greeting or a [`Cell::Suffix`]. Call it before the state handles `cell`,
     /// so that an operation that waits for a status or a response finds the cursor advanced.
-    pub(super) fn receive_suffix(&self, link_id: LinkId, cell: &mut Cell, is_greeting: bool) {
+    pub(super) fn receive_suffix(&self, plan: &LinkPlan, cell: &mut Cell, is_greeting: bool) {
+        let (link_id, scope) = (plan.id, plan.set.into());
         let suffix = match cell {
             Cell::Status { revocations, .. } if is_greeting => revocations.take(),
             Cell::Suffix(suffix) => suffix.take(),
@@ -40,8 +41,8 @@ impl Shared {
             context.get_clock_reading()
         });
         let result = match suffix {
-            Some(suffix) => self.apply_suffix(link_id, *suffix, received_at),
-            None => self.apply_missing_suffix(received_at),
+            Some(suffix) => self.apply_suffix(link_id, scope, *suffix, received_at),
+            None => self.apply_missing_suffix(scope, received_at),
         };
         self.report_result(link_id, result);
     }
@@ -60,20 +61,27 @@ impl Shared {
     }
 
     /// The guard has no certified log. If no earlier guard had one either, the log is empty as far as anyone knows.
-    fn apply_missing_suffix(&self, received_at: ClockReading) -> Result<(), RoutingError> {
+    fn apply_missing_suffix(&self, scope: ConfirmationScope, received_at: ClockReading) -> Result<(), RoutingError> {
         let cursor = load_cursor(&*self.store)?;
         if cursor.is_none() && self.get_directory().directory().revocations.is_none() {
             let segment = LogSegment { start: LogPosition::default(), entries: Vec::new() };
             advance_cursor(&*self.store, &LogHead::default(), &segment)?;
         }
-        let head = cursor.filter(|cursor| *cursor != LogHead::default());
-        self.update_context(|context| context.revocations.record_response(received_at, head));
+        // The cursor's age would show a receive guard when another guard last responded.
+        let head = cursor.filter(|cursor| *cursor != LogHead::default() && scope == ConfirmationScope::Send);
+        self.update_context(|context| context.revocations.record_response(scope, received_at, head));
         Ok(())
     }
 
-    fn apply_suffix(&self, link_id: LinkId, suffix: LogSuffix, received_at: ClockReading) -> Result<(), RoutingError> {
+    fn apply_suffix(
+        &self,
+        link_id: LinkId,
+        scope: ConfirmationScope,
+        suffix: LogSuffix,
+        received_at: ClockReading,
+    ) -> Result<(), RoutingError> {
         let head = suffix.verify(&self.get_directory())?;
-        let offer = Offer { link_id, received_at, head, segment: suffix.segment };
+        let offer = Offer { link_id, scope, received_at, head, segment: suffix.segment };
         if self.apply_offer(&offer)?.is_some() {
             self.update_context(|context| {
                 context.revocations.record_offer(head);
@@ -96,7 +104,9 @@ impl Shared {
             Progress::Reached { has_new_revocations: true } => self.revocation_arrivals.notify_one(),
             Progress::Reached { has_new_revocations: false } => {}
         }
-        self.update_context(|context| context.revocations.record_response(offer.received_at, Some(offer.head)));
+        self.update_context(|context| {
+            context.revocations.record_response(offer.scope, offer.received_at, Some(offer.head))
+        });
         Ok(None)
     }
 
@@ -132,30 +142,30 @@ impl Shared {
 
     /// Waits until [`Context::is_log_confirmed`] holds, by asking the guards of `set`.
     pub async fn confirm_log(&self, set: GuardSet) -> Result<(), RoutingError> {
-        let (direction, mut last_link_id) = (set.class.direction, None);
+        let (scope, mut last_link_id) = (set.into(), None);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            if self.update_context(|context| context.is_log_confirmed(direction)) {
+            if self.update_context(|context| context.is_log_confirmed(scope)) {
                 return Ok(());
             }
             self.update_context(|context| context.request_suffixes(set));
             let link_id = self.wait_for_status(set, set.get_dial_count(), |_, _| false).await?.link_id;
-            self.wait_for_entries().await?;
+            self.wait_for_entries(scope).await?;
             let (has_suffix, needs_spare) =
-                self.update_context(|context| (context.has_recent_suffix(), context.needs_spare_suffix(direction)));
+                self.update_context(|context| (context.has_recent_suffix(scope), context.needs_spare_suffix(scope)));
             if has_suffix && needs_spare {
                 self.ask_spare_guard(set, link_id).await?;
             } else if !has_suffix && last_link_id.replace(link_id) == Some(link_id) {
                 self.reject_guard(link_id, RoutingError::Timeout);
             }
         }
-        self.update_context(|context| context.is_log_confirmed(direction)).then_some(()).ok_or(RoutingError::Timeout)
+        self.update_context(|context| context.is_log_confirmed(scope)).then_some(()).ok_or(RoutingError::Timeout)
     }
 
     /// Waits for the end of a download. Fails if the store has failed, which another guard would not change.
-    async fn wait_for_entries(&self) -> Result<(), RoutingError> {
+    async fn wait_for_entries(&self, scope: ConfirmationScope) -> Result<(), RoutingError> {
         self.wait_until(|context| context.revocations.download_task.is_none()).await;
-        let error =
-            self.update_state(|state| state.revocation_error.take().filter(|_| !state.context.has_recent_suffix()));
+        let error = self
+            .update_state(|state| state.revocation_error.take().filter(|_| !state.context.has_recent_suffix(scope)));
         error.map_or(Ok(()), |error| Err(RoutingError::Store(error)))
     }
 
@@ -164,7 +174,7 @@ impl Shared {
         if let Some((excluded_guards, delay)) = self.update_context(|context| context.prepare_spare_query(set, link_id))
         {
             let _ = timeout(delay, self.wait_for_other_status(set, 1, &excluded_guards, |_, _| false)).await;
-            self.wait_for_entries().await?;
+            self.wait_for_entries(set.into()).await?;
         }
         self.update_context(|context| context.revocations.spare_asked_at = Some(context.now));
         Ok(())

@@ -3,9 +3,10 @@
 //! A certified head shows that by its timestamp, whatever guard has served it. While the validators are down there is no
 //! such head, and only the guard can state that nothing is newer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gullwing_protocol::directory::Direction;
+use gullwing_protocol::directory::{Direction, OperatorClass};
 use gullwing_protocol::revocation_log::{LogHead, LogSegment};
 use gullwing_protocol::time::Timestamp;
 use tokio::time::Instant;
@@ -24,20 +25,46 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(90);
 /// other relays if the validators have served it nothing for 75 s.
 const MAX_UNPROVEN_CONFIRMATION_AGE: Duration = Duration::from_secs(30);
 
+/// The guards whose responses confirm the log for an operation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ConfirmationScope {
+    /// Every guard.
+    Send,
+    /// Only the guards of this class, which see whether a fetch asks for a suffix. If a send guard's response counted,
+    /// a missing request would mark an envelope as a probable reply, and therefore as real (`journal/shared-guard.md`).
+    Receive(OperatorClass),
+}
+
+impl From<GuardSet> for ConfirmationScope {
+    fn from(set: GuardSet) -> Self {
+        match set.class.direction {
+            Direction::Send => Self::Send,
+            Direction::Receive => Self::Receive(set.class),
+        }
+    }
+}
+
 /// A guard's verified suffix.
 pub(crate) struct Offer {
     pub link_id: LinkId,
+    pub scope: ConfirmationScope,
     pub received_at: ClockReading,
     pub head: LogHead,
     pub segment: LogSegment,
 }
 
-#[derive(Default)]
-pub(crate) struct Confirmation {
+/// What the guards of one scope have confirmed.
+#[derive(Clone, Copy, Default)]
+struct ScopeState {
     /// When the cursor last had every entry that a guard offered.
     confirmed_at: Option<ClockReading>,
     /// The timestamp of the newest head whose entries the cursor has, if the network is known to have a log.
     head_timestamp: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub(crate) struct Confirmation {
+    scopes: BTreeMap<ConfirmationScope, ScopeState>,
     /// The newest verified head that the cursor has not reached.
     pending_head: Option<LogHead>,
     /// When a spare guard was last asked because of an overdue head.
@@ -52,53 +79,60 @@ impl Confirmation {
         self.pending_head = self.pending_head.filter(|other| other.timestamp > head.timestamp).or(Some(head));
     }
 
-    /// Records that the cursor has reached the log that a guard offered at `time`, and `head` if there is one.
-    pub fn record_response(&mut self, time: ClockReading, head: Option<LogHead>) {
-        self.confirmed_at = self.confirmed_at.filter(|other| other.instant > time.instant).or(Some(time));
+    /// Records that the cursor has reached the log that a guard of `scope` offered at `time`, and `head` if there is one.
+    pub fn record_response(&mut self, scope: ConfirmationScope, time: ClockReading, head: Option<LogHead>) {
+        for scope in [scope, ConfirmationScope::Send] {
+            let state = self.scopes.entry(scope).or_default();
+            state.confirmed_at = state.confirmed_at.filter(|other| other.instant > time.instant).or(Some(time));
+            state.head_timestamp = state.head_timestamp.max(head.map(|head| head.timestamp));
+        }
         if let Some(head) = head {
-            self.head_timestamp = self.head_timestamp.max(Some(head.timestamp));
             self.pending_head.take_if(|other| other.timestamp <= head.timestamp || other.end == head.end);
         }
+    }
+
+    fn get_state(&self, scope: ConfirmationScope) -> ScopeState {
+        self.scopes.get(&scope).copied().unwrap_or_default()
     }
 }
 
 impl Context {
-    /// Returns whether a guard has recently offered nothing beyond the cursor.
-    pub fn has_recent_suffix(&self) -> bool {
-        let max_age = match self.get_head_age() {
+    /// Returns whether a guard of `scope` has recently offered nothing beyond the cursor.
+    pub fn has_recent_suffix(&self, scope: ConfirmationScope) -> bool {
+        let max_age = match self.get_head_age(scope) {
             Some(age) if age < MAX_HEAD_AGE => MAX_CONFIRMATION_AGE,
             // A guard's statement that nothing is newer is refuted.
             _ if self.revocations.pending_head.is_some() => Duration::ZERO,
             _ => MAX_UNPROVEN_CONFIRMATION_AGE,
         };
-        self.revocations.confirmed_at.is_some_and(|time| {
+        self.revocations.get_state(scope).confirmed_at.is_some_and(|time| {
             self.now < time.instant + max_age && !self.get_clock_reading().has_jumped_since(&time, self.calendar())
         })
     }
 
-    fn get_head_age(&self) -> Option<Duration> {
-        Some(self.get_time().saturating_duration_since(self.revocations.head_timestamp?))
+    fn get_head_age(&self, scope: ConfirmationScope) -> Option<Duration> {
+        Some(self.get_time().saturating_duration_since(self.revocations.get_state(scope).head_timestamp?))
     }
 
     /// Returns whether a send must ask a spare guard, because the validators had made a newer head by the last response
     /// unless they were down. A poll asks spares for the directory, and gets their suffixes with it.
-    pub fn needs_spare_suffix(&self, direction: Direction) -> bool {
+    pub fn needs_spare_suffix(&self, scope: ConfirmationScope) -> bool {
         let max_age = MAX_HEAD_AGE.max(self.directory.parameters().directory_interval() * 7 / 4);
-        let is_overdue = match self.get_head_age().zip(self.revocations.confirmed_at) {
+        let is_overdue = match self.get_head_age(scope).zip(self.revocations.get_state(scope).confirmed_at) {
             Some((age, time)) => age >= max_age + (self.now - time.instant),
             None => self.directory.directory().revocations.is_some(),
         };
         let was_asked = self.revocations.spare_asked_at.is_some_and(|time| self.now < time + MAX_CONFIRMATION_AGE);
-        direction == Direction::Send && is_overdue && !was_asked
+        scope == ConfirmationScope::Send && is_overdue && !was_asked
     }
 
-    pub fn is_log_confirmed(&self, direction: Direction) -> bool {
-        self.has_recent_suffix() && !self.needs_spare_suffix(direction)
+    pub fn is_log_confirmed(&self, scope: ConfirmationScope) -> bool {
+        self.has_recent_suffix(scope) && !self.needs_spare_suffix(scope)
     }
 
     /// Unless a suffix is recent, asks the open links of `set` for one. A new link's greeting has one.
     pub fn request_suffixes(&mut self, set: GuardSet) {
-        if !self.has_recent_suffix() && self.revocations.download_task.is_none() {
+        if !self.has_recent_suffix(set.into()) && self.revocations.download_task.is_none() {
             let now = self.now;
             let is_selected = |link: &&mut GuardLink| link.set == set && link.opened_at.is_some() && !link.is_resuming;
             self.links.iter_mut().filter(is_selected).for_each(|link| link.request_suffix(now));

@@ -12,6 +12,7 @@ use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
 
+use super::confirmation::ConfirmationScope;
 use super::{CURSOR, RevocationStatus, get_revocation_status, set_status, watch_revocation};
 use crate::circuit_id::CircuitKey;
 use crate::context::Context;
@@ -135,7 +136,7 @@ impl Router {
 
     /// Returns whether [`Self::confirm_revocations`] would return at once for a send. A seal requires that.
     pub fn is_revocation_log_confirmed(&self) -> bool {
-        self.shared().update_context(|context| context.is_log_confirmed(Direction::Send))
+        self.shared().update_context(|context| context.is_log_confirmed(ConfirmationScope::Send))
     }
 
     /// Confirms the log, watches `id` and returns whether it is revoked. If its status is unknown, a relay is asked through
