@@ -155,3 +155,8 @@ if it reads state that only real traffic changes.
 
 The remaining difference from 0.49 was not traced. It may come from real envelopes that follow each other more closely than cover, which the guard sees anyway.
 The fix delays a fifth of the real pushes by a round trip. A send still counts every guard's response, which saves it a round trip and is in the threat model.
+
+`linkability --seed-count 1 --pair-count 25 --skip-controls`, with the populations `polling`, `following`, `absent` and `mailboxes`, had none of
+its 210 findings above chance at a67b550, and none with the log before this fix. Its margins are wide: about 12 points for an address and its
+recipient under active attack, and 15 to over 100 for a shared guard. With two mailboxes, a shared guard's right guesses rose from 9% (margin 15) to 30% (margin 37),
+against about 11% by chance. That was not traced, and the run was not repeated after the fix.
