@@ -133,6 +133,11 @@ impl Node {
         start_time.max(directory.timestamp() - started_at.elapsed())
     }
 
+    /// Returns the current time. `directory` corrects a clock that was behind.
+    pub(crate) fn estimate_current_time(&self, directory: &DirectoryView) -> Timestamp {
+        self.estimate_start_time(directory) + self.process_start.1.elapsed()
+    }
+
     pub(crate) fn replica(&self) -> &dyn Replica {
         self.store.replica()
     }

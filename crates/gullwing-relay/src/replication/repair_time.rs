@@ -1,15 +1,21 @@
 //! The evidence that lets a poll be complete without the members that have left.
 //!
-//! **Invariant.** Every envelope that was saved before a group's *repair time* has had n indexes since then.
+//! **Invariant.** Every envelope that was saved before a group's *repair time* has been listed with n indexes since
+//! then. One of those listings may be false: no scan can tell a holder from a member that only claims to be one.
 //!
 //! A member is *absent* from a scan if it gave no listing, or has lost its store, unless the repair time covers that.
 //! With `a` absent members, a saved envelope still has n - a indexes. So a scan that finds no envelope with n - a to n - 1
 //! indexes advances the time, provided that a < n: an envelope without any holder looks like none at all.
+//!
+//! Once a repair may have failed, a scan counts that false listing as one more absent member. Otherwise an envelope that
+//! loses one holder after another would pass for an abandoned seal. Doing so always would let real abandoned seals stop
+//! the confirmations of a group whenever two departures overlap.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::placement::REPAIR_DURATION;
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 use tokio::time::Instant;
@@ -163,7 +169,12 @@ fn find_confirmable_time(group_view: &GroupView<'_>, failed_count: usize) -> Opt
         time > node.replica().get_repair_time(group) && members.iter().all(|member| member.index != relay)
     });
     let lost_count = members.iter().filter(|member| member.summary.has_lost_store).count();
-    let absent_count = departures.len() + group_view.absent_count + failed_count + lost_count;
+    // A summary does not tell when a store was lost.
+    let current_time = node.estimate_current_time(directory);
+    let is_overdue = lost_count > 0 || departures.iter().any(|&(_, time)| time + REPAIR_DURATION <= current_time);
+    // More lying operators could report any repair time themselves.
+    let false_listing_count = if is_overdue { CORROBORATION_COUNT - 1 } else { 0 };
+    let absent_count = departures.len() + group_view.absent_count + failed_count + lost_count + false_listing_count;
     Some((time, usize::from(node.fragment_count()).checked_sub(absent_count).filter(|&count| count > 0)?))
 }
 

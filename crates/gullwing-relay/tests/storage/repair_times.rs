@@ -1,9 +1,13 @@
 //! The members' confirmation that a departure was repaired.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gullwing_protocol::time::Timestamp;
-use gullwing_relay::replication::wire::{Message, Request};
+use gullwing_relay::replication::wire::{Message, Request, Response};
+use gullwing_relay::store::{EnvelopeKey, InventoryEntry};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
@@ -241,6 +245,63 @@ async fn confirms_no_departure_after_any_sequence_of_losses_that_leaves_an_envel
             let time = unlist_together(&mut cluster, &ranks).await;
             let is_repaired = cluster.count_indexes(&envelopes[0], &[]) == 5;
             assert!(is_repaired || count_confirmations(&cluster, time) == 0, "seed={seed}, step={step}");
+        }
+    }
+}
+
+/// Blocks all repairs. While the returned flag is set, the member of rank 9 lists index 0 of `key`, which it lacks.
+fn install_false_listing(cluster: &Cluster, key: EnvelopeKey) -> Arc<AtomicBool> {
+    let is_lying = Arc::new(AtomicBool::new(true));
+    let (flag, mut probes) = (Arc::clone(&is_lying), BTreeSet::new());
+    cluster.set_filter(move |sender, receiver, message| {
+        match message {
+            Message::Request { request: Request::GetTerm(_), .. } => return false,
+            Message::Request { id, request: Request::ProbeEnvelope(_), .. } if receiver == 9 => {
+                probes.insert((sender, *id));
+            }
+            Message::Response { id, response } if sender == 9 && flag.load(Ordering::Relaxed) => match response {
+                _ if probes.contains(&(receiver, *id)) => {
+                    let (grants, tentative_grants) = Default::default();
+                    *response =
+                        Response::Holding { index: 0, index_mask: 1, grants, tentative_grants, reserved_mask: 0 };
+                }
+                Response::Fragments(entries) => *entries = vec![InventoryEntry { key, index: 0, age_s: 255 }],
+                Response::Summary(summary) => summary.fragments.count = 1,
+                _ => {}
+            },
+            _ => {}
+        }
+        true
+    });
+    is_lying
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_listing_confirms_no_later_departure_while_repair_is_blocked() {
+    // The later holders leave or lose their disks, and the members may lose their memory of earlier scans.
+    for (lost_disk_rank, is_restarting) in [(None, false), (None, true), (Some(1), false), (Some(2), true)] {
+        let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+        let is_lying = install_false_listing(&cluster, envelopes[0].get_key());
+        let first_time = unlist_relay(&mut cluster, 0).await;
+        assert_eq!(count_confirmations(&cluster, first_time), 10, "the false listing had no effect");
+        is_lying.store(false, Ordering::Relaxed);
+        for rank in 1..5 {
+            for restarted_rank in Vec::from_iter(cluster.relays.keys().copied().filter(|_| is_restarting)) {
+                let disk = cluster.stop_relay(restarted_rank);
+                cluster.start_relay(restarted_rank, disk).await;
+            }
+            if lost_disk_rank == Some(rank) {
+                cluster.stop_relay(rank);
+                cluster.start_relay(rank, Default::default()).await;
+            } else {
+                cluster.remove_relay(rank).await;
+            }
+            sleep_seconds(600).await;
+            assert_eq!(
+                (cluster.count_indexes(&envelopes[0], &[]), count_confirmations(&cluster, Timestamp(first_time.0 + 1))),
+                (4 - rank, 0),
+                "rank={rank}, lost_disk_rank={lost_disk_rank:?}, is_restarting={is_restarting}"
+            );
         }
     }
 }
