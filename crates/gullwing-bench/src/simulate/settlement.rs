@@ -104,12 +104,11 @@ pub(super) async fn settle_credit(
         violations.push(format!("unsettled: a key is open after {MAX_QUERY_COUNT} queries"));
     }
 
-    let balances = world.ledger.query_state(Query::Balances).await?.balances;
+    let (balances, relays) = query_accounts(world).await?;
     let total: u64 = balances.iter().map(|entry| entry.balance).sum();
     if Some(total) != world.genesis.compute_supply() {
         violations.push(format!("supply_changed: balances sum to {total}"));
     }
-    let relays = world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
     let tally = tally_credit(&receipts, &relays);
     if tally.invalid_count > 0 {
         violations.push(format!("invalid_credit: {} fragments", tally.invalid_count));
@@ -121,6 +120,20 @@ pub(super) async fn settle_credit(
     violations.extend(list_unexplained_balances(execution, &receipts, &relays, &balances));
     violations.extend(list_underpaid_operators(execution, &evidence, &relays, &balances));
     Ok(tally)
+}
+
+/// Returns the balances and the relays of one ledger state. They take two queries, between which the ledger can remove a
+/// retired relay and return its bond.
+async fn query_accounts(world: &World) -> anyhow::Result<(Vec<BalanceReport>, Vec<RelayReport>)> {
+    for _ in 0..MAX_QUERY_COUNT {
+        let balances = world.ledger.query_state(Query::Balances).await?.balances;
+        let relays = world.ledger.query_state(Query::Relays(KeyPrefix::ALL)).await?.relays;
+        if world.ledger.query_state(Query::Balances).await?.balances == balances {
+            return Ok((balances, relays));
+        }
+        tracing::debug!("the balances changed between two queries");
+    }
+    anyhow::bail!("the balances still change after {MAX_QUERY_COUNT} queries")
 }
 
 /// Adds the valid receipts that are readable on the disk of `machine` now.
