@@ -78,7 +78,21 @@ The changes were measured only together, and before clients changed to the new i
 They were deleted, on the guess that they covered only lost disks and more than n − k liars. A model reviewer showed otherwise. If repair is blocked and **one**
 member falsely lists the missing index during the first departure, that departure is confirmed. The envelope later falls to two indexes with too few
 members absent, passes for an abandoned seal, and all five departures are confirmed. `receive` then exits with 0 once no holder is left.
-The reports had covered that case. At 9d5e3062 it is open.
+The reports had covered that case.
+
+The cause was the bound of n − a indexes, which takes every earlier listing for true. Only the chosen option was built:
+
+| Option | Result |
+| --- | --- |
+| Remember each envelope that a scan saw with k indexes | New and restarted members have no such memory, and two of them confirm for the group |
+| Audit each listing before a confirmation | A repair's cost for every envelope, and a holder can pass an audit and then discard its fragment |
+| Always allow for one false listing | Sound. But a new abandoned seal with two indexes then stops a group for good if two departures overlap, which about 2.5% do by calculation |
+| **Allow for one once an unconfirmed departure is 5 minutes old, or a disk is lost** | Chosen. It needs no state and no message. A second liar needs no allowance, since two can report any repair time |
+
+With that sequence, 10 members confirmed each of the last three departures. Now none does, also if all restart in between.
+The cost: n − 1 departures that stay unconfirmed for 5 minutes stop a group's confirmations, where it took n.
+What remains is one false listing, followed by n − k departures within 5 minutes. The envelope is then unrecoverable, as the fault model
+allows, and polls show it as pending only until its last honest holder leaves.
 
 ## The holder whose page is late
 

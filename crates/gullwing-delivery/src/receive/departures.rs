@@ -5,8 +5,9 @@
 //! n holders, of which at most n - k withhold it, so such a poll has seen it.
 //!
 //! **Its bound.** No client can see an envelope of which no holder is left. The directory shows departures, but not a
-//! holder that lies or has lost its data. If more than n - k of those coincide with departures, a poll can be complete
-//! without the envelope.
+//! holder that lies or has lost its data. A poll can be complete without an envelope that has lost more than n - k
+//! holders before a repair: two of them in that way, or one in that way and n - k by departures within
+//! [`REPAIR_DURATION`].
 
 use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::placement::{Placement, REPAIR_DURATION};
