@@ -131,7 +131,11 @@ pub(crate) fn start_new_streams(router: &Router, transaction: &mut dyn Transacti
         log.save(transaction)?;
         UNCHECKED_IDS.insert(transaction, &(), &conversation.id)?;
     }
-    OutboxRecord::list(transaction)?.into_iter().try_for_each(|(id, _)| delete_progress(transaction, id))
+    OutboxRecord::list(transaction)?.into_iter().try_for_each(|(id, record)| match record.payload {
+        // The other copy may have had its confirmation. Only a header that this store reads can request it again.
+        Payload::Repeat { .. } => record.delete(transaction),
+        _ => delete_progress(transaction, id),
+    })
 }
 
 pub(crate) fn is_unchecked(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {

@@ -316,3 +316,25 @@ async fn every_message_arrives_once_and_in_order_after_any_absences() {
         assert!(list_delivery_states(&alice).iter().all(|state| *state == Confirmed), "seed={seed}");
     }
 }
+
+/// The backup is from the minutes between the report that requested a repeat and the save of that repeat.
+#[tokio::test(start_paused = true)]
+async fn a_restored_sender_does_not_send_the_queued_repeat_of_an_expired_message() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let thief = bob.copy_identity(3);
+    alice.save_text("bob", "secret").await;
+    skip_days(&network, 10).await;
+    go_online(&network, &bob).await;
+    alice.run_poll(Full).await;
+    assert_eq!(alice.list_outbox().unwrap().len(), 2, "expected the repeat and one report");
+    let restored_alice = alice.restore_identity(4);
+    exchange_messages(&network, [&alice, &bob]).await;
+    save_text(&network, &bob, "alice", "reply").await;
+    go_online(&network, &alice).await;
+    assert_eq!(list_delivery_states(&alice), [Confirmed]);
+
+    skip_days(&network, 10).await;
+    restored_alice.confirm_contact_list().unwrap();
+    exchange_messages(&network, [&restored_alice, &thief]).await;
+    assert_eq!(thief.list_received_texts(), [""; 0]);
+}
