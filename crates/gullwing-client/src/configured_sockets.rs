@@ -8,6 +8,7 @@ use std::os::unix::fs::MetadataExt as _;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -24,6 +25,8 @@ pub(crate) struct ConfiguredSockets {
     pub data_directory: PathBuf,
     /// The options that the client was opened with.
     pub overrides: ClientOptions,
+    /// Whether the last read of the options failed. Only the first of successive failures is logged.
+    pub has_failed: AtomicBool,
 }
 
 impl ConfiguredSockets {
@@ -31,7 +34,11 @@ impl ConfiguredSockets {
     fn select_sockets(&self) -> io::Result<(Box<dyn Sockets>, ConfigVersion)> {
         let path = self.data_directory.join(CONFIG_FILE_NAME);
         let version = ConfigVersion { stamp: read_stamp(&path)?, path };
-        let stored_options = ClientOptions::read(&*self.store, &self.data_directory).map_err(io::Error::other)?;
+        let result = ClientOptions::read(&*self.store, &self.data_directory);
+        if let (false, Err(error)) = (self.has_failed.swap(result.is_err(), Ordering::Relaxed), &result) {
+            tracing::warn!("no connection is opened until the connection options can be read: {error}");
+        }
+        let stored_options = result.map_err(io::Error::other)?;
         let ClientOptions { socks5_proxy, is_tcp_only } = self.overrides.clone().merge(stored_options);
         let sockets = SystemSockets { socks5_proxy };
         Ok((if is_tcp_only { Box::new(TcpOnlySockets(sockets)) } else { Box::new(sockets) }, version))

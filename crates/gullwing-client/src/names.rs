@@ -5,8 +5,8 @@
 //! that an earlier release stored keep their spelling.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use icu_properties::CodePointSetData;
-use icu_properties::props::{DefaultIgnorableCodePoint, GraphemeExtend};
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GraphemeExtend};
+use icu_properties::{CodePointMapData, CodePointSetData};
 use itertools::Itertools as _;
 use unicode_normalization::UnicodeNormalization as _;
 
@@ -22,6 +22,8 @@ const ZERO_WIDTH_JOINER: char = '\u{200d}';
 const MONGOLIAN_VOWEL_SEPARATOR: char = '\u{180e}';
 /// Drawn as a space, although it lacks the `White_Space` property.
 const BRAILLE_PATTERN_BLANK: char = '\u{2800}';
+/// Symbols that fonts leave blank. Text that is copied from a document has the first in place of each image.
+const BLANK_SYMBOLS: [char; 2] = ['\u{fffc}', '\u{1d159}'];
 
 /// The names that a command accepts in one argument.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -38,6 +40,8 @@ pub(crate) fn normalize_name(name: &str) -> String {
 
 fn is_invisible(character: char) -> bool {
     CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+        || CodePointMapData::<GeneralCategory>::new().get(character) == GeneralCategory::Format
+        || BLANK_SYMBOLS.contains(&character)
 }
 
 /// Returns whether the invisible `character` selects the shape of the one before it, as in Persian, Indic scripts,
@@ -139,6 +143,9 @@ mod tests {
             assert_eq!(clean_name(name), "bob", "{name:?}");
         }
         for name in ["bob\u{200d}", "bob\u{fe0f}", "bob\u{3164}", "bob\u{2800}", "bob\u{e0061}", "bob \u{200c}"] {
+            assert_eq!(clean_name(name), "bob", "{name:?}");
+        }
+        for name in ["bob\u{fff9}", "bob\u{13430}", "bob \u{fffc}", "bob\u{1d159}"] {
             assert_eq!(clean_name(name), "bob", "{name:?}");
         }
         assert_eq!(clean_name("Jose\u{200b}\u{301} \u{3000}Luis"), "Jos\u{e9} Luis");

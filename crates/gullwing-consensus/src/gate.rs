@@ -11,6 +11,7 @@ use std::path::Path;
 use commonware_consensus::Viewable as _;
 use commonware_consensus::simplex::types::Subject;
 use commonware_cryptography::Digest;
+use gullwing_runtime::files::WithPath as _;
 use parking_lot::Mutex;
 
 use crate::progress::SharedProgress;
@@ -73,8 +74,8 @@ struct History {
 impl VotingGate {
     pub(crate) fn open(directory: &Path, progress: SharedProgress) -> io::Result<Self> {
         let path = directory.join(NULLIFY_LOG_NAME);
-        let mut nullify_log = File::options().read(true).append(true).create(true).open(path)?;
-        File::open(directory)?.sync_all()?;
+        let mut nullify_log = File::options().read(true).append(true).create(true).open(&path).with_path(&path)?;
+        File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)?;
         let mut bytes = Vec::new();
         nullify_log.read_to_end(&mut bytes)?;
         let (records, torn_record) = bytes.as_chunks();

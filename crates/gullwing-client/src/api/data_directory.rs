@@ -105,7 +105,12 @@ impl Client {
         let uses_datagrams = !options.clone().merge(ClientOptions::load(&*store, data_directory)?).is_tcp_only;
         // The process may change its working directory.
         let data_directory = std::path::absolute(data_directory).with_path(data_directory).map_err(StoreError::from)?;
-        let sockets = Arc::new(ConfiguredSockets { store: store.clone(), data_directory, overrides: options });
+        let sockets = Arc::new(ConfiguredSockets {
+            store: store.clone(),
+            data_directory,
+            overrides: options,
+            has_failed: false.into(),
+        });
         Self::new(Environment {
             clock: Arc::new(SystemClock),
             network: Arc::new(TlsNetwork::for_client(sockets)),

@@ -15,6 +15,7 @@ use commonware_storage::journal::Error;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::sequence::U64;
+use gullwing_runtime::files::WithPath as _;
 use tokio::task::spawn_blocking;
 
 use crate::SnapshotStore;
@@ -27,14 +28,14 @@ type Entry = Artifact<GatedScheme, Digest>;
 /// Removes each archive's record of its durable length. In a copy of a running validator, that record can exceed the
 /// entries, which is fatal. Without it, an archive validates each entry and keeps the intact ones.
 pub(super) fn remove_archive_metadata(directory: &Path) -> io::Result<()> {
-    for entry in directory.read_dir()? {
+    for entry in directory.read_dir().with_path(directory)? {
         let path = entry?.path();
         let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
         let Some(archive_name) = name.strip_suffix("-metadata") else { continue };
         // Marshal has further metadata, which belongs to no archive.
         let suffixes = ["key", "keys", "value", "values"];
         if suffixes.iter().any(|suffix| directory.join(format!("{archive_name}-{suffix}")).exists()) {
-            fs::remove_dir_all(path)?;
+            fs::remove_dir_all(&path).with_path(&path)?;
         }
     }
     Ok(())
@@ -115,12 +116,12 @@ pub(super) async fn remove_foreign_votes(
 
 /// Removes the hidden files, such as `.DS_Store`, that other programs have left in a partition, which commonware refuses.
 pub(super) fn remove_hidden_files(directory: &Path) -> io::Result<()> {
-    for partition in directory.read_dir()? {
+    for partition in directory.read_dir().with_path(directory)? {
         let path = partition?.path();
-        for entry in path.is_dir().then(|| path.read_dir()).transpose()?.into_iter().flatten() {
+        for entry in path.is_dir().then(|| path.read_dir()).transpose().with_path(&path)?.into_iter().flatten() {
             let entry = entry?;
             if entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_type()?.is_file() {
-                fs::remove_file(entry.path())?;
+                fs::remove_file(entry.path()).with_path(&entry.path())?;
             }
         }
     }

@@ -25,7 +25,7 @@ pub(super) async fn restore_backup(context: &Context, path: &Path) -> anyhow::Re
     let backup = std::fs::read(path).with_path(path)?;
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
     let options = context.client_options.clone();
-    let client = Client::restore_backup(&data_directory, &read_passphrase()?, backup, options)
+    let client = Client::restore_backup(&data_directory, &read_passphrase(path)?, backup, options)
         .await
         .with_context(|| format!("cannot restore {}", path.display()))?;
     refill_tokens(&client).await;

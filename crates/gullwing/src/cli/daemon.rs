@@ -9,7 +9,7 @@ use serde_json::json;
 use super::context::Context;
 use super::identity::{CLIENT_ROLE, open_client};
 use crate::daemon::{PrivateListener, serve_client};
-use crate::process::{raise_file_limit, watch_termination_signals};
+use crate::process::{raise_file_limit, watch_hangup_signal, watch_termination_signals};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct DaemonArguments {
@@ -25,6 +25,7 @@ pub(super) async fn run_daemon(context: &Context, arguments: DaemonArguments) ->
     // Two daemons would each report only some of the messages.
     let _lock = lock_directory(&data_directory).context("cannot start a second daemon")?;
     let shutdown = watch_termination_signals()?;
+    watch_hangup_signal(&shutdown)?;
     let socket_path = arguments.socket_path.unwrap_or_else(|| data_directory.join("daemon.sock"));
     let listener =
         PrivateListener::bind(&socket_path).await.context("cannot listen (--socket selects another path)")?;

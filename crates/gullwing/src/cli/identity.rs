@@ -42,7 +42,7 @@ pub(super) async fn unlock_client(context: &Context) -> anyhow::Result<(Client, 
         data_directory.display()
     );
     let options = context.client_options.clone();
-    let passphrase = read_passphrase()?;
+    let passphrase = read_passphrase(&data_directory)?;
     Ok((Client::open(&data_directory, &passphrase, options).await?, passphrase))
 }
 

@@ -1,6 +1,7 @@
 //! Secrets come from a prompt or the environment, so that they need not be in the shell's history.
 
 use std::io::{self, IsTerminal as _, Read as _};
+use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use gullwing_client::{generate_passphrase, is_passphrase_guessable};
@@ -16,11 +17,11 @@ pub(super) fn prompt_secret(variable: &str, prompt: &str) -> anyhow::Result<Zero
     rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(|| format!("cannot prompt: set {variable}"))
 }
 
-/// Returns the passphrase of an existing identity.
-pub(super) fn read_passphrase() -> anyhow::Result<Zeroizing<String>> {
+/// Returns the passphrase of the identity or backup at `path`. The prompt names it, because one command line can open two.
+pub(super) fn read_passphrase(path: &Path) -> anyhow::Result<Zeroizing<String>> {
     std::env::var(PASSPHRASE_VARIABLE)
         .map(Zeroizing::new)
-        .or_else(|_| prompt_secret(PASSPHRASE_VARIABLE, "Passphrase: "))
+        .or_else(|_| prompt_secret(PASSPHRASE_VARIABLE, &format!("Unlocking {}. Passphrase: ", path.display())))
 }
 
 /// Returns the value of the environment `variable`, or else prompts until the passphrase is not guessable.

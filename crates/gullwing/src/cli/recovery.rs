@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use gullwing_client::{
-    Client, ClientError, ContactLink, NetworkId, RecoveryCode, RecoveryOptions, RecoveryPlan, SendStatus, Voucher,
+    Client, ClientError, ContactLink, NetworkId, RecoveryCode, RecoveryCodeError, RecoveryOptions, RecoveryPlan,
+    SendStatus, Voucher,
 };
 use gullwing_runtime::files::read_genesis;
+use zeroize::Zeroizing;
 
 use super::context::{Context, parse_seconds};
 use super::identity::{CLIENT_ROLE, create_client, open_client};
@@ -22,6 +24,9 @@ use super::voucher::redeem_voucher;
 use crate::records::{DEFAULT_RECOVERY_TIMEOUT, build_code_record, build_plan_record, build_recovery_record};
 
 const CODE_VARIABLE: &str = "GULLWING_RECOVERY_CODE";
+const CODE_WORD_COUNT: usize = 12;
+/// No word of a code. An empty line would be ambiguous, because a pasted code can start with one.
+const NO_CODE_ANSWER: &str = "none";
 /// Leaves the first tokens to the revocation.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -207,31 +212,45 @@ fn describe_plan(plan: &RecoveryPlan) -> String {
     )
 }
 
-/// Returns the code in the environment, or prompts until the input is a code or empty. Empty input gives `None`.
+/// Returns the code in the environment, or prompts until the input is a code or [`NO_CODE_ANSWER`], which gives `None`.
+///
+/// A code can span lines, and blank ones are skipped. If the prompt ended at one of them, the shell would run the rest
+/// of a pasted code, and keep it in its history.
 fn read_optional_code(prompt: Option<&str>) -> anyhow::Result<Option<RecoveryCode>> {
-    if let Ok(text) = std::env::var(CODE_VARIABLE).map(zeroize::Zeroizing::new) {
+    if let Ok(text) = std::env::var(CODE_VARIABLE).map(Zeroizing::new) {
         return Ok(Some(text.parse::<RecoveryCode>().context(CODE_VARIABLE)?));
     }
-    let Some(prompt) = prompt else { return Ok(None) };
+    let Some(first_prompt) = prompt else { return Ok(None) };
+    let (mut prompt, mut text) = (first_prompt.to_owned(), Zeroizing::<String>::default());
     loop {
-        let text = prompt_secret(CODE_VARIABLE, prompt)?;
-        match text.parse() {
+        let line = prompt_secret(CODE_VARIABLE, &prompt)?;
+        if line.trim().eq_ignore_ascii_case(NO_CODE_ANSWER) {
+            return Ok(None);
+        }
+        text = Zeroizing::new([text.as_str(), line.as_str()].join(" "));
+        match line.parse().or_else(|_| text.parse()) {
             Ok(code) => return Ok(Some(code)),
-            Err(_) if text.trim().is_empty() => return Ok(None),
-            Err(error) => eprintln!("error: {error}"),
+            Err(RecoveryCodeError::WordCount { word_count: 0 }) => {}
+            Err(RecoveryCodeError::WordCount { word_count: word_count @ ..CODE_WORD_COUNT }) => {
+                prompt = format!("Recovery code (the rest after word {word_count}, or all {CODE_WORD_COUNT} again): ");
+            }
+            Err(error) => {
+                eprintln!("error: {error}");
+                (prompt, text) = (first_prompt.to_owned(), Zeroizing::default());
+            }
         }
     }
 }
 
 fn read_recovery_code() -> anyhow::Result<RecoveryCode> {
-    read_optional_code(Some("Recovery code (12 words on one line): "))?.context("the recovery code is empty")
+    read_optional_code(Some("Recovery code (12 words): "))?.context("only the recovery code can recover this identity")
 }
 
 /// Returns the code for a store without one. The user may have created it after the backup, and then only that code
 /// revokes the lost device's keys.
 fn read_or_create_code(output: Output) -> anyhow::Result<RecoveryCode> {
-    let prompt = "Recovery code (12 words on one line, or Enter if you never created one): ";
-    if let Some(code) = read_optional_code(io::stdin().is_terminal().then_some(prompt))? {
+    let prompt = format!("Recovery code (12 words, or \"{NO_CODE_ANSWER}\" if you never created one): ");
+    if let Some(code) = read_optional_code(io::stdin().is_terminal().then_some(&prompt))? {
         return Ok(code);
     }
     eprintln!(

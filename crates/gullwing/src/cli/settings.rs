@@ -43,6 +43,6 @@ pub(super) async fn run_proxy_command(context: &Context, command: ProxyCommand) 
     let (_, passphrase) = unlock_client(context).await?;
     let change_proxy = |options| ClientOptions { socks5_proxy, ..options };
     Client::change_options(&context.get_data_directory(CLIENT_ROLE)?, &passphrase, change_proxy).await?;
-    eprintln!("Changed the proxy, also for the commands and programs that are running.");
+    eprintln!("Changed the proxy, also for running programs, unless --socks5 or GULLWING_SOCKS5 gave them their own.");
     Ok(())
 }

@@ -1,7 +1,8 @@
 //! Splits a line into rows that no terminal wraps again, so that each row can be given a prefix.
 
+use std::fs::File;
 use std::io;
-use std::os::fd::AsFd as _;
+use std::os::fd::AsFd;
 
 use rustix::termios::tcgetwinsize;
 use unicode_segmentation::UnicodeSegmentation as _;
@@ -11,11 +12,17 @@ use unicode_width::UnicodeWidthChar as _;
 const DEFAULT_COLUMN_COUNT: usize = 80;
 const TAB_WIDTH: usize = 8;
 
-/// Returns the width of the terminal that shows stdout. Behind a pager, that is the terminal of stderr.
+/// Returns the width of the terminal on stdout. Other output gets [`DEFAULT_COLUMN_COUNT`], or less if the controlling
+/// terminal is narrower, because a pager or `tee` shows it there.
 pub(super) fn get_column_count() -> usize {
-    let (stdout, stderr) = (io::stdout(), io::stderr());
-    let sizes = [stdout.as_fd(), stderr.as_fd()].into_iter().flat_map(tcgetwinsize);
-    sizes.map(|size| usize::from(size.ws_col)).find(|&column_count| column_count > 0).unwrap_or(DEFAULT_COLUMN_COUNT)
+    get_terminal_width(io::stdout()).unwrap_or_else(|| {
+        let width = File::open("/dev/tty").ok().and_then(get_terminal_width);
+        width.map_or(DEFAULT_COLUMN_COUNT, |width| width.min(DEFAULT_COLUMN_COUNT))
+    })
+}
+
+fn get_terminal_width(terminal: impl AsFd) -> Option<usize> {
+    tcgetwinsize(terminal).ok().map(|size| usize::from(size.ws_col)).filter(|&column_count| column_count > 0)
 }
 
 /// Returns an upper bound of the columns that `text` takes. Terminals disagree about the width of symbols, and about

@@ -105,8 +105,13 @@ impl BackgroundProcess {
 
     /// Sends SIGTERM unless the process has ended, and returns its exit code.
     pub fn terminate(&mut self) -> Option<i32> {
+        self.stop_with_signal(Signal::TERM)
+    }
+
+    /// Like [`Self::terminate`], with `signal`.
+    pub fn stop_with_signal(&mut self, signal: Signal) -> Option<i32> {
         if self.process.try_wait().unwrap().is_none() {
-            send_signal(self.process.id(), Signal::TERM).unwrap();
+            send_signal(self.process.id(), signal).unwrap();
         }
         self.process.wait().unwrap().code()
     }

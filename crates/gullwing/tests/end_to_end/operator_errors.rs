@@ -102,3 +102,20 @@ fn no_command_writes_to_the_directory_of_another_users_node() {
         }
     }
 }
+
+/// A path of the wrong file type fails at the same calls as one without permission, and also for root.
+#[test]
+fn a_validator_names_the_consensus_file_that_it_cannot_access() {
+    let mut network = TestNetwork::start(&[]);
+    let id = network.list_ids(Role::Validator)[0];
+    let data_directory = network.get_node(id).node.data_directory.clone();
+    let [log_path, metadata_path] =
+        ["nullify-votes", "blocks-metadata"].map(|name| data_directory.join("state/consensus").join(name));
+    wait_until("the validator has opened its archive", || metadata_path.exists());
+    network.kill_nodes(&[id]);
+    fs::remove_file(&log_path).and_then(|()| fs::create_dir(&log_path)).unwrap();
+    assert_error(&run_command(&data_directory, "validator run"), log_path.to_str().unwrap());
+    // That start has removed the archive's metadata.
+    fs::write(&metadata_path, "").unwrap();
+    assert_error(&run_command(&data_directory, "validator run"), metadata_path.to_str().unwrap());
+}

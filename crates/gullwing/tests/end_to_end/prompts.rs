@@ -1,5 +1,6 @@
 //! Prompts, and text that must not pass for another sender or contact.
 
+use gullwing_client::RecoveryCode;
 use serde_json::json;
 
 use crate::harness::{PASSPHRASE, TestClient, TestNetwork, assert_error, parse_records, run_with_input};
@@ -34,7 +35,8 @@ fn a_prompt_refuses_a_guessable_passphrase_and_offers_a_generated_one() {
     parse_records(&get_status(&first_passphrase), 0);
 
     let mut terminal = Terminal::spawn(&alice, &["passphrase", "change"], &[]);
-    terminal.enter_secret("Passphrase: ", &first_passphrase);
+    let prompt = terminal.enter_secret("Passphrase: ", &first_passphrase);
+    assert!(prompt.contains(alice.data_directory.to_str().unwrap()), "{prompt}");
     let second_passphrase = accept_generated_passphrase(&mut terminal);
     terminal.wait_for_exit(0);
     assert_error(&get_status(&first_passphrase), "incorrect");
@@ -78,9 +80,15 @@ fn every_row_of_a_message_has_the_prefix_and_a_wrapped_link_still_works() {
         String::from_utf8(command.arg("--data-dir").arg(&bob.data_directory).args(arguments).output().unwrap().stdout)
     };
     let terminal_output = Terminal::spawn(&bob, &["history"], UNLOCK).wait_for_exit(0);
-    for (output, column_count) in
-        [(terminal_output, COLUMN_COUNT.into()), (get_piped_output(&["history"]).unwrap(), 80)]
-    {
+    let get_pipeline_output = |script: &str| {
+        Terminal::spawn_wrapped(&["sh", "-c", script, "sh"], &bob, &["history"], UNLOCK).wait_for_exit(0)
+    };
+    for (output, column_count) in [
+        (terminal_output, COLUMN_COUNT.into()),
+        (get_piped_output(&["history"]).unwrap(), 80),
+        (get_pipeline_output(r#""$@" </dev/null 2>&1 | cat"#), COLUMN_COUNT.into()),
+        (get_pipeline_output(r#"stty cols 200 && "$@" | cat"#), 80),
+    ] {
         assert!(output.starts_with("From alice") && output.matches("default").count() == 5, "{output}");
         for row in output.lines().skip(1) {
             assert!(row.starts_with("  | ") && row.replace('\t', &" ".repeat(8)).len() <= column_count, "{row:?}");
@@ -123,4 +131,31 @@ fn a_pasted_name_selects_the_existing_one_and_a_similar_name_is_refused() {
     alice.run_command(&["contact", "remove", "te\u{430}m"]);
     alice.run_command(&["contact", "rename", "ｂob", "team"]);
     alice.run_command(&["contact", "add", "b\u{43e}b", &other_link]);
+}
+
+#[test]
+fn a_prompt_reads_a_recovery_code_that_is_pasted_on_several_lines() {
+    let network = TestNetwork::start(&[]);
+    let network_file = network.get_network_file();
+    let device = TestClient { name: "device".into(), data_directory: network.path().join("device") };
+    let code = RecoveryCode::generate(&mut rand::rng()).encode().to_string();
+    let words = Vec::from_iter(code.split(' '));
+    for pasted_text in [
+        format!("\n    {code}"),
+        format!("Your recovery code, which is shown only once:\n\n    {code}"),
+        format!("{}\r\n{}", words[..7].join(" "), words[7..].join(" ")),
+        Vec::from_iter((1..).zip(&words).map(|(number, word)| format!("{number}. {word}"))).join("\n"),
+    ] {
+        let mut terminal = Terminal::spawn(&device, &["recover", "--network", network_file.to_str().unwrap()], UNLOCK);
+        terminal.enter_secret("Recovery code", &pasted_text);
+        let output = terminal.read_until("voucher code");
+        assert!(!output.contains("error"), "{output}");
+    }
+
+    // A store without a code must not take the blank line before a pasted one as the answer that none exists.
+    let mut terminal = Terminal::spawn(&network.create_client("restored"), &["recover"], UNLOCK);
+    terminal.enter_secret("never created one", "");
+    let output = terminal.enter_secret("never created one", "none");
+    assert!(!output.contains("creating a recovery code"), "{output}");
+    terminal.read_until("shown only once");
 }

@@ -143,3 +143,17 @@ fn a_send_to_a_list_skips_a_blocked_member() {
     assert_eq!(former.receive_texts(), ["before"]);
     assert_eq!(bob.receive_texts(), ["before", "daemon", "command"]);
 }
+
+#[test]
+fn a_running_daemon_names_an_invalid_configuration_file_and_stops_on_sighup() {
+    let network = TestNetwork::start(&[]);
+    let ((alice, bob), log_path) = (network.create_contacts(), network.path().join("daemon.log"));
+    let mut command = alice.build_command(&["daemon"]);
+    let mut daemon = BackgroundProcess::spawn(command.stderr(std::fs::File::create(&log_path).unwrap()));
+    let socket_path = std::path::PathBuf::from(daemon.read_record()["socket"].as_str().unwrap());
+    std::fs::write(alice.data_directory.join("config.toml"), "socks5_proxy = 127.0.0.1:9050").unwrap();
+    bob.send_text("alice", "causes a read on each open connection");
+    wait_until("the log names the file", || std::fs::read_to_string(&log_path).unwrap().contains("config.toml"));
+    assert_eq!(daemon.stop_with_signal(rustix::process::Signal::HUP), Some(0));
+    assert!(!socket_path.exists());
+}

@@ -22,6 +22,16 @@ pub struct Terminal {
 impl Terminal {
     /// Runs `gullwing ARGUMENTS` for `client`, with only `variables` in place of the prompts.
     pub fn spawn(client: &TestClient, arguments: &[&str], variables: &[(&str, &str)]) -> Self {
+        Self::spawn_wrapped(&[], client, arguments, variables)
+    }
+
+    /// Like [`Self::spawn`], with the `wrapper` command before `gullwing`.
+    pub fn spawn_wrapped(
+        wrapper: &[&str],
+        client: &TestClient,
+        arguments: &[&str],
+        variables: &[(&str, &str)],
+    ) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let controller = File::from(openpt(flags).unwrap());
         grantpt(&controller).and_then(|()| unlockpt(&controller)).unwrap();
@@ -29,7 +39,8 @@ impl Terminal {
         let terminal = ioctl_tiocgptpeer(&controller, flags).unwrap();
         let [stdin, stdout, stderr] = std::array::from_fn(|_| terminal.try_clone().unwrap());
         let mut command = Command::new("setsid");
-        command.args(["--ctty", "--wait", env!("CARGO_BIN_EXE_gullwing"), "--data-dir"]).arg(&client.data_directory);
+        command.args(["--ctty", "--wait"]).args(wrapper).arg(env!("CARGO_BIN_EXE_gullwing"));
+        command.arg("--data-dir").arg(&client.data_directory);
         command.args(arguments).env_remove("GULLWING_PASSPHRASE").envs(variables.iter().copied());
         let process = command.stdin(stdin).stdout(stdout).stderr(stderr).spawn().unwrap();
         let (mut reader, (sender, chunks)) = (controller.try_clone().unwrap(), mpsc::channel());
