@@ -496,3 +496,9 @@ of a parity and short epochs, most of them overlap. Since that delay is at most 
 the 90th percentile is often 0.3 s. Other code changed too, so the cause has not been isolated.
 
 A local run at a507e69, after the last repair fix, saved and delivered 920 messages without a violation.
+
+## Histories after the change to identities and streams
+
+A model recorded four histories on real processes under faults, on builds that precede the last fixes: 4,623 requests, 2,793 messages and 319 faults.
+The checker reported two messages as falsely `missing`. Their sender listed both as `expired` 5 s before that report, and sent both again by itself a second after it.
+Each then arrived once. The checker predates automatic repeats of expired messages, and accepts a delivery after `missing` only after an explicit `resend`. It was not corrected.
