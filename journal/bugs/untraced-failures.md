@@ -8,3 +8,5 @@ Models found each of these. None has a fix, so none has a cost.
 - `a_shared_receive_guard_pairs_correspondents_no_better_than_chance` observes send and receive guards together. One run without the send guards found nothing above chance.
 - `every_founder_is_replaced_across_settlements_and_the_expiry_of_tokens` failed once on an overloaded machine with "no token key for epoch 10".
   The guess is that `localnet` reported `ready` just before the last founding key expired.
+- `a_relay_joins_a_founded_network_goes_silent_moves_and_retires` once saw a vote for a relay that did not listen on its new address. The run kept no log. By reading, its heartbeat
+  overtook its change of address, so one validator probed the old address, where it still listened. A vote outlasts a change of address until probes fail. In the test the relay now leaves the old address too.

@@ -182,11 +182,12 @@ impl Deployment {
         address
     }
 
-    /// Restarts the new relay after replacing `old_text` by `new_text` in its configuration.
-    fn reconfigure_relay(&mut self, old_text: &str, new_text: &str) {
+    /// Restarts the new relay after replacing the first text of each pair by the second in its configuration, in order.
+    fn reconfigure_relay(&mut self, replacements: &[(&str, &str)]) {
         self.processes.remove(NEW_RELAY);
         let path = self.get_path(NEW_RELAY).join(CONFIG_FILE_NAME);
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace(old_text, new_text)).unwrap();
+        let replace_text = |text: String, (old_text, new_text): &(&str, &str)| text.replace(old_text, new_text);
+        fs::write(&path, replacements.iter().fold(fs::read_to_string(&path).unwrap(), replace_text)).unwrap();
         self.start_node(NEW_RELAY);
     }
 }
@@ -201,18 +202,19 @@ fn a_relay_joins_a_founded_network_goes_silent_moves_and_retires() {
         deployment.wait_for_relay(&old_address, "inactive")["reachable_vote_count"] == 0
     });
 
-    // It sends heartbeats but does not listen on its new advertised address, so it fails the probe.
-    let new_address = deployment.ports.allocate_address().unwrap();
+    // It sends heartbeats but does not listen on its new advertised address, so it fails the probe. It leaves the old
+    // address too, where a probe could succeed before the ledger has the new one.
+    let [new_address, unadvertised_address] = [(); 2].map(|()| deployment.ports.allocate_address().unwrap());
     let [old_line, new_line] =
         [&old_address, &new_address].map(|address| format!("advertised_address = \"{address}\""));
-    deployment.reconfigure_relay(&old_line, &new_line);
+    deployment.reconfigure_relay(&[(&old_line, &new_line), (&old_address, &unadvertised_address)]);
     deployment.wait_for_relay(&new_address, "inactive");
     let read_version = || deployment.read_ledger(&["status"])[0]["directory_version"].as_u64().unwrap();
     let version = read_version();
     wait_until("two directory versions have passed", || read_version() >= version + 2);
     assert_eq!(deployment.wait_for_relay(&new_address, "inactive")["reachable_vote_count"], 0);
 
-    deployment.reconfigure_relay(&old_address, &new_address);
+    deployment.reconfigure_relay(&[(&unadvertised_address, &new_address)]);
     assert_eq!(deployment.wait_for_relay(&new_address, "active")["index"], 24);
 
     // Only its cached directory lists the relay when it restarts without validators.
