@@ -10,3 +10,5 @@ Models found each of these. None has a fix, so none has a cost.
   The guess is that `localnet` reported `ready` just before the last founding key expired.
 - `a_relay_joins_a_founded_network_goes_silent_moves_and_retires` once saw a vote for a relay that did not listen on its new address. The run kept no log. By reading, its heartbeat
   overtook its change of address, so one validator probed the old address, where it still listened. A vote outlasts a change of address until probes fail. In the test the relay now leaves the old address too.
+  Another model found that slightly weaker, so the relay then returns to the old address, and must still get no vote.
+- Seeds 3080 and 4503 have `unrepaired` in a run of about 6,000 seeds before the last fixes of version 0.4.0. 4503 is the known limit of repair, and 3080 is not traced.

@@ -209,12 +209,18 @@ fn a_relay_joins_a_founded_network_goes_silent_moves_and_retires() {
         [&old_address, &new_address].map(|address| format!("advertised_address = \"{address}\""));
     deployment.reconfigure_relay(&[(&old_line, &new_line), (&old_address, &unadvertised_address)]);
     deployment.wait_for_relay(&new_address, "inactive");
-    let read_version = || deployment.read_ledger(&["status"])[0]["directory_version"].as_u64().unwrap();
-    let version = read_version();
-    wait_until("two directory versions have passed", || read_version() >= version + 2);
-    assert_eq!(deployment.wait_for_relay(&new_address, "inactive")["reachable_vote_count"], 0);
+    let assert_no_vote = |deployment: &Deployment| {
+        let read_version = || deployment.read_ledger(&["status"])[0]["directory_version"].as_u64().unwrap();
+        let version = read_version();
+        wait_until("two directory versions have passed", || read_version() >= version + 2);
+        assert_eq!(deployment.wait_for_relay(&new_address, "inactive")["reachable_vote_count"], 0);
+    };
+    assert_no_vote(&deployment);
+    // Now that the ledger has the new address, answering at the old one earns no vote.
+    deployment.reconfigure_relay(&[(&unadvertised_address, &old_address)]);
+    assert_no_vote(&deployment);
 
-    deployment.reconfigure_relay(&[(&unadvertised_address, &new_address)]);
+    deployment.reconfigure_relay(&[(&old_address, &new_address)]);
     assert_eq!(deployment.wait_for_relay(&new_address, "active")["index"], 24);
 
     // Only its cached directory lists the relay when it restarts without validators.
