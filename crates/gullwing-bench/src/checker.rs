@@ -21,7 +21,7 @@ use self::matching::match_deliveries;
 pub use self::qualification::Forwarder;
 use self::qualification::Qualifier;
 use crate::history::{Delivery, Digest, History, Save, SentMessage};
-use crate::report::{Counts, Latencies, Violations};
+use crate::report::{Counts, Latencies, PeriodReport, Violations};
 use crate::schedule::ELIGIBILITY_WINDOW;
 use crate::time::Time;
 use crate::timeline::{Endpoint, Timeline};
@@ -51,12 +51,13 @@ pub struct Rules {
     pub rollover_windows: Vec<Range<Time>>,
     /// The ranges of devices whose latencies are also reported separately.
     pub device_ranges: Vec<Range<u32>>,
+    /// The intervals whose latencies are also reported separately.
+    pub periods: Vec<Range<Time>>,
 }
 
 impl Rules {
     /// Returns the rules of `workload`.
     pub fn new(workload: &Workload, coding: Coding) -> Self {
-        let rollover_window = Duration::from_secs_f64(workload.rollover_window_s);
         Self {
             coding,
             warmup_end: Time::from_seconds(workload.warmup_s),
@@ -65,7 +66,8 @@ impl Rules {
             qualification_window: Duration::from_secs_f64(workload.drain_s / 2.0),
             retention: Duration::from_secs_f64(7.0 * workload.day_length_s),
             deletion_deadline: workload.get_deletion_deadline(),
-            rollover_windows: workload.list_rollovers().map(|time| time..time + rollover_window).collect(),
+            rollover_windows: workload.list_rollover_windows().collect(),
+            periods: workload.list_periods(),
             device_ranges: workload.list_device_ranges(),
         }
     }
@@ -90,8 +92,10 @@ pub struct Verdict {
     pub counts: Counts,
     /// The latency percentiles.
     pub latencies: Latencies,
-    /// The same for each of [`Rules::device_ranges`].
-    pub range_latencies: Vec<Latencies>,
+    /// Those of each of [`Rules::periods`].
+    pub periods: Vec<PeriodReport>,
+    /// Both for each of [`Rules::device_ranges`].
+    pub range_latencies: Vec<(Latencies, Vec<PeriodReport>)>,
     /// The broken promises.
     pub violations: Violations,
     /// Messages excluded from the latencies because an unscheduled fault made their sender ineligible.
@@ -151,8 +155,8 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
     }
     check_complete_polls(&history.complete_polls, &messages, &qualifier, &mut verdict);
     check_deletion(history, &delivered_envelopes, conditions, &mut verdict);
-    let (latencies, range_latencies) = latencies.compute_percentiles();
-    Verdict { latencies, range_latencies, ..verdict }
+    let ((latencies, periods), range_latencies) = latencies.compute_percentiles();
+    Verdict { latencies, periods, range_latencies, ..verdict }
 }
 
 /// Returns whether n distinct relays acknowledged each envelope of `save`.

@@ -39,11 +39,11 @@ impl Histogram {
 
     /// Returns the nearest-rank percentiles.
     pub fn compute_percentiles(&self) -> Percentiles {
-        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| {
             let value_us = self.0.value_at_quantile(quantile);
             (!self.0.is_empty() && value_us < INFINITE_US).then_some(value_us as f64 / 1000.0)
         });
-        Percentiles { count: self.0.len(), p50, p99, p999 }
+        Percentiles { count: self.0.len(), p50, p99, p999, max }
     }
 }
 
@@ -60,7 +60,7 @@ mod tests {
         merged.add_buckets(&part.to_buckets());
         assert_eq!(
             merged.compute_percentiles(),
-            Percentiles { count: 1000, p50: Some(0.5), p99: Some(0.99), p999: None }
+            Percentiles { count: 1000, p50: Some(0.5), p99: Some(0.99), p999: None, max: None }
         );
     }
 }

@@ -21,7 +21,7 @@ use gullwing_bench::simulate::durability::{DurabilityOptions, measure_durability
 use gullwing_bench::simulate::{SimulateOptions, run_seeds};
 use gullwing_bench::store::comparison::{ComparisonOptions, compare_stores};
 use gullwing_bench::store::full_store::{FullStoreOptions, measure_full_store};
-use gullwing_bench::workload::Workload;
+use gullwing_bench::workload::WorkloadSource;
 use gullwing_transport::socket::bind_listener;
 use serde::Serialize;
 
@@ -68,10 +68,9 @@ enum Command {
     /// Audit and settle a fleet day's claims through four validator processes.
     Settlement(SettlementOptions),
     /// Validate a workload and count its messages and faults, without running it.
-    Validate {
-        /// The workload's TOML file.
-        workload: PathBuf,
-    },
+    Validate(WorkloadSource),
+    /// Print a workload with `--scale` and `--seed` applied, as TOML.
+    PrintWorkload(WorkloadSource),
 }
 
 /// Prints `report`, and returns the exit status for `violation_count`.
@@ -130,7 +129,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let report = run_until_signal(run_settlement(&options))?;
             print_report(&report, report.violation_count)
         }
-        Command::Validate { workload } => print_report(&summarize_schedule(&Workload::read(&workload)?), 0),
+        Command::Validate(source) => print_report(&summarize_schedule(&source.read()?), 0),
+        Command::PrintWorkload(source) => {
+            print!("{}", source.read_text()?);
+            Ok(ExitCode::SUCCESS)
+        }
     }
 }
 

@@ -16,6 +16,7 @@ pub struct Report {
     pub schedule_lag_p99_ms: Option<f64>,
     pub counts: Counts,
     pub latency_ms: Latencies,
+    pub periods: Vec<PeriodReport>,
     pub device_ranges: Vec<DeviceRangeReport>,
     pub relay_cpu_s: f64,
     pub service_cpu_s: f64,
@@ -30,6 +31,14 @@ pub struct DeviceRangeReport {
     pub device_range: [u32; 2],
     pub bytes_per_device: f64,
     pub latency_ms: Latencies,
+    pub periods: Vec<PeriodReport>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct PeriodReport {
+    pub time_s: [f64; 2],
+    pub send_to_saved_ms: Percentiles,
+    pub poll_to_delivered_ms: Percentiles,
 }
 
 /// The fields that `workloads/FORMAT.md` does not require.
@@ -94,6 +103,7 @@ pub struct Percentiles {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
     pub p999: Option<f64>,
+    pub max: Option<f64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ use crate::plan::{Defect, DeviceNetwork, HostEntry, RunPlan, parse_hosts};
 use crate::provision::provision_machines;
 use crate::report::Report;
 use crate::schedule::{MessageSchedule, ScheduledMessage};
-use crate::workload::{EventKind, Workload};
+use crate::workload::{EventKind, Workload, WorkloadSource};
 
 const SETUP_TIMEOUT: Duration = Duration::from_secs(900);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,8 +41,8 @@ const START_DELAY_PER_MACHINE: Duration = Duration::from_millis(20);
 /// The arguments of `gullwing-bench run`.
 #[derive(Debug, clap::Args)]
 pub struct RunOptions {
-    /// The workload's TOML file.
-    workload: PathBuf,
+    #[command(flatten)]
+    workload: WorkloadSource,
     /// After the drain, advance the calendar until the run's receipts have settled.
     #[arg(long)]
     settle: bool,
@@ -77,7 +77,7 @@ pub struct RunOptions {
 
 /// Executes a workload and checks its history.
 pub async fn run_workload(options: &RunOptions) -> anyhow::Result<Report> {
-    let workload = Workload::read(&options.workload)?;
+    let workload = options.workload.read()?;
     if let Some(path) = &options.hosts {
         return run_on_hosts(options, workload, parse_hosts(&std::fs::read_to_string(path).with_path(path)?)?).await;
     }

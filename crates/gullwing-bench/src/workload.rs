@@ -1,6 +1,7 @@
 //! The workload file. `workloads/FORMAT.md` defines every key.
 
 mod event;
+mod scaling;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use serde::Deserialize;
 
 use self::event::EventTable;
 pub use self::event::{Event, EventKind};
+pub use self::scaling::WorkloadSource;
 use crate::time::{Time, has_overlap};
 
 /// The bound on every number that has no other, which keeps times within 64 bits of microseconds.
@@ -195,6 +197,16 @@ impl Workload {
         self.list_events().into_iter().map(|event| event.devices).filter(|range| !range.is_empty()).unique().collect()
     }
 
+    /// Returns the intervals from the end of the warm-up to the end of the load in which no event and no rollover window
+    /// starts or ends.
+    pub fn list_periods(&self) -> Vec<Range<Time>> {
+        let (start, end) = (Time::from_seconds(self.warmup_s), self.get_load_end());
+        let intervals = self.list_events().into_iter().map(|event| event.interval).chain(self.list_rollover_windows());
+        let times = intervals.flat_map(|interval| [interval.start, interval.end]).chain([start, end]);
+        let times = times.map(|time| time.clamp(start, end)).sorted().dedup();
+        times.tuple_windows().map(|(start, end)| start..end).collect()
+    }
+
     /// Returns the time at which each founding validator is replaced, in the order of their indexes.
     pub fn list_validator_replacements(&self) -> Vec<Time> {
         let events = self.list_events().into_iter().filter(|event| event.kind == EventKind::ReplaceValidators);
@@ -236,6 +248,11 @@ impl Workload {
         (0u32..)
             .map(|day| Time::from_seconds(self.get_first_rollover_s() + f64::from(day) * self.day_length_s))
             .take_while(|rollover| *rollover < self.get_drain_end())
+    }
+
+    /// Returns the interval of the extra polls after each rollover.
+    pub fn list_rollover_windows(&self) -> impl Iterator<Item = Range<Time>> {
+        self.list_rollovers().map(|time| time..time + Duration::from_secs_f64(self.rollover_window_s))
     }
 
     /// Returns the time within which the fragments of a delivered message must be deleted.

@@ -68,8 +68,17 @@ fn excludes_the_warmup_the_drain_and_earlier_deliveries_from_latency() {
 fn attributes_a_save_to_the_range_of_the_sender_and_a_delivery_to_that_of_the_recipient() {
     let events = ["[1, 5]", "[0, 1]", "[1, 5]"].map(|range| format!("{{kind = 'block_udp', device_range = {range}}}"));
     let verdict = compute_verdict(&build_history(&[22.0]), &format!("event = [{}]", events.join(",")), 20.0);
-    let counts = verdict.range_latencies.iter().map(|range| (range.send_to_saved.count, range.poll_to_delivered.count));
+    let counts =
+        verdict.range_latencies.iter().map(|(range, _)| (range.send_to_saved.count, range.poll_to_delivered.count));
     assert_eq!(counts.collect::<Vec<_>>(), [(0, 1), (1, 0)]);
+}
+
+#[test]
+fn attributes_a_save_to_the_period_of_the_send_and_a_delivery_to_that_of_the_poll() {
+    let text = "event = [{kind = 'rate', start_s = 10.5, end_s = 21, value = 1}]";
+    let periods = compute_verdict(&build_history(&[22.0]), text, 20.0).periods;
+    let counts = periods.iter().map(|period| (period.send_to_saved_ms.count, period.poll_to_delivered_ms.count));
+    assert_eq!(counts.collect::<Vec<_>>(), [(1, 0), (0, 1), (0, 0)]);
 }
 
 #[test]

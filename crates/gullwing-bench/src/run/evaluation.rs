@@ -79,19 +79,20 @@ impl Coordinator<'_> {
             resumed_sends.record_latency(history.messages[index as usize].get_save_latency());
         }
         let ranges = workload.list_device_ranges().into_iter().zip(verdict.range_latencies).enumerate();
-        let device_ranges = ranges.map(|(range_index, (range, latency_ms))| {
+        let device_ranges = ranges.map(|(range_index, (range, (latency_ms, periods)))| {
             let byte_count = records.range_byte_counts.get(&range_index).copied().unwrap_or_default();
             let bytes_per_device = round_hundredths(byte_count as f64 / range.len() as f64);
-            DeviceRangeReport { device_range: [range.start, range.end], bytes_per_device, latency_ms }
+            DeviceRangeReport { device_range: [range.start, range.end], bytes_per_device, latency_ms, periods }
         });
         let peak_load = records.load_series.find_peak_load();
         Report {
-            workload: self.options.workload.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
+            workload: self.options.workload.path.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
             seed: workload.seed,
             power_loss_emulated: false,
             schedule_lag_p99_ms: lag.compute_percentiles().p99,
             counts: Counts { polls: records.poll_count, credited_fragments: credit.credited_count, ..verdict.counts },
             latency_ms: verdict.latencies,
+            periods: verdict.periods,
             device_ranges: device_ranges.collect(),
             relay_cpu_s: round_hundredths(records.relay_usage.cpu_s),
             service_cpu_s: round_hundredths(records.service_usage.cpu_s),

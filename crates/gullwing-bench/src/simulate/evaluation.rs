@@ -133,6 +133,7 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         retention: calendar.epoch_duration() * calendar.retention_epochs,
         deletion_deadline: DELETION_DEADLINE,
         device_ranges: Vec::new(),
+        periods: Vec::new(),
         rollover_windows: Vec::new(),
     };
     let list_polls = |device| scenario.list_binding_polls(device);

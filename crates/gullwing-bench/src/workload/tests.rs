@@ -61,3 +61,41 @@ fn names_the_cause_of_each_rejection() {
         assert!(error.contains(expected), "{text}: {error}");
     }
 }
+
+#[test]
+fn splits_the_load_at_events_and_rollover_windows() {
+    let text = "warmup_s = 5\nfirst_rollover_s = 30\nevent = [{kind = 'rate', start_s = 2, end_s = 40, value = 2}]";
+    let periods = Workload::parse_partial(text).unwrap().list_periods();
+    let bounds: Vec<_> = periods.iter().map(|period| (period.start.as_seconds(), period.end.as_seconds())).collect();
+    assert_eq!(bounds, [(5.0, 30.0), (30.0, 40.0), (40.0, 90.0), (90.0, 100.0)]);
+}
+
+const SCALABLE_TEXT: &str = "
+    duration_s = 10
+    device_count = 1000
+    relay_count = 60
+    messages_per_s = 100
+    event = [
+        {kind = 'partition', relay_range = [10, 22], device_range = [999, 1000]},
+        {kind = 'hot_recipient', start_s = 2, end_s = 4, device_range = [0, 1], value = 0.5},
+    ]";
+
+#[test]
+fn scales_counts_and_ranges_and_keeps_the_rate_of_a_hot_recipient() {
+    let workload = Workload::parse(&scaling::scale_workload(SCALABLE_TEXT, 0.25, Some(7)).unwrap()).unwrap();
+    assert_eq!((workload.seed, workload.device_count, workload.relay_count), (7, 250, 30));
+    let [partition, hot, rate] = &workload.list_events()[..] else { panic!("expected three events: {workload:?}") };
+    assert_eq!((&partition.relays, &partition.devices), (&(5..11), &(249..250)));
+    assert_eq!((rate.kind, &rate.interval), (EventKind::Rate, &hot.interval));
+    let total_rate = workload.messages_per_s * rate.value;
+    assert_eq!((total_rate, total_rate * hot.value), (62.5, 50.0));
+}
+
+#[test]
+fn scale_of_one_changes_nothing_and_invalid_scales_are_rejected() {
+    let scale = |factor| scaling::scale_workload(SCALABLE_TEXT, factor, None);
+    assert_eq!(Workload::parse(&scale(1.0).unwrap()).unwrap(), Workload::parse(SCALABLE_TEXT).unwrap());
+    for (factor, expected) in [(0.0, "--scale is 0"), (f64::NAN, "--scale is NaN"), (0.0001, "device_count is 0")] {
+        assert!(scale(factor).unwrap_err().to_string().contains(expected), "{factor}");
+    }
+}

@@ -9,7 +9,7 @@ fn list_workloads(directory: &str) -> Vec<PathBuf> {
 
 #[test]
 fn parses_every_workload() {
-    let paths = [list_workloads("."), list_workloads("faults")].concat();
+    let paths = [list_workloads("."), list_workloads("faults"), list_workloads("recovery")].concat();
     assert!(paths.len() > 20);
     paths.iter().for_each(|path| drop(gullwing_bench::workload::Workload::read(path).unwrap()));
 }
