@@ -159,6 +159,13 @@ impl Scenario {
         store.commit().await.unwrap();
     }
 
+    /// Overwrites the slots after the first block, which has the metadata. A start could otherwise restore a damaged
+    /// receipt from its released journal slot.
+    fn damage_journal(&self) {
+        let (file, offset) = (self.disk.open_file("fragments.slots").unwrap(), 4096);
+        file.write_all_at(&vec![0xa5; (file.get_length().unwrap() - offset) as usize], offset).unwrap();
+    }
+
     /// Inverts one byte in each of ten records, from `first_position` on. A second call restores them.
     fn invert_record_bytes(&self, file_prefix: &str, first_position: u64) {
         let file = self.disk.open_file(&format!("{file_prefix}-{}.log", self.factory.key_id)).unwrap();
@@ -268,6 +275,7 @@ async fn passes_the_audit_despite_ineligible_and_late_receipts() {
 async fn loses_only_the_receipts_that_were_damaged_before_the_claim() {
     let mut scenario = Scenario::start().await;
     scenario.flush_receipts().await;
+    scenario.damage_journal();
     scenario.invert_record_bytes("receipts", 0);
     scenario.publish_claim().await;
     scenario.invert_record_bytes("receipts", 100);
@@ -276,9 +284,19 @@ async fn loses_only_the_receipts_that_were_damaged_before_the_claim() {
 }
 
 #[tokio::test]
+async fn is_paid_for_damaged_receipts_that_the_journal_still_has() {
+    let mut scenario = Scenario::start().await;
+    scenario.flush_receipts().await;
+    scenario.invert_record_bytes("receipts", 200);
+    scenario.publish_claim().await;
+    scenario.assert_settled_credit(FULL_CREDIT).await;
+}
+
+#[tokio::test]
 async fn excludes_a_receipt_that_becomes_readable_after_the_claim() {
     let mut scenario = Scenario::start().await;
     scenario.flush_receipts().await;
+    scenario.damage_journal();
     scenario.invert_record_bytes("receipts", 0);
     scenario.publish_claim().await;
     scenario.invert_record_bytes("receipts", 0);
@@ -408,6 +426,7 @@ async fn pays_a_relay_whose_disk_is_overloaded_for_the_whole_claim_window() {
 async fn a_full_disk_keeps_a_claim_whose_omitted_receipts_become_readable() {
     let mut scenario = Scenario::start().await;
     scenario.flush_receipts().await;
+    scenario.damage_journal();
     scenario.disk.set_capacity(Some(0));
     scenario.invert_record_bytes("receipts", 100);
     scenario.publish_claim().await;
