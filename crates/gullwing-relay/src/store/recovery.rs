@@ -5,6 +5,7 @@ use std::io;
 
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::token::IssuerKeyId;
 use gullwing_runtime::disk::Disk;
 
 use super::admission::{Admission, IssuerTag};
@@ -118,9 +119,16 @@ pub(super) async fn recover_state(
     state.load_logs(disk)?;
     state.load_slots()?;
     state.durable_metadata = state.metadata.clone();
+    let mut damaged_logs = BTreeMap::new();
     for (slot_number, _) in std::mem::take(&mut state.journal_slots) {
         match state.slots.read_slot(slot_number).map(|slot| slot.decode()) {
-            Ok(Some(SlotRecord::Journal(record))) => state.replay_journal_record(slot_number, *record, false),
+            Ok(Some(SlotRecord::Journal(record))) => {
+                let key_id = record.receipt.as_ref().map(|receipt| receipt.manifest.token.issuer_key_id);
+                let may_be_unlogged = key_id.is_some_and(|key_id| {
+                    *damaged_logs.entry(key_id).or_insert_with(|| state.has_damaged_log_tail(&key_id))
+                });
+                state.replay_journal_record(slot_number, *record, may_be_unlogged);
+            }
             _ => state.quarantine_unindexed_slot(slot_number),
         }
     }
@@ -262,15 +270,22 @@ impl State {
         }
     }
 
-    /// If the slot `was_unreadable`, a checkpoint may have logged its tombstone without its receipt.
-    pub(crate) fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord, was_unreadable: bool) {
+    /// Returns whether one of the receipts that the last two checkpoints may have logged for `key_id` cannot be read.
+    fn has_damaged_log_tail(&self, key_id: &IssuerKeyId) -> bool {
+        let Some(log) = self.receipts.get(key_id).map(|table| &table.log) else { return false };
+        let positions = log.record_count().saturating_sub(2 * CHECKPOINT_RECORD_COUNT as u64)..log.record_count();
+        log.read_records::<ReceiptRecord>(positions.clone()).len() < positions.count()
+    }
+
+    /// A receipt `may_be_unlogged` although its tombstone is logged, if its slot was unreadable or its log is damaged.
+    pub(crate) fn replay_journal_record(&mut self, slot_number: u32, record: JournalRecord, may_be_unlogged: bool) {
         let JournalRecord { tombstone, receipt } = record;
         self.journal_slots.push((slot_number, tombstone.group.epoch));
         let records = self.find_tombstone_records(tombstone.target.token_prefix());
-        if let Some(receipt) = receipt.filter(|_| was_unreadable || !records.iter().any(|record| record.has_receipt)) {
+        if let Some(receipt) = receipt.filter(|_| may_be_unlogged || !records.iter().any(|record| record.has_receipt)) {
             let table = self.get_receipt_table(receipt.manifest.token.issuer_key_id);
             table.journal_slots.push(slot_number);
-            table.needs_recount |= was_unreadable;
+            table.needs_recount |= may_be_unlogged;
         }
         self.erase_deleted_fragments(&tombstone);
         // Slots are not in write order, so the most advanced version is kept. It is appended even if the log has

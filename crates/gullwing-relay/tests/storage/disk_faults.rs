@@ -450,6 +450,18 @@ async fn a_restart_repeats_no_receipt_that_was_logged_after_its_tombstone_expire
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_restores_a_damaged_receipt_from_its_journal_slot() {
+    let ((disk, store), key_id) = (create_acknowledged_store(&seal_envelopes(1, 8)).await, get_issuer_key_id());
+    store.flush_receipts(&key_id).await.unwrap();
+    disk.inner.open_file(&format!("receipts-{key_id}.log")).unwrap().write_all_at(&[0xa5; 16], 200).unwrap();
+    for restart_count in 1..3 {
+        let store = open_store(&disk.inner).await;
+        let record_count = store.flush_receipts(&key_id).await.unwrap();
+        assert_eq!(store.read_receipts(&key_id, 0..record_count).unwrap().len(), 8, "restart_count={restart_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_journal_slot_that_becomes_readable_after_a_restart_repeats_no_receipt() {
     let envelopes = seal_envelopes(1, 8);
     let slot_offset = create_faulty_store(&envelopes).await.0.find_shard_offset(&envelopes[7]);
