@@ -83,6 +83,13 @@ impl RelayConfig {
     }
 }
 
+/// Returns whether the point in `text` could separate thousands, as in `40.000 MB`.
+fn has_ambiguous_point(text: &str) -> bool {
+    text.split_once('.').is_some_and(|(integer, rest)| {
+        integer.len() <= 3 && !integer.starts_with('0') && rest.bytes().take_while(u8::is_ascii_digit).count() == 3
+    })
+}
+
 /// Parses a size whose unit ends in `B` or `bit`. `ByteSize` alone would read `Mb` and `M` as megabytes.
 fn parse_size(text: &str) -> Option<ByteSize> {
     match text.strip_suffix("bit") {
@@ -100,6 +107,9 @@ fn deserialize_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ByteSi
     }
     match Size::deserialize(deserializer)? {
         Size::ByteCount(byte_count) => Ok(ByteSize(byte_count)),
+        Size::Text(text) if has_ambiguous_point(text.trim()) => Err(D::Error::custom(format!(
+            "ambiguous size {text:?}: expected no thousands separator, and fewer or more than three decimals"
+        ))),
         Size::Text(text) => parse_size(text.trim()).ok_or_else(|| {
             D::Error::custom(format!(
                 "invalid size {text:?}: expected bytes, such as \"20 MB\" or \"20 MiB\", or bits, such as \"20 Mbit\""
@@ -150,6 +160,8 @@ mod tests {
             assert_eq!(parse_limits(value), [Some(2_500_000); 2], "{value}");
         }
         assert_eq!(parse_limits("'1 GiB'"), [Some(1 << 30); 2]);
+        assert_eq!(parse_limits("'0.125 MB'"), [Some(125_000); 2]);
+        assert_eq!(parse_limits("'40.000 MB'"), [None; 2]);
         for value in ["'20 Mb'", "'20 mb'", "'20 M'", "'20 Mib'", "'20 Mbps'", "'2,5 MB'", "'-1 MB'", "''", "2.5", "-1"]
         {
             assert_eq!(parse_limits(value), [None; 2], "{value}");
