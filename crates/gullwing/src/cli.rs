@@ -36,7 +36,7 @@ use clap::{ArgMatches, CommandFactory as _, FromArgMatches as _, Parser, Subcomm
 use gullwing_client::ClientOptions;
 
 use self::context::{Context, block_on, parse_address};
-use self::output::{Output, escape_text};
+use self::output::{Output, format_error};
 
 /// Private messaging over untrusted relays.
 #[derive(Debug, Parser)]
@@ -163,7 +163,7 @@ pub fn run_command_line() -> ExitCode {
     let context = Context::new(arguments.data_directory, options, Output { is_json: arguments.json });
     run_command(&context, arguments.command).unwrap_or_else(|error| {
         if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {}", escape_text(&format!("{error:#}")));
+            eprintln!("error: {}", format_error(&error));
         }
         ExitCode::FAILURE
     })

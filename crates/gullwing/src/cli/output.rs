@@ -71,9 +71,24 @@ fn replace_controls(text: &str, escape: impl Fn(char) -> String) -> String {
     escaped
 }
 
+/// Joins `error` and its causes for a terminal. A cause that the message already ends with is not repeated.
+pub(super) fn format_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    let append_cause =
+        |text: String, cause: String| if text.ends_with(&cause) { text } else { format!("{text}: {cause}") };
+    escape_text(&causes.fold(error.to_string(), append_cause))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn prints_each_cause_of_an_error_once() {
+        let error = gullwing_relay::store::StoreError::from(io::Error::other("no space"));
+        let error = anyhow::Error::from(error).context("cannot start");
+        assert_eq!(format_error(&error), "cannot start: store I/O failed: no space");
+    }
 
     #[test]
     fn escapes_terminal_and_bidirectional_controls() {
