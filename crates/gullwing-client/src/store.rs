@@ -11,4 +11,5 @@ pub use gullwing_runtime::store::{
 };
 
 pub use self::memory::MemoryStore;
+pub(crate) use self::sqlite::FILE_NAME;
 pub use self::sqlite::SqliteStore;

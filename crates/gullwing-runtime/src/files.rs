@@ -208,12 +208,16 @@ pub fn lock_directory(directory: &Path) -> Result<DirectoryLock, FileError> {
 /// Fails unless this process has the user that owns the node in `data_directory`. Each command that writes there calls
 /// it, because the node could not read another user's files.
 pub fn check_node_owner(data_directory: &Path) -> Result<(), FileError> {
-    let path = &data_directory.join(IDENTITY_FILE_NAME);
+    check_owner(&data_directory.join(IDENTITY_FILE_NAME), "node")
+}
+
+/// Fails unless this process has the user that owns `path`, which is part of the `subject` that the error names.
+pub fn check_owner(path: &Path, subject: &str) -> Result<(), FileError> {
     let (owner_id, user_id) = (fs::metadata(path).with_path(path)?.uid(), rustix::process::geteuid().as_raw());
     if owner_id != user_id {
         let reason = format!(
-            "the node belongs to uid {owner_id}, which could not read what uid {user_id} writes: run this command as \
-             that user, for example with `sudo -u '#{owner_id}'`"
+            "the {subject} belongs to uid {owner_id}, which could not read what uid {user_id} writes: run this command \
+             as that user, for example with `sudo -u '#{owner_id}'`"
         );
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)).with_path(path);
     }

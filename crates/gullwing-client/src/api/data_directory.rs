@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use gullwing_protocol::genesis::Genesis;
 use gullwing_runtime::clock::SystemClock;
-use gullwing_runtime::files::WithPath as _;
+use gullwing_runtime::files::{WithPath as _, check_owner};
 use gullwing_transport::tls::TlsNetwork;
 
 use crate::cipher::run_key_derivation;
 use crate::configured_sockets::ConfiguredSockets;
 use crate::routing::{DirectoryCache, Environment, RoutingOptions};
-use crate::store::{SqliteStore, Store, StoreError, Table};
+use crate::store::{FILE_NAME, SqliteStore, Store, StoreError, Table};
 use crate::{Client, ClientError, ClientOptions, StoreKey};
 
 /// The network of a data directory.
@@ -80,13 +80,15 @@ impl Client {
     }
 
     /// Applies `change` to the stored options of the identity in `data_directory`, also for the open clients of
-    /// every process. Nothing else removes a proxy.
+    /// every process. Nothing else removes a proxy. Fails for another user's identity, whose owner could not read
+    /// the new `config.toml`.
     pub async fn change_options(
         data_directory: &Path,
         passphrase: &str,
         change: impl FnOnce(ClientOptions) -> ClientOptions,
     ) -> Result<(), ClientError> {
         let store: &dyn Store = &unlock_store(data_directory, passphrase).await?;
+        check_owner(&data_directory.join(FILE_NAME), "identity").map_err(StoreError::from)?;
         let options = change(ClientOptions::load(store, data_directory)?);
         options.validate()?;
         Ok(store.write(|transaction| options.save(transaction, data_directory))?)

@@ -22,7 +22,7 @@ use self::writer::{Savepoint, Writer};
 use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
-const FILE_NAME: &str = "client.db";
+pub(crate) const FILE_NAME: &str = "client.db";
 const FORMAT_VERSION: u32 = 4;
 
 /// The `auto_vacuum` mode in which free pages can be returned to the file system without a copy of the database.

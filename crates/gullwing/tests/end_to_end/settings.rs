@@ -157,3 +157,17 @@ fn a_running_daemon_names_an_invalid_configuration_file_and_stops_on_sighup() {
     assert_eq!(daemon.stop_with_signal(rustix::process::Signal::HUP), Some(0));
     assert!(!socket_path.exists());
 }
+
+/// Only root can open another user's store, so only root can make this mistake.
+#[test]
+fn root_leaves_no_unreadable_settings_in_another_users_identity() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let network = TestNetwork::start(&[]);
+    let alice = network.create_client("alice");
+    std::os::unix::fs::chown(alice.data_directory.join("client.db"), Some(65_534), None).unwrap();
+    let output = alice.build_command(&["proxy", "set", "127.0.0.1:1"]).output().unwrap();
+    assert_error(&output, "client.db: the identity belongs to uid 65534");
+    assert!(!alice.data_directory.join("config.toml").exists());
+}
