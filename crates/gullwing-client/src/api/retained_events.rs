@@ -12,7 +12,10 @@ use super::events::load_event;
 use crate::store::StoreError;
 use crate::{Client, ClientError, Event, event_log};
 
-/// An event that waits for [`Client::consume_event`].
+/// The most events that share the synchronization of their markers' directory, and the transaction that deletes them.
+const MAX_BATCH_LENGTH: usize = 64;
+
+/// An event that waits for [`Client::consume_events`].
 pub struct RetainedEvent {
     /// The event.
     pub event: Event,
@@ -21,7 +24,7 @@ pub struct RetainedEvent {
 
 impl Client {
     /// Makes this client store each [`Event::Delivered`], [`Event::Missing`] and [`Event::ContactChanged`] in the
-    /// transaction that causes it, until a process passes it to [`Client::consume_event`].
+    /// transaction that causes it, until a process passes it to [`Client::consume_events`].
     pub fn enable_event_retention(&self) {
         self.is_retaining_events().store(true, Ordering::Relaxed);
     }
@@ -41,9 +44,7 @@ impl Client {
             })
         })?;
         if !obsolete_keys.is_empty() {
-            self.store().write(|transaction| {
-                obsolete_keys.iter().try_for_each(|key| event_log::delete_retained_entry(transaction, *key))
-            })?;
+            self.delete_retained_entries(&obsolete_keys)?;
         }
         events.iter().for_each(|event| _ = marker_paths.remove(&event.key));
         marker_paths.values().for_each(|path| _ = std::fs::remove_file(path));
@@ -54,33 +55,71 @@ impl Client {
         Ok(events)
     }
 
-    /// Passes `retained` to `show_event` and deletes it, unless another process does so. It stays if `show_event`
-    /// fails. An event is shown at most once, and a kill omits at most this one.
-    ///
-    /// All processes must pass the same `marker_directory`, which has a file while the event is being shown.
+    /// Like [`Self::consume_events`], for one event.
     pub fn consume_event<E: From<ClientError>>(
         &self,
-        RetainedEvent { event, key }: &RetainedEvent,
+        retained: &RetainedEvent,
         marker_directory: &Path,
         show_event: impl FnOnce(&Event) -> Result<(), E>,
     ) -> Result<(), E> {
-        let consume = || -> Result<Result<(), E>, StoreError> {
-            let Some(marker) = OutputMarker::lock_file(marker_directory.join(format!("output-{key:016x}")))? else {
-                return Ok(Ok(()));
-            };
+        let mut show_event = Some(show_event);
+        self.consume_events(std::slice::from_ref(retained), marker_directory, |event| {
+            show_event.take().map_or(Ok(()), |show_event| show_event(event))
+        })
+    }
+
+    /// Passes each of `events` to `show_event` and deletes it, unless another process does so. The first one for which
+    /// `show_event` fails stays, and so do the later ones. An event is shown at most once, and a kill or a power loss
+    /// omits at most one. That takes one synchronization of the disk per event.
+    ///
+    /// All processes must pass the same `marker_directory`, which has a file for each event that is being shown.
+    pub fn consume_events<E: From<ClientError>>(
+        &self,
+        events: &[RetainedEvent],
+        marker_directory: &Path,
+        mut show_event: impl FnMut(&Event) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for batch in events.chunks(MAX_BATCH_LENGTH) {
+            self.consume_batch(batch, marker_directory, &mut show_event).map_err(ClientError::from)??;
+        }
+        Ok(())
+    }
+
+    fn consume_batch<E>(
+        &self,
+        events: &[RetainedEvent],
+        marker_directory: &Path,
+        mut show_event: impl FnMut(&Event) -> Result<(), E>,
+    ) -> Result<Result<(), E>, StoreError> {
+        let get_path = |key: u64| marker_directory.join(format!("output-{key:016x}"));
+        events.iter().try_for_each(|retained| OutputMarker::open_file(get_path(retained.key)).map(drop))?;
+        File::open(marker_directory).and_then(|directory| directory.sync_all()).with_path(marker_directory)?;
+        let mut consumed_keys = Vec::new();
+        for RetainedEvent { event, key } in events {
+            let marker = OutputMarker::open_file(get_path(*key))?;
+            if !marker.try_lock()? {
+                continue;
+            }
             if !marker.is_started()? && self.store().read(|transaction| event_log::is_retained(transaction, *key))? {
-                File::open(marker_directory).and_then(|directory| directory.sync_all()).with_path(marker_directory)?;
                 let result = marker.set_started(true).map(|()| show_event(event));
                 if !matches!(result, Ok(Ok(()))) {
+                    // The markers of `consumed_keys` make the next consumer delete their entries.
                     return Ok(marker.set_started(false).and(result)?);
                 }
             }
-            self.store().write(|transaction| event_log::delete_retained_entry(transaction, *key))?;
-            // The entry is gone, so a second file with this name cannot repeat the event.
-            std::fs::remove_file(&marker.path).ok();
-            Ok(Ok(()))
-        };
-        consume().map_err(ClientError::from)?
+            consumed_keys.push(*key);
+        }
+        if !consumed_keys.is_empty() {
+            self.delete_retained_entries(&consumed_keys)?;
+        }
+        // The entries are gone, so a second file with one of these names cannot repeat an event.
+        consumed_keys.into_iter().for_each(|key| _ = std::fs::remove_file(get_path(key)));
+        Ok(Ok(()))
+    }
+
+    fn delete_retained_entries(&self, keys: &[u64]) -> Result<(), StoreError> {
+        self.store()
+            .write(|transaction| keys.iter().try_for_each(|key| event_log::delete_retained_entry(transaction, *key)))
     }
 }
 
@@ -92,7 +131,7 @@ fn list_marker_paths(directory: &Path) -> BTreeMap<u64, PathBuf> {
     entries.filter_map(|entry| Some((parse_key(entry.file_name().to_str()?)?, entry.path()))).collect()
 }
 
-/// A locked file whose length is 1 once the output of an event has started. It has no data block, so resetting it
+/// A file whose length is 1 once the output of an event has started. It has no data block, so resetting it
 /// succeeds on a full disk, where a write to the store would fail together with the output.
 struct OutputMarker {
     file: File,
@@ -100,13 +139,17 @@ struct OutputMarker {
 }
 
 impl OutputMarker {
-    /// Returns `None` if another process has locked `path`.
-    fn lock_file(path: PathBuf) -> Result<Option<Self>, FileError> {
+    fn open_file(path: PathBuf) -> Result<Self, FileError> {
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path).with_path(&path)?;
-        match file.try_lock() {
-            Ok(()) => Ok(Some(Self { file, path })),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error).with_path(&path),
+        Ok(Self { file, path })
+    }
+
+    /// Returns false if another process has the lock.
+    fn try_lock(&self) -> Result<bool, FileError> {
+        match self.file.try_lock() {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error).with_path(&self.path),
         }
     }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -14,6 +16,7 @@ use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::contacts::print_contact_change;
 use super::context::{Context, parse_seconds};
@@ -28,6 +31,8 @@ use crate::records::{build_missing_record, build_pending_record};
 const MAX_SORTING_DELAY: Duration = Duration::from_secs(8);
 /// The pause before a follower prints again, after its store was locked or its disk full.
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// For how long the messages that have arrived are still printed after a signal.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ReceiveArguments {
@@ -56,6 +61,7 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
         has_printed_earlier_events: false,
         output: context.output,
         shutdown: watch_termination_signals()?,
+        output_deadline: OnceLock::new(),
     };
     watch_hangup_signal(&printer.shutdown)?;
     let result = if arguments.follow {
@@ -64,10 +70,19 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
         let mode = if arguments.no_wait { PollMode::Immediate } else { PollMode::Full };
         printer.poll_mailboxes(mode, arguments.timeout).await
     };
-    printer.print_retained_events(|_| true)?;
-    printer.print_events()?;
-    result
+    let output_result = printer.print_retained_events(|_| true).and_then(|()| printer.print_events());
+    match output_result.and(result) {
+        Err(error) if error.is::<OutputInterrupted>() => {
+            eprintln!("warning: {error}");
+            Ok(if arguments.follow { ExitCode::SUCCESS } else { PENDING_EXIT_CODE.into() })
+        }
+        result => result,
+    }
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the output was interrupted: the next `receive` prints the remaining messages")]
+struct OutputInterrupted;
 
 fn is_store_error(error: &anyhow::Error) -> bool {
     error.downcast_ref().map(ClientError::kind) == Some(ErrorKind::Storage)
@@ -82,9 +97,20 @@ struct MessagePrinter {
     has_printed_earlier_events: bool,
     output: Output,
     shutdown: CancellationToken,
+    /// Set by the first output after a signal.
+    output_deadline: OnceLock<Instant>,
 }
 
 impl MessagePrinter {
+    /// Runs `operation` until a signal, on another thread, so that a slow disk or reader of the output does not stall it.
+    fn spawn_reception<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = Result<T, ClientError>> + Send + 'static,
+    ) -> impl Future<Output = anyhow::Result<Option<T>>> + 'static {
+        let task = AbortOnDropHandle::new(tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(operation)));
+        async { Ok(task.await?.transpose()?) }
+    }
+
     async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<ExitCode> {
         self.print_events()?;
         let run_poll = async || {
@@ -101,13 +127,12 @@ impl MessagePrinter {
     /// Returns `None` after a signal. Messages are printed in sorted batches, of which a fast link has only one.
     async fn run_poll(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<Option<PollReport>> {
         let client = self.client.clone();
-        let mut poll = std::pin::pin!(client.poll(mode, timeout));
+        let mut poll = pin!(self.spawn_reception(async move { client.poll(mode, timeout).await }));
         let (progress, mut print_time) = (show_progress("Asking the relays"), Instant::now() + MAX_SORTING_DELAY);
         let (mut events, mut message_count, mut printed_count) = (Vec::new(), 0, 0);
         loop {
             tokio::select! {
-                report = &mut poll => return Ok(Some(report?)),
-                () = self.shutdown.cancelled() => return Ok(None),
+                result = &mut poll => return result,
                 () = sleep_until(print_time), if message_count > printed_count => {
                     progress.suspend(|| {
                         self.print_events().map(|_| eprintln!("Received {message_count} so far; asking for more."))
@@ -152,7 +177,7 @@ impl MessagePrinter {
 
     async fn follow_mailboxes(&mut self) -> anyhow::Result<()> {
         let client = self.client.clone();
-        let mut follow = std::pin::pin!(client.follow());
+        let mut follow = pin!(self.spawn_reception(async move { client.follow().await }));
         loop {
             let result = self.print_events();
             let should_retry = result.as_ref().is_err_and(is_store_error);
@@ -161,8 +186,7 @@ impl MessagePrinter {
                 result => result?.iter().try_for_each(|pending| self.print_pending(pending))?,
             }
             tokio::select! {
-                Err(error) = &mut follow => return Err(error.into()),
-                () = self.shutdown.cancelled() => return Ok(()),
+                result = &mut follow => return result.map(drop),
                 () = sleep(STORE_RETRY_DELAY), if should_retry => {}
                 _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {}
             }
@@ -189,13 +213,15 @@ impl MessagePrinter {
 
     /// Prints the results that no command has printed, except the messages that `is_released` rejects.
     fn print_retained_events(&self, is_released: impl Fn(&MessageId) -> bool) -> anyhow::Result<()> {
-        for retained in self.client.list_retained_events(&self.data_directory)? {
-            if !matches!(&retained.event, Event::Delivered(delivery) if !is_released(&delivery.message.id)) {
-                self.client
-                    .consume_event(&retained, &self.data_directory, |event| anyhow::Ok(self.print_result(event)?))?;
-            }
-        }
-        Ok(())
+        let mut events = self.client.list_retained_events(&self.data_directory)?;
+        events.retain(
+            |retained| !matches!(&retained.event, Event::Delivered(delivery) if !is_released(&delivery.message.id)),
+        );
+        self.client.consume_events(&events, &self.data_directory, |event| {
+            let get_deadline = || *self.output_deadline.get_or_init(|| Instant::now() + SHUTDOWN_TIMEOUT);
+            ensure!(!self.shutdown.is_cancelled() || Instant::now() < get_deadline(), OutputInterrupted);
+            Ok(self.print_result(event)?)
+        })
     }
 
     fn print_result(&self, event: &Event) -> io::Result<()> {

@@ -93,3 +93,21 @@ fn the_next_receive_prints_a_message_whose_output_failed_while_the_store_was_unw
     assert!(bob.receive_texts() == [text], "the message was not printed again");
     assert!(bob.receive_texts().is_empty());
 }
+
+#[test]
+fn an_interrupted_receive_leaves_its_backlog_to_the_next() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    // Each line exceeds the capacity of a pipe, so the reader determines the rate of the output.
+    let texts: Vec<_> = (0..8).map(|index| format!("{index}{}", "\u{1}".repeat(15_000))).collect();
+    texts.iter().for_each(|text| _ = alice.send_text("bob", text));
+    let mut process = bob.build_command(&["receive"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut stdout = BufReader::new(process.stdout.take().unwrap());
+    stdout.fill_buf().unwrap();
+    kill_process(Pid::from_child(&process), Signal::INT).unwrap();
+    let printed_count = stdout.lines().inspect(|_| std::thread::sleep(Duration::from_millis(700))).count();
+    assert_eq!(process.wait().unwrap().code(), Some(3));
+    assert!(printed_count < texts.len(), "the signal did not end the output");
+    assert!(bob.receive_texts() == texts[printed_count..], "printed_count={printed_count}");
+    assert!(bob.receive_texts().is_empty());
+}
