@@ -268,11 +268,9 @@ impl Client {
         Ok(result.ok_or_else(GullwingError::from_suspension)??.encode(&self.inner.network_id()))
     }
 
-    /// Like `check_and_publish_mailbox`, without the network. The caller must know that `voucher` can pay.
-    #[uniffi::method(default(voucher = None))]
-    pub fn publish_mailbox(&self, name: &str, voucher: Option<String>) -> Result<String, GullwingError> {
-        let voucher = voucher.map(|text| text.parse()).transpose().map_err(GullwingError::from_parse_error)?;
-        Ok(self.inner.publish_mailbox(name, voucher)?.encode(&self.inner.network_id()))
+    /// Like `check_and_publish_mailbox`, without a new voucher and without the network.
+    pub fn publish_mailbox(&self, name: &str) -> Result<String, GullwingError> {
+        Ok(self.inner.publish_mailbox(name)?.encode(&self.inner.network_id()))
     }
 
     /// Retires a mailbox, and moves its contacts to `successor`, if any. The next poll sends the notices. It fails if

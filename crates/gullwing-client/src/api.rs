@@ -8,7 +8,6 @@ pub(crate) mod history;
 pub(crate) mod lists;
 pub(crate) mod mailboxes;
 mod outbox;
-mod publication;
 mod receive;
 pub(crate) mod recovery;
 pub(crate) mod retained_events;

@@ -68,6 +68,15 @@ pub enum ClientError {
     /// Writing from another mailbox would reveal that mailbox to the contact, so the caller must choose one.
     #[error("the mailbox of contact {0:?} is retired: move the contact to another mailbox")]
     ContactWithoutMailbox(String),
+    /// The owner of a published link has written to another identity. A message from either could link the two.
+    #[error(
+        "contact {0:?} last wrote to another of your mailboxes than the one that you write to it from: add its link \
+         again, with the mailbox to write from"
+    )]
+    AmbiguousMailbox(String),
+    /// A recovery has omitted this mailbox, so no contact is moved to it.
+    #[error("the lost device can still read mailbox {0:?}: recover that mailbox first, or create another")]
+    ExposedMailbox(String),
     /// No envelope of the contact has had room for its route.
     #[error("the link of contact {0:?} is not known: wait for its next message, or add its link")]
     ContactWithoutLink(String),
@@ -175,6 +184,8 @@ impl ClientError {
             | Self::RetiredMailbox(_)
             | Self::LastMailbox(_)
             | Self::ContactWithoutMailbox(_)
+            | Self::AmbiguousMailbox(_)
+            | Self::ExposedMailbox(_)
             | Self::ContactWithoutLink(_)
             | Self::RecoveryRequired(_)
             | Self::ConcurrentRecovery

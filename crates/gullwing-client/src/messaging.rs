@@ -18,6 +18,7 @@ pub(crate) mod outbox;
 pub(crate) mod reassembly;
 pub(crate) mod recipients;
 pub(crate) mod recovery;
+mod repeats;
 pub(crate) mod reports;
 pub(crate) mod revocations;
 pub(crate) mod routes;

@@ -64,9 +64,27 @@ impl Client {
 
     /// Marks a mailbox as public and returns its link. Any relay can then recognize its addresses, so it is only
     /// polled: a push would let a relay time a message to find the recipient.
+    pub fn publish_mailbox(&self, name: &str) -> Result<ContactLink, ClientError> {
+        self.save_publication(name, None)
+    }
+
+    /// Like [`Client::publish_mailbox`]. `voucher` becomes part of the link, and pays for senders that have no tokens.
+    /// Anyone can spend it.
     ///
-    /// `voucher` becomes part of the link, and pays for senders that have no tokens. Anyone can spend it.
-    pub fn publish_mailbox(&self, name: &str, voucher: Option<Voucher>) -> Result<ContactLink, ClientError> {
+    /// Changes nothing unless the issuer confirms that the link's voucher has quota left. That is `voucher`, or else the
+    /// one that the mailbox was published with. Without either, it needs no network.
+    pub async fn check_and_publish_mailbox(
+        &self,
+        name: &str,
+        voucher: Option<Voucher>,
+    ) -> Result<ContactLink, ClientError> {
+        if let Some(voucher) = voucher.or(self.get_link(Some(name))?.voucher) {
+            self.wallet().check_voucher(voucher).await?;
+        }
+        self.save_publication(name, voucher)
+    }
+
+    fn save_publication(&self, name: &str, voucher: Option<Voucher>) -> Result<ContactLink, ClientError> {
         self.store().write(|transaction| {
             let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
             let voucher = voucher.or(mailbox.voucher);
@@ -79,7 +97,7 @@ impl Client {
     /// The notice is queued in the outbox, and later messages repeat it.
     pub fn move_contact(&self, contact: &str, mailbox: &str) -> Result<(), ClientError> {
         self.store().write(|transaction| {
-            let mailbox_id = identities::find_mailbox_in_use(transaction, Some(mailbox))?.id;
+            let mailbox_id = identities::find_move_target(transaction, mailbox)?.id;
             let mut contact = contacts::find_contact(transaction, contact)?;
             if contact.is_blocked {
                 return Err(ClientError::BlockedContact(contact.name));
@@ -111,8 +129,7 @@ impl Client {
         }
         self.store().write(|transaction| {
             let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
-            let successor =
-                successor.map(|name| identities::find_mailbox_in_use(transaction, Some(name))).transpose()?;
+            let successor = successor.map(|name| identities::find_move_target(transaction, name)).transpose()?;
             moves::retire_mailbox(self.router(), transaction, mailbox, successor, retirement)
         })
     }

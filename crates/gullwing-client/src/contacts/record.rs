@@ -195,14 +195,21 @@ impl ContactRecord {
             && self.conversations.iter().map(get_id).eq(other.conversations.iter().map(get_id))
     }
 
-    /// Returns the index of the conversation of new messages. It is the one last written to, so that a reply reveals no
-    /// other identity. After a recovery it is one that has the new route, because a thief may have written last.
+    /// Returns the index of the conversation of new messages. Only the user, or a message that the user sees, changes it.
+    /// It is the one last written to, so that a reply reveals no other identity. The owner of a published link can
+    /// select only one that the user has accepted, or it could make its source write without the pseudonym.
     pub(crate) fn get_reply_index(&self) -> usize {
         let get_rank = |index: &usize| {
-            let Conversation { peer, last_written_at, identity_id, .. } = &self.conversations[*index];
-            (!peer.is_outdated(), last_written_at, identity_id)
+            let Conversation { is_accepted, last_written_at, identity_id, .. } = &self.conversations[*index];
+            (self.is_published && *is_accepted, last_written_at, identity_id)
         };
         (0..self.conversations.len()).max_by_key(get_rank).expect("a contact has a conversation")
+    }
+
+    /// Returns whether the contact has last written to another identity than that of new messages.
+    pub(crate) fn has_ambiguous_reply(&self) -> bool {
+        let reply_time = self.get_reply_conversation().last_written_at;
+        self.conversations.iter().any(|conversation| conversation.last_written_at > reply_time)
     }
 
     pub(crate) fn get_reply_conversation(&self) -> &Conversation {

@@ -5,9 +5,11 @@ use gullwing_protocol::message::{MessageId, MessageReference, StreamEnd, StreamI
 
 use super::{ConversationLog, MAX_STREAM_COUNT, SentMessage, StreamKey};
 use crate::model::stream::{SentEntry, SentStream};
-use crate::store::{PartitionedTable, StoreError, Transaction};
+use crate::store::{PartitionedTable, StoreError, Table, Transaction};
 
 const SENT_ENTRIES: PartitionedTable<StreamKey, u32, SentEntry> = PartitionedTable::backed_up("sent_entries");
+/// The streams that another copy of the store may have continued, and so may have had confirmations of.
+const SHARED_STREAMS: Table<StreamKey, ()> = Table::backed_up("shared_streams");
 
 /// The most queries in a header, where each displaces two acknowledged ranges.
 const MAX_QUERY_COUNT: usize = 8;
@@ -63,7 +65,12 @@ impl SentLog {
         Ok(SentMessage::load(transaction, id)?.map(|message| (id, message)))
     }
 
+    pub(crate) fn is_shared(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+        SHARED_STREAMS.contains(transaction, &self.key)
+    }
+
     pub(super) fn delete_entries(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        SHARED_STREAMS.delete(transaction, &self.key)?;
         SENT_ENTRIES.delete_partition(transaction, &self.key).map(drop)
     }
 }
@@ -71,6 +78,12 @@ impl SentLog {
 impl ConversationLog {
     pub(crate) fn find_sent_log(&mut self, key: StreamKey) -> Option<&mut SentLog> {
         self.sent.iter_mut().find(|log| log.key == key)
+    }
+
+    /// Records that another copy of the store has all the streams so far.
+    pub(crate) fn mark_streams_shared(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        let mut logs = self.sent.iter().filter(|log| log.stream.length > 0);
+        logs.try_for_each(|log| SHARED_STREAMS.put(transaction, &log.key, &()))
     }
 
     /// Closes the current stream, if there is one, and continues with the random `stream_id`.

@@ -27,6 +27,8 @@ const BINDINGS: Table<MailboxId, Binding> = Table::backed_up("mailbox_bindings")
 const DEFAULT_MAILBOX: Table<(), MailboxId> = Table::backed_up("default_mailbox");
 /// The latest successor of each retired mailbox, for the contacts that were blocked or strangers at the retirement.
 const SUCCESSORS: Table<MailboxId, MailboxId> = Table::backed_up("mailbox_successors");
+/// The mailboxes that a lost device has, and that its recovery has omitted.
+const EXPOSED_MAILBOXES: Table<MailboxId, ()> = Table::backed_up("exposed_mailboxes");
 /// The retired mailboxes that keep receiving, because a contact has not been told where else to write.
 const PENDING_RETIREMENTS: Table<MailboxId, PendingRetirement> = Table::backed_up("pending_retirements_v4");
 
@@ -239,6 +241,20 @@ pub(crate) fn find_mailbox_in_use(
     }
 }
 
+pub(crate) fn mark_exposed(transaction: &mut dyn Transaction, id: MailboxId) -> Result<(), StoreError> {
+    EXPOSED_MAILBOXES.put(transaction, &id, &())
+}
+
+pub(crate) fn is_exposed(transaction: &mut dyn Transaction, id: MailboxId) -> Result<bool, StoreError> {
+    EXPOSED_MAILBOXES.contains(transaction, &id)
+}
+
+/// Returns the mailbox with `name`, if contacts may be moved to it.
+pub(crate) fn find_move_target(transaction: &mut dyn Transaction, name: &str) -> Result<MailboxRecord, ClientError> {
+    let mailbox = find_mailbox_in_use(transaction, Some(name))?;
+    if is_exposed(transaction, mailbox.id)? { Err(ClientError::ExposedMailbox(mailbox.name)) } else { Ok(mailbox) }
+}
+
 /// Returns the identity of the link of the mailbox with `name`, or of the default one.
 pub(crate) fn find_identity_id(
     transaction: &mut dyn Transaction,
@@ -307,6 +323,7 @@ pub(crate) fn erase_mailbox(transaction: &mut dyn Transaction, mailbox: &Mailbox
     names::release_name(transaction, Namespace::Mailbox, &mailbox.name)?;
     MAILBOX_SECRETS.delete(transaction, &mailbox.id)?;
     BINDINGS.delete(transaction, &mailbox.id)?;
+    EXPOSED_MAILBOXES.delete(transaction, &mailbox.id)?;
     MAILBOXES.delete(transaction, &mailbox.id).map(drop)
 }
 

@@ -11,6 +11,7 @@ use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::{Delivery, Event};
 use crate::model::ids::MailboxId;
 use crate::model::peer_state::PeerState;
+use crate::model::stream::FINAL_REPEAT_AGE;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::{identities, received_ids};
@@ -35,7 +36,11 @@ pub(crate) fn accept_envelope(
 
     let (id, is_content) = (part.seed.derive_id(), part.kind.is_content());
     let is_new_content = is_content && !received_ids::is_message_delivered(transaction, id)?;
-    let is_blocked = attribution == Attribution::Blocked;
+    // After an unblock, only a message that its sender's user has sent again is delivered, and no final repeat.
+    let written_epoch = router.genesis().parameters.calendar.get_epoch(part.sent_at);
+    let is_blocked = attribution == Attribution::Blocked
+        || (written_epoch + FINAL_REPEAT_AGE - 1 <= epoch
+            && received_ids::is_message_blocked(transaction, mailbox_id, id)?);
     if is_blocked && is_new_content {
         received_ids::record_blocked_id(transaction, mailbox_id, id)?;
     }

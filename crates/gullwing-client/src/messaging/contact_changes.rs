@@ -56,7 +56,9 @@ fn take_changes(
 ) -> Result<Vec<ContactChange>, StoreError> {
     let mut changes = Vec::new();
     let get_keys = |route: &SignedRoute| (*route.certificate(), route.route().mailbox);
-    if let Some(&route) = contact.get_reply_conversation().peer.get_current_route()
+    // A recovery is reported even if only another identity has got its route.
+    let mut indexes = std::iter::once(contact.get_reply_index()).chain(0..contact.conversations.len());
+    if let Some(&route) = indexes.find_map(|index| contact.conversations[index].peer.get_current_route())
         && let Some(previous_route) = contact.reported_route.replace(route)
         && get_keys(&previous_route) != get_keys(&route)
     {

@@ -2,24 +2,19 @@
 
 use gullwing_protocol::message::{ConversationHeader, MessageReference, StreamAcknowledgement, StreamId};
 
-use super::outbox::{
-    ControlPurpose, OutboxRecord, Payload, get_oldest_retained_epoch, queue_control, queue_repeat, start_stream,
-};
+use super::outbox::{ControlPurpose, OutboxRecord, Payload, fork_stream, queue_control};
+use super::repeats::{compute_repeat_window, queue_repeats};
 use super::reports::queue_report;
-use super::routes::{get_peer_version, is_accepted};
+use super::routes::is_accepted;
 use super::sent_messages::build_delivery_event;
 use crate::conversations::{
     Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage, ignore_detached_messages,
 };
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
-use crate::model::ids::ConversationId;
 use crate::model::stream::{Absence, Conclusions, RepeatWindow, StreamUpdate};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-
-/// For how many epochs after its expiry a message is repeated for a recipient that was offline.
-const MAX_ABSENCE_EPOCH_COUNT: u32 = 30;
 
 /// Applies the header of `received`, and adds the events of sent messages to `events`. Returns whether two copies of
 /// one store have used the numbers of its stream, so that they do not order its messages.
@@ -131,21 +126,18 @@ fn apply_acknowledgements(
         let default = StreamAcknowledgement { stream_id, omitted_sequence, ranges: vec![], missing_ranges: vec![] };
         let acknowledgement =
             part.header.acknowledgements.iter().find(|other| other.stream_id == stream_id).unwrap_or(&default);
-        let window = RepeatWindow {
-            current_epoch: router.get_current_epoch(),
-            retained_epoch: calendar.get_oldest_retained_epoch(sealed_after),
-            // The store that continued a closed stream may have had confirmations that this one lacks.
-            oldest_epoch: get_oldest_retained_epoch(router) - if is_current { MAX_ABSENCE_EPOCH_COUNT + 1 } else { 0 },
-        };
+        let retained_epoch = calendar.get_oldest_retained_epoch(sealed_after);
+        let window = RepeatWindow { retained_epoch, ..compute_repeat_window(router, transaction, sent)? };
         let get_entry = |sequence| SentLog::get_entry(key, transaction, sequence);
         let conclusions = sent.stream.apply_acknowledgement(acknowledgement, window, get_entry)?;
         is_copy |= is_current && conclusions.has_foreign_range;
         record_confirmations(router, transaction, sent, &conclusions, events)?;
         // The confirmation of a repeat lists the ranges that this header has omitted.
-        queue_repeats(router, transaction, (log.id, sent), &conclusions, acknowledgement.omitted_sequence > 0)?;
+        let requests_confirmation = acknowledgement.omitted_sequence > 0;
+        queue_repeats(router, transaction, (log.id, sent), &conclusions.repeated_sequences, requests_confirmation)?;
     }
     if is_copy {
-        start_stream(router, transaction, log)?;
+        fork_stream(router, transaction, log)?;
         if !log.list_queries(transaction)?.is_empty() {
             queue_report(router, transaction, log)?;
         }
@@ -191,26 +183,6 @@ fn record_confirmations(
             SentMessage { confirmation: Confirmation::Lost { acknowledged_sequence }, ..message }
                 .save(transaction, id)?;
             events.extend(build_delivery_event(router, transaction, id)?);
-        }
-    }
-    Ok(())
-}
-
-/// Whoever has taken over a contact could request its past messages, so a repeat goes only to the same device and route.
-fn queue_repeats(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    (conversation_id, sent): (ConversationId, &mut SentLog),
-    conclusions: &Conclusions,
-    requests_confirmation: bool,
-) -> Result<(), StoreError> {
-    for &sequence in &conclusions.repeated_sequences {
-        let version = get_peer_version(transaction, conversation_id)?;
-        match sent.load_message(transaction, sequence)? {
-            Some((_, message)) if message.is_repeatable(version) => {
-                queue_repeat(router, transaction, &message, requests_confirmation)?;
-            }
-            _ => sent.stream.forbid_repeat(sequence),
         }
     }
     Ok(())

@@ -6,7 +6,7 @@ use gullwing_protocol::time::Epoch;
 
 use super::announcements::schedule_repeat_check;
 use super::outbox::{
-    OutboxRecord, Payload, list_conversation_records, open_stream, queue_control, start_stream, withdraw_message,
+    OutboxRecord, Payload, fork_stream, list_conversation_records, open_stream, queue_control, withdraw_message,
 };
 use super::reports::{defer_former_mailbox_events, queue_report};
 use super::routes::get_local_identity;
@@ -127,7 +127,7 @@ pub(crate) fn start_new_streams(router: &Router, transaction: &mut dyn Transacti
         let mut log = ConversationLog::load(transaction, conversation.id)?;
         // The first stream of a conversation is named too, so that a recovery disowns all of a thief's messages.
         open_stream(router, transaction, &mut log)?;
-        start_stream(router, transaction, &mut log)?;
+        fork_stream(router, transaction, &mut log)?;
         log.save(transaction)?;
         UNCHECKED_IDS.insert(transaction, &(), &conversation.id)?;
     }

@@ -32,7 +32,9 @@ pub(crate) fn add_contact(
         .map(|name| identities::find_mailbox_in_use(transaction, Some(name)))
         .transpose()?
         .map(|mailbox| mailbox.id);
-    if mailbox_id.is_none() && owner.is_none() && link.is_published {
+    let is_known = owner.as_ref().is_some_and(|owner| !owner.is_stranger);
+    let needs_pseudonym = mailbox_id.is_none() && link.is_published && !is_known;
+    if needs_pseudonym {
         mailbox_id = Some(create_pseudonym(router, transaction)?);
     }
     let mut contact = match (named_contact, owner) {
@@ -66,15 +68,21 @@ pub(crate) fn add_contact(
         contact.claims.iter_mut().for_each(|claim| claim.status = ClaimStatus::Resolved);
     }
     contact.voucher = link.voucher.or(contact.voucher);
-    contact.is_published = link.is_published;
     let reply_index = contact.get_reply_index();
     let index = match mailbox_id {
         Some(mailbox_id) => select_mailbox(router, transaction, &mut contact, mailbox_id)?,
         None => reply_index,
     };
     contact.select_reply_conversation(index);
-    contact.merge_added_route(index, route);
+    contact.is_published = link.is_published;
+    // A recovered contact may have meant the link only for the identity that it has told, and recognize another by it.
+    let has_route = |index: &usize| contact.conversations[*index].peer.get_current_route().is_some();
+    let told_index = (0..contact.conversations.len())
+        .find(has_route)
+        .filter(|_| is_known && mailbox_id.is_none() && !has_route(&index));
+    contact.merge_added_route(told_index.unwrap_or(index), route);
     for (other_index, conversation) in contact.conversations.iter_mut().enumerate() {
+        conversation.is_accepted = other_index == index || (conversation.is_accepted && !needs_pseudonym);
         // After an exchange of links, the other conversations' moves no longer matter.
         if other_index != index && conversation.is_moved() {
             conversation.route_status = RouteStatus::Unacknowledged;

@@ -65,15 +65,15 @@ pub(crate) fn move_conversation(
 }
 
 /// Returns whether `contact` is told of the changes of its conversation with `index`, now or after its block. From a
-/// published mailbox that never answered, an announcement would show that its owner knows the contact.
+/// mailbox that never answered, an announcement shows that its owner knows the contact, which matters if either is published.
 pub(super) fn gets_announcements(
     transaction: &mut dyn Transaction,
     contact: &ContactRecord,
     index: usize,
 ) -> Result<bool, StoreError> {
     let conversation = &contact.conversations[index];
-    let is_private =
-        identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some_and(|mailbox| !mailbox.is_published);
+    let is_private = !contact.is_published
+        && identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some_and(|mailbox| !mailbox.is_published);
     Ok(!contact.is_stranger
         && (conversation.is_accepted || index == contact.get_reply_index() || (conversation.is_used && is_private)))
 }
@@ -103,6 +103,7 @@ pub(crate) fn move_to_successors(
             && !contact.is_blocked
             && let Some(id) = identities::get_successor(transaction, conversation.mailbox_id)?
             && identities::get_mailbox(transaction, id)?.is_some_and(|successor| successor.last_epoch.is_none())
+            && !identities::is_exposed(transaction, id)?
         {
             move_conversation(router, transaction, contact, index, (id, &mut Revisions::new()))?;
         }

@@ -132,12 +132,13 @@ fn sample_due_time(router: &Router) -> Timestamp {
     router.now() + sample_reaction_delay(router, Duration::MAX)
 }
 
-/// Closes the current stream of `log`, if it has one, and starts another.
-pub(crate) fn start_stream(
+/// Leaves the streams of `log` to another copy of the store, and starts one of its own.
+pub(crate) fn fork_stream(
     router: &Router,
     transaction: &mut dyn Transaction,
     log: &mut ConversationLog,
 ) -> Result<(), StoreError> {
+    log.mark_streams_shared(transaction)?;
     log.start_stream(transaction, StreamId(router.fork_rng().random()))
 }
 
@@ -149,7 +150,7 @@ pub(crate) fn open_stream(
 ) -> Result<(), StoreError> {
     match log.sent.last().is_some_and(|sent| sent.stream.id != StreamId::LEGACY) {
         true => Ok(()),
-        false => start_stream(router, transaction, log),
+        false => log.start_stream(transaction, StreamId(router.fork_rng().random())),
     }
 }
 

@@ -166,7 +166,9 @@ pub(crate) fn compute_scope(
             return Err(ClientError::RetiredMailbox(mailbox.name));
         }
         scope.succession = Some((mailbox.id, successor_id));
-        match identities::get_binding(transaction, successor_id)?.is_restored {
+        match identities::get_binding(transaction, successor_id)?.is_restored
+            || identities::is_exposed(transaction, successor_id)?
+        {
             true => drop(scope.mailbox_ids.insert(successor_id)),
             false => bindings.retain(|(id, _)| *id != successor_id),
         }
@@ -210,6 +212,7 @@ pub(crate) fn replace_keys(
 ) -> Result<(), ClientError> {
     let mut seed_index = identities::get_seed(transaction)?.map_or(0, |seed| seed.index()).saturating_add(1);
     let stored_identities = identities::list_identities(transaction)?;
+    mark_omitted_mailboxes(transaction, scope)?;
     for Renewal { credentials, revocations, link } in renewals {
         revocations.iter().try_for_each(|revocation| revocations::queue_revocation(transaction, revocation))?;
         // A device that this store does not know of has had one seed per generation.
@@ -262,6 +265,20 @@ pub(crate) fn replace_keys(
         contacts::save_contact(transaction, &contact)?;
     }
     Ok(announce_certificates(router, transaction, |id| scope.identity_ids.contains(&id), false)?)
+}
+
+/// Records the mailboxes outside `scope` that the lost device has: those of the backup, or all if this store was copied.
+fn mark_omitted_mailboxes(transaction: &mut dyn Transaction, scope: &Scope) -> Result<(), StoreError> {
+    let mut bindings = identities::list_bindings(transaction)?;
+    let is_restored = bindings.iter().any(|(id, binding)| scope.mailbox_ids.contains(id) && binding.is_restored);
+    bindings.retain(|(id, binding)| {
+        let is_successor = scope.succession.is_some_and(|(_, successor_id)| successor_id == *id);
+        !scope.mailbox_ids.is_empty()
+            && !scope.mailbox_ids.contains(id)
+            && !is_successor
+            && (binding.is_restored || !is_restored)
+    });
+    bindings.into_iter().try_for_each(|(id, _)| identities::mark_exposed(transaction, id))
 }
 
 /// Gives `contact` its new route if it is one of `own_identities`. No announcement can reach it at the revoked one.

@@ -9,6 +9,7 @@ use itertools::Itertools as _;
 
 use super::announcements::{list_due_checks, repeat_announcements};
 use super::outbox::{ControlPurpose, get_oldest_retained_epoch, queue_control};
+use super::repeats::queue_final_repeats;
 use super::routes::{get_local_identity, get_peer_version, is_accepted, is_default_identity};
 use super::sent_messages::build_delivery_event;
 use crate::conversations::{Confirmation, ConversationLog, SentMessage, list_due_searches, list_expired_requests};
@@ -35,16 +36,20 @@ pub(crate) fn set_automatic_reports(
     REPORT_SETTINGS.put(transaction, &identity_id, &is_enabled)
 }
 
-/// Queues a report, unless the contact is a stranger or blocked. The reports of two identities would coincide, and so
-/// link them, which is why only the default identity reports unless the user decides otherwise. The caller saves `log`.
+/// Returns whether the identity of the conversation `id` reports by itself. The reports of two identities would
+/// coincide, and so link them, which is why only the default identity does unless the user decides otherwise.
+fn is_reporting(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+    let Some(identity_id) = get_local_identity(transaction, id)? else { return Ok(false) };
+    REPORT_SETTINGS.get(transaction, &identity_id)?.map_or_else(|| is_default_identity(transaction, id), Ok)
+}
+
+/// Queues a report if the identity [`is_reporting`], unless the contact is a stranger or blocked. The caller saves `log`.
 pub(crate) fn queue_report(
     router: &Router,
     transaction: &mut dyn Transaction,
     log: &mut ConversationLog,
 ) -> Result<bool, StoreError> {
-    let Some(identity_id) = get_local_identity(transaction, log.id)? else { return Ok(false) };
-    let setting = REPORT_SETTINGS.get(transaction, &identity_id)?;
-    if !is_accepted(transaction, log.id)? || !setting.map_or_else(|| is_default_identity(transaction, log.id), Ok)? {
+    if !is_accepted(transaction, log.id)? || !is_reporting(transaction, log.id)? {
         return Ok(false);
     }
     let purpose = ControlPurpose { is_report: true, is_announcement: false };
@@ -101,6 +106,11 @@ pub(crate) fn queue_automatic_messages(
                 log.save(transaction)?;
             }
         }
+    }
+    if start_time.is_some() && old_epoch < new_epoch {
+        // The reports of a return may have been queued by an incomplete poll just before.
+        let is_return = old_epoch <= get_oldest_retained_epoch(router);
+        queue_final_repeats(router, transaction, |transaction, id| Ok(!is_return || is_reporting(transaction, id)?))?;
     }
     set_unsearched_epoch(transaction, new_epoch)?;
     repeat_announcements(router, transaction)

@@ -42,8 +42,8 @@ pub(crate) enum Hold {
     #[error("the contact's device is revoked: wait for the announcement of its new one, or add its new link")]
     Revoked,
     #[error(
-        "the contact's current mailbox is not known: wait for its next message, or add its link with the mailbox that \
-         this message is from"
+        "the contact has not told its current mailbox to the identity that this message is from: wait for its next \
+         message, or add its new link with the mailbox of that identity"
     )]
     NoRoute,
     #[error("two parties claim to be the contact: verify the contact, and add its link again")]
@@ -183,6 +183,9 @@ pub(crate) fn check_conversation(
     let mut contact = contact.ok_or_else(|| ClientError::UnknownContact(String::new()))?;
     if contact.is_blocked {
         return Err(ClientError::BlockedContact(contact.name));
+    }
+    if contact.has_ambiguous_reply() {
+        return Err(ClientError::AmbiguousMailbox(contact.name));
     }
     let index = contact.find_conversation_index(id).expect("the index names the conversation's contact");
     let conversation = &mut contact.conversations[index];

@@ -150,13 +150,6 @@ impl PeerState {
         get_device_generation(certificate) < self.certificate.generation()
     }
 
-    /// Returns whether the last route, or without one the last envelope, is from a device that has been replaced.
-    pub(crate) fn is_outdated(&self) -> bool {
-        let route_generation = self.route.map(|route| route.certificate().generation());
-        let generation = route_generation.or(self.activity.map(|activity| activity.generation));
-        generation.is_some_and(|generation| generation.max(1) < self.certificate.generation())
-    }
-
     /// Returns whether two devices use the current generation.
     pub(crate) fn has_conflict(&self) -> bool {
         let has_running_copy = |activity: Activity| {

@@ -4,7 +4,8 @@
 //!
 //! 1. A message is confirmed only by a range whose checksum covers its id.
 //! 2. A message is missing only if a header stated that it was saved, and a later complete poll did not find it.
-//! 3. A message is repeated only if it was never confirmed, and a header shows that the recipient lacks it.
+//! 3. A message is repeated only if it was never confirmed, and a header shows that the recipient lacks it, or once
+//!    after [`FINAL_REPEAT_AGE`].
 
 mod received;
 mod sent;
@@ -18,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeInclusiveMap;
 
 pub(crate) use self::received::{Absence, GapReport, ReceivedRange, ReceivedStream, Search, StreamUpdate};
-pub(crate) use self::sent::{Conclusions, RepeatWindow, SentEntry, SentStream};
+pub(crate) use self::sent::{Conclusions, FINAL_REPEAT_AGE, RepeatWindow, SentEntry, SentStream};
 
 /// More entries of one list fit in no envelope.
 const MAX_LIST_LENGTH: usize = 64;

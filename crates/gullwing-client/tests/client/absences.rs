@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::contacts::move_alice;
 use crate::delivery::list_delivery_states;
+use crate::identity::receive_message;
 use crate::moves::{pad_text, take_envelopes, writes_to};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts, create_recoverable_contacts};
@@ -30,7 +31,7 @@ fn get_signer(network: &TestNetwork) -> &'static TokenSigner {
 }
 
 /// Lets `day_count` days pass. The relays then lack the expired fragments, and the issuer has a valid key.
-async fn skip_days(network: &TestNetwork, day_count: u32) {
+pub async fn skip_days(network: &TestNetwork, day_count: u32) {
     sleep(DAY * day_count).await;
     let oldest_epoch = network.genesis.parameters.calendar.get_oldest_retained_epoch(network.get_time());
     for fragments in network.lock().nodes.fragments.values_mut() {
@@ -65,7 +66,7 @@ async fn go_online(network: &TestNetwork, user: &User) -> usize {
 }
 
 /// Lets the users take turns until neither sends anything.
-async fn exchange_messages(network: &TestNetwork, users: [&User; 2]) {
+pub async fn exchange_messages(network: &TestNetwork, users: [&User; 2]) {
     for _ in 0..8 {
         if go_online(network, users[0]).await + go_online(network, users[1]).await == 0 {
             return;
@@ -337,4 +338,75 @@ async fn a_restored_sender_does_not_send_the_queued_repeat_of_an_expired_message
     restored_alice.confirm_contact_list().unwrap();
     exchange_messages(&network, [&restored_alice, &thief]).await;
     assert_eq!(thief.list_received_texts(), [""; 0]);
+}
+
+/// Alice has answered a stranger, whose link then replaces the wrong one that she had for Bob.
+#[tokio::test(start_paused = true)]
+async fn an_expired_message_of_a_merged_conversation_is_repeated() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.add_contact("bob", &User::new(&network, 3).get_link(None).unwrap()).unwrap();
+    bob.save_text("alice", "question").await;
+    alice.save_text(&receive_message(&alice).await.contact, "answer").await;
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    skip_days(&network, 10).await;
+    exchange_messages(&network, [&bob, &alice]).await;
+    assert_eq!(bob.list_received_texts(), ["answer"]);
+}
+
+/// The shutdown starts on the last day of the retention at the latest. Neither identity sends a report.
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_loses_no_message_between_a_pseudonym_and_a_tip_line() {
+    for return_day in [10, 30, 31, 37] {
+        let network = TestNetwork::new();
+        let (source, newsroom) = (User::new(&network, 1), User::new(&network, 2));
+        newsroom.create_mailbox("tips").unwrap();
+        source.add_contact("newsroom", &newsroom.publish_mailbox("tips").unwrap()).unwrap();
+        source.save_text("newsroom", "first tip").await;
+        let name = receive_message(&newsroom).await.contact;
+        source.save_text("newsroom", "second tip").await;
+        newsroom.save_text(&name, "answer").await;
+        skip_days(&network, return_day).await;
+        let context = format!("return_day={return_day}");
+        for user in [&source, &newsroom] {
+            assert_eq!(go_online(&network, user).await, 0, "a message shows the return: {context}");
+        }
+        for _ in return_day..38 {
+            skip_days(&network, 1).await;
+            exchange_messages(&network, [&source, &newsroom]).await;
+        }
+        assert_eq!(newsroom.list_received_texts(), ["first tip", "second tip"], "{context}");
+        assert_eq!(source.list_received_texts(), ["answer"], "{context}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_unconfirmed_message_has_one_final_repeat_and_two_identities_use_different_days() {
+    let network = TestNetwork::new();
+    let source = User::new(&network, 1);
+    for (name, seed) in [("first", 2), ("second", 3)] {
+        source.add_contact(name, &User::new(&network, seed).publish_mailbox("default").unwrap()).unwrap();
+        source.save_text(name, "tip").await;
+    }
+    let mut repeat_days = Vec::new();
+    for day in 1..=45 {
+        skip_days(&network, 1).await;
+        repeat_days.extend(std::iter::repeat_n(day, go_online(&network, &source).await));
+    }
+    assert!(matches!(repeat_days[..], [30..=31, 31..=32]) && repeat_days[0] < repeat_days[1], "{repeat_days:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_repeat_delivers_no_message_that_a_block_has_discarded() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.block_contact("alice").unwrap();
+    alice.save_text("bob", "discarded").await;
+    bob.run_poll(Full).await;
+    bob.unblock_contact("alice").unwrap();
+    let mut repeat_count = 0;
+    for _ in 0..7 {
+        skip_days(&network, 5).await;
+        repeat_count += go_online(&network, &alice).await;
+        go_online(&network, &bob).await;
+    }
+    assert_eq!((repeat_count, bob.list_received_texts()), (1, Vec::new()));
 }

@@ -27,7 +27,7 @@ pub async fn receive_message(user: &User) -> Message {
 async fn replies_to_a_stranger_from_the_mailbox_that_it_wrote_to() {
     let (_network, alice, bob) = create_conversation();
     bob.create_mailbox("tips").unwrap();
-    alice.add_contact("tip line", &bob.publish_mailbox("tips", None).unwrap()).unwrap();
+    alice.add_contact("tip line", &bob.publish_mailbox("tips").unwrap()).unwrap();
     alice.save_text("tip line", "question").await;
     let question = receive_message(&bob).await;
     assert!(question.contact.starts_with("stranger-") && question.mailbox == "tips");

@@ -415,7 +415,7 @@ async fn a_follower_reports_a_silent_outage() {
         let (network, _alice, bob) = create_conversation();
         network.lock().faults.datagrams = datagrams;
         if is_published {
-            bob.publish_mailbox("default", None).unwrap();
+            bob.publish_mailbox("default").unwrap();
         }
         let relays = Vec::from_iter(network.genesis.directory.relays.iter().map(|relay| relay.index));
         let toggle_outage = async {

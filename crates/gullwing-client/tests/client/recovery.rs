@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
 use gullwing_client::{ClientError, RecoveryCode, RecoveryOptions, Retirement};
+use itertools::iproduct;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
@@ -184,7 +185,7 @@ async fn only_the_planned_recipients_get_the_new_link() {
 async fn each_mailbox_keeps_its_name_its_settings_and_its_own_identity() {
     let (network, alice, phone, code) = create_recoverable_contacts();
     phone.create_mailbox("tips").unwrap();
-    phone.publish_mailbox("tips", None).unwrap();
+    phone.publish_mailbox("tips").unwrap();
     let source = create_contact(&network, &phone, "tips", "source", 3);
     let bob = phone.recover_identity(&code, 4).await;
     let mailboxes = bob.list_mailboxes().unwrap().into_iter().filter(|mailbox| mailbox.last_epoch.is_none());
@@ -286,7 +287,7 @@ async fn a_backup_from_before_the_code_revokes_a_mailbox_that_has_since_ceased_t
     let (network, alice, phone) = create_mutual_contacts();
     let bob = phone.restore_identity(3);
     phone.create_mailbox("private").unwrap();
-    phone.publish_mailbox("default", None).unwrap();
+    phone.publish_mailbox("default").unwrap();
     let code = phone.create_recovery_code().unwrap();
     alice.add_contact("bob", &phone.get_link(Some("default")).unwrap()).unwrap();
     // An attempt that reaches no relay must leave nothing that changes the next one.
@@ -352,9 +353,9 @@ async fn a_restore_undoes_the_moves_that_followed_a_recovery() {
 #[tokio::test(start_paused = true)]
 async fn a_pseudonym_that_its_link_has_recovered_does_not_become_the_default() {
     let (network, _alice, phone, code) = create_recoverable_contacts();
-    phone.publish_mailbox("default", None).unwrap();
+    phone.publish_mailbox("default").unwrap();
     let bob = phone.restore_identity(3);
-    phone.add_contact("newsroom", &User::new(&network, 4).publish_mailbox("default", None).unwrap()).unwrap();
+    phone.add_contact("newsroom", &User::new(&network, 4).publish_mailbox("default").unwrap()).unwrap();
     let links = vec![phone.get_link(Some("pseudonym-1")).unwrap()];
     bob.run_recovery(&code, &RecoveryOptions { links, ..RecoveryOptions::default() }).await;
     bob.add_contact("carol", &User::new(&network, 5).get_link(None).unwrap()).unwrap();
@@ -395,4 +396,40 @@ async fn a_stranger_that_writes_to_the_new_link_gets_replies() {
     assert_eq!(receive_message(&source).await.contact, "bob");
     assert_eq!(bob.get_safety_number(&name).unwrap(), source.get_safety_number("bob").unwrap());
     assert!(!get_contact(&bob, &name).has_unacknowledged_move);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_contact_is_moved_to_a_mailbox_that_a_recovery_has_omitted() {
+    for (operation, is_restored) in iproduct!(["move", "retire", "unblock", "recover"], [true, false]) {
+        let (_network, alice, phone, code) = create_recoverable_contacts();
+        phone.create_mailbox("other").unwrap();
+        if operation == "unblock" {
+            phone.create_mailbox("spare").unwrap();
+            phone.publish_mailbox("other").unwrap();
+            phone.block_contact("alice").unwrap();
+            phone.retire_mailbox("default", Some("other"), Retirement::Graceful).unwrap();
+        }
+        let bob = if is_restored { phone.restore_identity(3) } else { phone.copy_identity(3) };
+        let (mailbox, links) = match operation {
+            "unblock" => ("spare", Vec::from_iter(get_contact(&alice, "bob").link)),
+            _ => ("default", Vec::new()),
+        };
+        let options = RecoveryOptions { mailbox: Some(mailbox.into()), successor: None, links };
+        bob.run_recovery(&code, &options).await;
+        let context = format!("operation={operation}, is_restored={is_restored}");
+        match operation {
+            "move" => assert!(bob.move_contact("alice", "other").is_err(), "{context}"),
+            "retire" => assert!(bob.retire_mailbox("default", Some("other"), Retirement::Graceful).is_err()),
+            "unblock" => bob.unblock_contact("alice").unwrap(),
+            _ => bob.run_recovery(&code, &RecoveryOptions { successor: Some("other".into()), ..options }).await,
+        }
+        flush_outbox(&bob).await;
+        alice.run_poll(Full).await;
+        alice.mint_tokens(1);
+        alice.send("bob", b"secret", TIMEOUT).await.unwrap();
+        assert_eq!(phone.receive_texts(Full).await, [""; 0], "{context}");
+
+        bob.run_recovery(&code, &RecoveryOptions::default()).await;
+        bob.move_contact("alice", "other").unwrap();
+    }
 }

@@ -10,6 +10,9 @@ use super::{MAX_GAP_LENGTH, MAX_LIST_LENGTH, SequenceMap, SequenceSet};
 
 /// Bounds the tokens that a contact can make a sender spend by reporting an unexpired message as missing.
 const MAX_REPEAT_COUNT: u8 = 3;
+/// The epochs from a message's first save to its final repeat, which is then retained beyond an absence of 30 epochs
+/// that has started within the retention of the first. No repeat follows the end of that retention.
+pub(crate) const FINAL_REPEAT_AGE: u32 = 31;
 
 /// The message with one sequence number.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -39,6 +42,15 @@ struct Saves {
     /// The epoch of the last save, or of the decision to repeat it.
     last_epoch: Epoch,
     repeat_count: u8,
+}
+
+impl Saves {
+    fn is_final_repeat_due(&self, window: RepeatWindow) -> bool {
+        let due_epoch = self.first_epoch + FINAL_REPEAT_AGE;
+        self.first_epoch >= window.oldest_epoch
+            && due_epoch <= window.current_epoch
+            && self.last_epoch < due_epoch.min(window.retained_epoch)
+    }
 }
 
 /// The epochs that decide which messages one header causes to be repeated.
@@ -166,6 +178,18 @@ impl SentStream {
             sequence > acknowledgement.omitted_sequence && !foreign.contains_key(&sequence)
         });
         Ok(conclusions)
+    }
+
+    /// Returns the epoch of the oldest first save among the messages whose final repeat is due.
+    pub(crate) fn find_final_repeat_epoch(&self, window: RepeatWindow) -> Option<Epoch> {
+        let saves = self.repeatable.iter().map(|(_, saves)| saves);
+        saves.filter(|saves| saves.is_final_repeat_due(window)).map(|saves| saves.first_epoch).min()
+    }
+
+    pub(crate) fn take_final_repeats(&mut self, window: RepeatWindow) -> Vec<u32> {
+        let due_ranges = self.repeatable.iter().filter(|(_, saves)| saves.is_final_repeat_due(window));
+        let due_sequences = SequenceSet::from_iter(due_ranges.map(|(range, _)| range.clone()));
+        self.take_repeats(window, &due_sequences, |_| false)
     }
 
     /// Returns the messages that are `missing`, or that expired and for which `is_unreceived` holds. The recipient
