@@ -226,7 +226,10 @@ async fn a_thief_that_wrote_to_another_mailbox_gets_no_reply_after_the_recovery(
     alice.run_poll(Full).await;
     let bob = backup.recover_identity(&code, 4).await;
     alice.run_poll(Full).await;
-    alice.save_text("bob", "secret").await;
+    assert_held(&alice, "has not told").await;
+    bob.save_text("alice", "selects the default mailbox").await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "reply").await;
     assert_eq!(thief.receive_texts(Full).await, [""; 0]);
     assert_eq!(receive_message(&bob).await.contact, "alice");
 }
@@ -532,7 +535,7 @@ async fn the_announcement_of_a_code_counts_even_if_it_is_fetched_after_the_revoc
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_conversation_that_the_thief_has_started_without_a_route_holds_no_reply_after_the_recovery() {
+async fn a_conversation_that_the_thief_has_started_without_a_route_is_left_by_adding_the_old_link() {
     let (network, alice, thief, code) = create_recoverable_contacts();
     let backup = thief.copy_identity(3);
     thief.remove_contact("alice").unwrap();
@@ -544,6 +547,8 @@ async fn a_conversation_that_the_thief_has_started_without_a_route_holds_no_repl
 
     let bob = backup.recover_identity(&code, 4).await;
     alice.run_poll(Full).await;
+    assert_held(&alice, "has not told").await;
+    alice.add_contact_to_mailbox("bob", &backup.get_link(None).unwrap(), Some("default")).unwrap();
     alice.save_text("bob", "reply").await;
     assert_eq!(bob.receive_texts(Full).await, ["reply"]);
 }
