@@ -37,6 +37,9 @@ pub const MAX_SUFFIX_ENTRY_COUNT: usize = 20;
 /// whole, and always admits the first one of a connection.
 pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The age of a connection's last status from which a request gets a [`Cell::StatusUpdate`].
+pub const STATUS_LIFETIME: Duration = Duration::from_secs(10);
+
 /// Names a circuit on one hop. The end nearer to the client draws it at random, so that tags on different
 /// hops or circuits cannot be related. A response carries the tag of its request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -208,6 +211,18 @@ pub enum Cell {
     },
     /// Ignored. It lets a guard send its whole greeting to a resumed session whose address is not validated.
     Padding(Bytes),
+    /// A guard's unrequested [`Cell::Status`]. It precedes the response to a request if the connection's last status is
+    /// older than [`STATUS_LIFETIME`], or no longer describes the guard's delay or silent relays. It answers no probe.
+    StatusUpdate {
+        /// The guard's calendar time when the request arrived.
+        time: Timestamp,
+        /// As in a [`Cell::Status`].
+        directory_version: u64,
+        /// As in a [`Cell::Status`].
+        queueing_delay_ms: u16,
+        /// As in a [`Cell::Status`].
+        silent_relays: RelaySet,
+    },
 }
 
 impl Cell {

@@ -1,4 +1,8 @@
 //! The recovery of a network whose relays share links with long queues.
+//!
+//! With `--nocapture`, each test prints the links' load by cause.
+
+mod site_links;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,68 +12,22 @@ use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
 use gullwing_client::{Client, PollMode, SendStatus};
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::time::{Calendar, Timestamp};
-use gullwing_testnet::network::{Machine, Packet, Route, Tap, Transit};
-use gullwing_transport::link::LinkProtocol;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use itertools::Itertools as _;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::site_links::{MAX_QUEUEING_DELAY, SiteLinks};
+
 const DAY: Duration = Duration::from_secs(86_400);
 const MINUTE: Duration = Duration::from_secs(60);
 const CLIENT_COUNT: u32 = 40;
-/// Packets that would wait longer are dropped.
-const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(30);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// From the start of the servers to the trigger.
 const TRIGGER_TIME: Duration = Duration::from_secs(240);
 const MAX_RECOVERY_MINUTES: usize = 8;
 const MIN_SUCCESS_PERCENT: usize = 90;
-
-/// When each site's queue is empty. Relay `i` is at site `i` modulo their number.
-type Queues = Arc<Mutex<Vec<Instant>>>;
-
-/// Queues each packet of a relay at its destination's site, or else at its source's, unless both share one of several.
-struct SiteLinks {
-    queues: Queues,
-    bit_rate: u32,
-    /// The handshake packets that each TCP link has delivered.
-    flight_counts: BTreeMap<u64, usize>,
-}
-
-impl Tap for SiteLinks {
-    fn inspect_packet(&mut self, route: Route, packet: Packet<'_>, transit: &mut Transit) {
-        let (mut queues, now) = (self.queues.lock(), Instant::now());
-        let sites = [route.destination, route.source].map(|machine| match machine {
-            Machine::Relay(index) => Some(index as usize % queues.len()),
-            _ => None,
-        });
-        let is_local = queues.len() > 1 && sites[0] == sites[1];
-        let Some(site) = sites[0].or(sites[1]).filter(|_| !is_local && route.protocol == LinkProtocol::Cells) else {
-            return;
-        };
-        let delay = queues[site] - now;
-        // The kernel repeats a late packet. A dial's copies are answered and reset too, as captures of real ones show.
-        let repeat_count = (2 * delay).as_secs().min(6) as u32;
-        let length = match packet {
-            Packet::SessionFrame(_) => return,
-            Packet::Datagram { .. } | Packet::Handshake if delay >= MAX_QUEUEING_DELAY => {
-                return transit.copy_count = 0;
-            }
-            Packet::Datagram { length, .. } => length as u32 + 42,
-            Packet::Handshake => {
-                match self.flight_counts.entry(route.link_id).and_modify(|count| *count += 1).or_insert(1) {
-                    1 => 74 + 400 * repeat_count,
-                    2 => 74,
-                    _ => 700 * (1 + repeat_count.min(2)),
-                }
-            }
-            Packet::Frame(frame) => (frame.len() as u32 + 150) * (1 + repeat_count.min(1)),
-            Packet::Close => 132,
-        };
-        queues[site] = now + delay + Duration::from_secs(8) * length / self.bit_rate;
-        transit.delay += queues[site] - now;
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Call {
@@ -88,7 +46,7 @@ async fn run_call(client: &Client, call: Call) -> bool {
 /// Followers that also send every minute and poll every 20 s, which needs 500 to 900 kbit/s at all sites together.
 struct Fixture {
     world: World,
-    queues: Queues,
+    links: SiteLinks,
     /// Whether each call since the last measurement has succeeded.
     outcomes: Arc<Mutex<Vec<bool>>>,
 }
@@ -96,23 +54,27 @@ struct Fixture {
 impl Fixture {
     /// Returns at [`TRIGGER_TIME`], when the calendar is at `trigger_offset`.
     async fn start(relay_count: u32, site_count: usize, bit_rate: u32, trigger_offset: Duration) -> Self {
+        let fixture = Self::start_with_seed(0, relay_count, SiteLinks::new(site_count, bit_rate), trigger_offset).await;
+        let success_percent = fixture.measure_success_percent().await;
+        assert!(success_percent >= MIN_SUCCESS_PERCENT, "success_percent={success_percent} before the trigger");
+        fixture
+    }
+
+    /// Returns a minute before [`TRIGGER_TIME`].
+    async fn start_with_seed(seed: u64, relay_count: u32, links: SiteLinks, trigger_offset: Duration) -> Self {
         let calendar = Calendar::new(Timestamp(86_400_000), DAY.as_millis() as u64);
         let parameters = Parameters { group_count: 36, ..Parameters::new(calendar) };
-        let mut world = World::new(&WorldPlan::new(0, parameters, relay_count, CLIENT_COUNT)).unwrap();
+        let mut world = World::new(&WorldPlan::new(seed, parameters, relay_count, CLIENT_COUNT)).unwrap();
         world.clock.advance_calendar(trigger_offset - TRIGGER_TIME);
         world.start_all_machines();
         let start_time = Instant::now();
-        let mut fixture =
-            Self { world, queues: Arc::new(Mutex::new(vec![start_time; site_count])), outcomes: Arc::default() };
+        let mut fixture = Self { world, links, outcomes: Arc::default() };
         sleep(MINUTE).await;
         for index in 0..CLIENT_COUNT {
             fixture.start_client(index).await;
         }
         sleep_until(start_time + TRIGGER_TIME - MINUTE).await;
-        let queues = Arc::clone(&fixture.queues);
-        fixture.world.network.add_tap(SiteLinks { queues, bit_rate, flight_counts: BTreeMap::new() });
-        let success_percent = fixture.measure_success_percent().await;
-        assert!(success_percent >= MIN_SUCCESS_PERCENT, "success_percent={success_percent} before the trigger");
+        fixture.world.network.add_tap(fixture.links.clone());
         fixture
     }
 
@@ -136,10 +98,20 @@ impl Fixture {
         world.spawn_task(machine, async move { client.follow().await.unwrap() });
     }
 
+    async fn print_reports(&self, duration: Duration) {
+        for _ in 0..duration.as_secs() / REPORT_INTERVAL.as_secs() {
+            let start_index = self.outcomes.lock().len();
+            sleep(REPORT_INTERVAL).await;
+            let outcomes = &self.outcomes.lock()[start_index..];
+            let success_count = outcomes.iter().filter(|&&is_success| is_success).count();
+            println!("calls={success_count}/{} {}", outcomes.len(), self.links.take_report(REPORT_INTERVAL));
+        }
+    }
+
     /// Returns the percentage of the next minute's calls that succeed.
     async fn measure_success_percent(&self) -> usize {
         self.outcomes.lock().clear();
-        sleep(MINUTE).await;
+        self.print_reports(MINUTE).await;
         let outcomes = self.outcomes.lock();
         100 * outcomes.iter().filter(|&&is_success| is_success).count() / outcomes.len()
     }
@@ -152,10 +124,6 @@ impl Fixture {
             percents.push(self.measure_success_percent().await);
         }
         println!("percents={percents:?}");
-    }
-
-    fn fill_queues(&self) {
-        self.queues.lock().fill(Instant::now() + MAX_QUEUEING_DELAY);
     }
 }
 
@@ -177,7 +145,7 @@ fn recovers_from_the_calls_of_all_clients_at_the_daily_rollover() {
 fn recovers_after_the_queue_of_one_shared_link_was_full() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 1, 1_750_000, DAY / 2).await;
-        fixture.fill_queues();
+        fixture.links.fill_queues();
         fixture.assert_recovery().await;
     });
 }
@@ -186,7 +154,7 @@ fn recovers_after_the_queue_of_one_shared_link_was_full() {
 fn directory_recoveries_do_not_prolong_congestion_into_the_third_minute() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 1, 1_750_000, DAY / 2).await;
-        fixture.fill_queues();
+        fixture.links.fill_queues();
         sleep(2 * MINUTE).await;
         let success_percent = fixture.measure_success_percent().await;
         assert!(success_percent >= MIN_SUCCESS_PERCENT, "success_percent={success_percent} in the third minute");
@@ -197,7 +165,7 @@ fn directory_recoveries_do_not_prolong_congestion_into_the_third_minute() {
 fn recovers_after_the_queues_of_five_sites_were_full() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 5, 440_000, DAY / 2).await;
-        fixture.fill_queues();
+        fixture.links.fill_queues();
         fixture.assert_recovery().await;
     });
 }
@@ -207,9 +175,43 @@ fn recovers_after_the_queues_of_five_sites_were_full() {
 fn recovers_on_a_link_that_is_two_thirds_full_in_normal_use() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 1, 800_000, DAY / 2).await;
-        fixture.fill_queues();
+        fixture.links.fill_queues();
         fixture.assert_recovery().await;
     });
+}
+
+/// Limits one shared link so that the load of an uncongested minute fills `fill_percent` of it. Asserts that calls
+/// succeed for three minutes, and again from a minute after a full queue could have drained.
+fn assert_stability_and_recovery(seed: u64, fill_percent: u64) {
+    run_simulation(seed, async {
+        let fixture = Fixture::start_with_seed(seed, 36, SiteLinks::new(1, u32::MAX), DAY / 2).await;
+        sleep(MINUTE).await;
+        let bit_rate = fixture.links.take_bit_count() / MINUTE.as_secs() * 100 / fill_percent;
+        fixture.links.set_bit_rate(bit_rate as u32);
+        let mut percents = Vec::new();
+        for minute_index in 0..5 {
+            if minute_index == 3 {
+                fixture.links.fill_queues();
+                fixture.print_reports(MAX_QUEUEING_DELAY + MINUTE).await;
+            }
+            percents.push(fixture.measure_success_percent().await);
+        }
+        let summary = format!("seed={seed} fill_percent={fill_percent} bit_rate={bit_rate} percents={percents:?}");
+        println!("{summary}");
+        assert!(percents.iter().all(|&percent| percent >= MIN_SUCCESS_PERCENT), "{summary}");
+    });
+}
+
+#[test]
+#[ignore = "fails"]
+fn is_stable_and_recovers_within_a_minute_at_70_percent_load() {
+    (1..3).for_each(|seed| assert_stability_and_recovery(seed, 70));
+}
+
+#[test]
+#[ignore = "fails"]
+fn is_stable_and_recovers_within_a_minute_at_90_percent_load() {
+    (3..6).for_each(|seed| assert_stability_and_recovery(seed, 90));
 }
 
 /// A relay that lacks CPU time answers every packet late, so its peers also dial it, and dial again at each timeout.
