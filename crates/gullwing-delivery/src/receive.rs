@@ -48,11 +48,11 @@ mod expiry;
 mod follow;
 mod poll;
 mod round;
+mod search;
 
 pub use self::deferral::get_max_delay;
 pub use self::envelopes::{count_discarded_envelopes, delete_parts};
 pub use self::follow::Follower;
-pub use self::poll::SEARCH_POLL_TIMEOUT;
 pub use self::progress::clear_final_responses;
 pub use self::receiver::{ReceiveState, Receiver};
 pub use self::report::{PollMode, PollOutcome};

@@ -39,7 +39,7 @@ pub(crate) async fn run_poll(client: &Client, mode: PollMode, timeout: Duration)
             let deadline = compute_deadline(extend_timeout(client, mode, timeout));
             if timeout_at(deadline, Box::pin(connect_outbox_guards(client))).await.unwrap_or(Ok(false))? {
                 let timeout = extend_timeout(client, mode, timeout);
-                report = report.merge_retry(Box::pin(receive_and_search_gaps(client, mode, timeout)).await?);
+                report = report.merge_retry(Box::pin(receive_messages(client, mode, timeout)).await?);
             } else {
                 should_send.set(false).ok();
             }
@@ -133,7 +133,7 @@ fn extend_timeout(client: &Client, mode: PollMode, timeout: Duration) -> Duratio
     timeout.saturating_add(client.router().get_connection_allowance().min(timeout.saturating_mul(factor)))
 }
 
-/// Like [`receive_and_search_gaps`]. An explicit poll starts again if its connections prove to be slower
+/// Like [`receive_messages`]. An explicit poll starts again if its connections prove to be slower
 /// than it had allowed.
 async fn receive_and_measure_connections(
     client: &Client,
@@ -141,13 +141,13 @@ async fn receive_and_measure_connections(
     timeout: Duration,
 ) -> Result<PollReport, StoreError> {
     let (start_time, first_timeout) = (Instant::now(), extend_timeout(client, mode, timeout));
-    let mut report = receive_and_search_gaps(client, mode, first_timeout).await?;
+    let mut report = receive_messages(client, mode, first_timeout).await?;
     if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
         let measurement = client.router().wait_for_connection_measurement(start_time);
         timeout_at(compute_deadline(timeout.saturating_mul(MAX_CONNECTION_ALLOWANCE_FACTOR)), measurement).await.ok();
         let timeout = extend_timeout(client, mode, timeout);
         if timeout > first_timeout {
-            report = report.merge_retry(Box::pin(receive_and_search_gaps(client, mode, timeout)).await?);
+            report = report.merge_retry(Box::pin(receive_messages(client, mode, timeout)).await?);
         }
     }
     Ok(report)
@@ -198,21 +198,6 @@ pub(super) async fn receive_messages(
     build_report(client, &inbox, mode, &outcome)
 }
 
-/// Like [`receive_messages`]. An explicit poll is complete only if it has searched the gaps that it found.
-async fn receive_and_search_gaps(client: &Client, mode: PollMode, timeout: Duration) -> Result<PollReport, StoreError> {
-    let inbox = ClientInbox::for_poll(client);
-    let receiver = inbox.create_receiver();
-    let outcome = receiver.poll(mode, timeout).await?;
-    let report = build_report(client, &inbox, mode, &outcome)?;
-    if mode != PollMode::Routine
-        && report.is_complete
-        && let Some(outcome) = receiver.run_new_searches(mode, timeout, &outcome).await?
-    {
-        return Ok(report.append(build_report(client, &inbox, mode, &outcome)?));
-    }
-    Ok(report)
-}
-
 /// Draws the conclusions from `outcome`, and returns them with the messages that `inbox` has collected.
 fn build_report(
     client: &Client,
@@ -220,7 +205,7 @@ fn build_report(
     mode: PollMode,
     outcome: &PollOutcome,
 ) -> Result<PollReport, StoreError> {
-    let &PollOutcome { start_time, is_complete, is_narrow, is_directory_overdue, answer_count } = outcome;
+    let &PollOutcome { is_complete, is_narrow, is_directory_overdue, answer_count, .. } = outcome;
     let (receiver, oldest_epoch) = (inbox.create_receiver(), get_oldest_retained_epoch(client.router()));
     let pending = client.store().read(|transaction| {
         let mut pending = receiver.list_pending_envelopes(transaction)?;
@@ -234,7 +219,7 @@ fn build_report(
         let mut deliveries = client.delivery_queue().take_deliveries();
         refresh_deliveries(client.store(), &mut deliveries);
         client.emit_events(deliveries.into_iter().map(Event::Delivered));
-        record_complete_poll(client, mode, start_time, &mut report)?;
+        record_complete_poll(client, mode, outcome, &mut report)?;
     } else {
         report.retry_deadline = Some(receiver.compute_retry_deadline()?);
         if answer_count > 0 {

@@ -32,18 +32,4 @@ impl PollReport {
         retry.missing.splice(..0, self.missing);
         retry
     }
-
-    /// Adds the report of a `later` part of the same poll.
-    pub(super) fn append(mut self, later: Self) -> Self {
-        self.delivered.extend(later.delivered);
-        self.missing.extend(later.missing);
-        Self {
-            pending: later.pending,
-            is_complete: self.is_complete && later.is_complete,
-            is_directory_overdue: self.is_directory_overdue || later.is_directory_overdue,
-            retry_deadline: later.retry_deadline,
-            answer_count: self.answer_count + later.answer_count,
-            ..self
-        }
-    }
 }

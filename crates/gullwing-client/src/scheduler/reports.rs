@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use gullwing_delivery::receive::{count_lost_envelopes, take_lost_envelopes};
+use gullwing_delivery::receive::{PollOutcome, count_lost_envelopes, take_lost_envelopes};
 use gullwing_protocol::time::Timestamp;
 use gullwing_routing::revocations::has_new_revocations;
-use tokio::time::Instant;
 
 use super::poll_report::PollReport;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
@@ -63,18 +62,18 @@ pub(super) fn record_answered_poll(client: &Client, start_time: Option<Timestamp
     })
 }
 
-/// Draws the conclusions from a complete poll that started at `start_time`, and adds them to `report`.
+/// Draws the conclusions from the complete poll with `outcome`, and adds them to `report`.
 pub(super) fn record_complete_poll(
     client: &Client,
     mode: PollMode,
-    start_time: Instant,
+    outcome: &PollOutcome,
     report: &mut PollReport,
 ) -> Result<(), StoreError> {
     let (router, now) = (client.router(), client.router().now());
     // Like a pending envelope, one at relays that an overdue directory lacks can still fill a gap.
     let has_pending_envelopes = !report.pending.is_empty() || report.is_directory_overdue;
-    let search = Search { start_time: now - start_time.elapsed(), has_pending_envelopes };
-    record_answered_poll(client, Some(search.start_time))?;
+    let search = Search { start_time: now - outcome.search_time.elapsed(), has_pending_envelopes };
+    record_answered_poll(client, Some(now - outcome.start_time.elapsed()))?;
     let has_conclusions = |transaction: &mut dyn Transaction| {
         Ok::<_, StoreError>(has_new_revocations(transaction)? || count_due_conclusions(router, transaction)? > 0)
     };

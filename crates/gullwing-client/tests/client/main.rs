@@ -17,6 +17,7 @@ mod device;
 mod failover;
 mod fixtures;
 mod future_epochs;
+mod gap_searches;
 mod guard_samples;
 mod identity;
 mod indexes;

@@ -296,7 +296,17 @@ impl Receiver<'_> {
             fetches.retain(|_, sender| !sender.is_closed());
             fetches.entry(address).or_default().subscribe()
         };
+        let start_time = Instant::now();
         let mut report = FetchRound::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
+        if !is_routine && report.is_complete {
+            // A search of the same mailbox at the same time relates it to no other, and so needs no delay of its own.
+            let mut addresses = self.list_unsearched_addresses(start_time)?;
+            addresses.retain(|other| other.mailbox_id == address.mailbox_id);
+            if addresses.contains(&address) {
+                let mut round = FetchRound::open(self, Purpose::Poll(mode), |other| addresses.contains(other))?;
+                report = report.merge(Box::pin(round.fetch_messages(TimeLimit::new(timeout, true))).await?);
+            }
+        }
         report.is_complete |= is_routine && !fetch.may_hide_messages;
         timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();
         // The user may reply when the poll returns, and one of the relays just asked may be a send guard.

@@ -21,24 +21,23 @@ use super::{absence, envelopes};
 use crate::inbox::{PendingMessage, ReceiveEvent};
 
 /// The timeout of a poll that only makes a search.
-pub const SEARCH_POLL_TIMEOUT: Duration = Duration::from_secs(60);
+const SEARCH_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The rounds of a poll that share their deferred fetches.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PollAttempt {
     First,
-    /// Searches a gap that the first attempt found after the start of its last round. `max_delay` is what that attempt has
-    /// left of the longest wait, and its `is_directory_overdue` applies to the whole poll.
+    /// Searches a gap that a deferred fetch of another mailbox has revealed. `max_delay` is what the first attempt has
+    /// left of the longest wait.
     Second {
         max_delay: Duration,
-        is_directory_overdue: bool,
     },
 }
 
 impl PollAttempt {
     /// A longer delay is not shortened, because that would make the time of its fetch predictable.
     fn get_max_delay(self) -> Duration {
-        if let Self::Second { max_delay, .. } = self { max_delay } else { Duration::MAX }
+        if let Self::Second { max_delay } = self { max_delay } else { Duration::MAX }
     }
 }
 
@@ -52,34 +51,22 @@ impl Receiver<'_> {
         fetch_delays.fold(sample_exponential_delay(&mut rng, mean_interval), Duration::min)
     }
 
-    /// Asks the relays that `mode` selects about every address, and commits their envelopes to the inbox.
+    /// Asks the relays that `mode` selects about every address, and commits their envelopes to the inbox. An explicit
+    /// poll is complete only if it has searched the gaps that it found.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollOutcome, StoreError> {
-        self.run_attempt(mode, timeout, PollAttempt::First).await
-    }
-
-    /// Polls again if a search has become due since `first_outcome`, of a complete poll, started its last round.
-    pub async fn run_new_searches(
-        &self,
-        mode: PollMode,
-        timeout: Duration,
-        first_outcome: &PollOutcome,
-    ) -> Result<Option<PollOutcome>, StoreError> {
-        let &PollOutcome { start_time, is_directory_overdue, .. } = first_outcome;
-        if !self.has_new_search(start_time)? {
-            return Ok(None);
+        let outcome = self.run_attempt(mode, timeout, PollAttempt::First).await?;
+        if mode == PollMode::Routine || !outcome.is_complete {
+            return Ok(outcome);
         }
-        let max_delay = self.router().options().max_deferral_delay.saturating_sub(start_time.elapsed());
+        if self.list_unsearched_addresses(outcome.start_time)?.is_empty() {
+            return Ok(PollOutcome { search_time: Instant::now(), ..outcome });
+        }
+        let max_delay = self.router().options().max_deferral_delay.saturating_sub(outcome.start_time.elapsed());
         resample_due_times(self)?;
-        let attempt = PollAttempt::Second { max_delay, is_directory_overdue };
-        Box::pin(self.run_attempt(mode, timeout.min(SEARCH_POLL_TIMEOUT), attempt)).await.map(Some)
-    }
-
-    /// Returns whether a search has become due since `start_time`. A poll from that time does not count as that search,
-    /// because a message may have been saved after its holders had answered.
-    fn has_new_search(&self, start_time: Instant) -> Result<bool, StoreError> {
-        let now = self.router().now();
-        let searches = self.store().read(|transaction| self.inbox.list_due_searches(transaction, now))?;
-        Ok(searches.iter().any(|&(_, due_time)| due_time >= now - start_time.elapsed()))
+        let attempt = PollAttempt::Second { max_delay };
+        let search = Box::pin(self.run_attempt(mode, timeout.min(SEARCH_POLL_TIMEOUT), attempt)).await?;
+        let answer_count = outcome.answer_count + search.answer_count;
+        Ok(PollOutcome { is_directory_overdue: outcome.is_directory_overdue, answer_count, ..search })
     }
 
     async fn run_attempt(
@@ -96,7 +83,7 @@ impl Receiver<'_> {
             if mode != PollMode::Routine
                 && attempt == PollAttempt::First
                 && report.is_complete
-                && self.has_new_search(start_time)?
+                && !self.list_unsearched_addresses(start_time)?.is_empty()
             {
                 resample_due_times(self)?;
                 start_time = Instant::now();
@@ -116,11 +103,15 @@ impl Receiver<'_> {
         };
         let ((report, is_narrow), early_report) =
             try_join(run_rounds, self.run_early_fetches(mode, limit, schedule)).await?;
-        let FetchReport { is_complete, mut is_directory_overdue, answer_count } = report.merge(early_report);
-        if let PollAttempt::Second { is_directory_overdue: was_overdue, .. } = attempt {
-            is_directory_overdue = was_overdue;
-        }
-        Ok(PollOutcome { start_time, is_complete, is_narrow, is_directory_overdue, answer_count })
+        let FetchReport { is_complete, is_directory_overdue, answer_count } = report.merge(early_report);
+        Ok(PollOutcome {
+            start_time,
+            search_time: start_time,
+            is_complete,
+            is_narrow,
+            is_directory_overdue,
+            answer_count,
+        })
     }
 
     /// Asks the relays that are not deferred, unless a concurrent poll does. Also returns whether it may have been

@@ -22,6 +22,8 @@ pub enum PollMode {
 pub struct PollOutcome {
     /// The start of its last round of all addresses.
     pub start_time: Instant,
+    /// If it is complete, it has made the searches that were due by this time.
+    pub search_time: Instant,
     /// Whether enough of the relays that it had to ask have answered.
     pub is_complete: bool,
     /// Whether it has relied on hints for an address, or omitted one that accepts puts.
