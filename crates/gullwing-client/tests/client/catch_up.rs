@@ -221,22 +221,18 @@ async fn the_search_for_a_gap_gives_no_relay_two_roles() {
 #[tokio::test(start_paused = true)]
 async fn a_poll_shows_no_relay_two_mailboxes() {
     for seed in 2..22 {
-        assert!(check_mailbox_separation(false, seed).await, "seed={seed}");
+        check_mailbox_separation(false, seed).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_search_for_a_gap_shows_no_relay_two_mailboxes() {
-    let mut complete_count = 0;
     for seed in 2..22 {
-        complete_count += usize::from(check_mailbox_separation(true, seed).await);
+        check_mailbox_separation(true, seed).await;
     }
-    // A gap that a deferred relay reveals can need a second delay, which may end after the poll's longest wait.
-    assert!(complete_count > 0);
 }
 
-/// Returns whether the poll that waits for the deferred relays is complete. Otherwise the next one must be.
-async fn check_mailbox_separation(has_gaps: bool, seed: u64) -> bool {
+async fn check_mailbox_separation(has_gaps: bool, seed: u64) {
     let network = TestNetwork::new();
     let (alice, bob) = (User::new(&network, 1), User::new(&network, seed));
     let names = ["first", "second", "third"];
@@ -256,20 +252,12 @@ async fn check_mailbox_separation(has_gaps: bool, seed: u64) -> bool {
         relays.map(|relay| (relay, observation.channel_ids.last()))
     });
     assert!(contacts.collect::<BTreeSet<_>>().iter().tuple_windows().all(|(first, second)| first.0 != second.0));
-    let mut report = bob.run_poll(Full).await;
-    let is_complete = report.is_complete;
+    let report = bob.run_poll(Full).await;
+    assert!(report.is_complete, "seed={seed}");
     // A mailbox whose holders are deferred is read last.
     assert_eq!(bob.list_received_texts().into_iter().sorted().collect_vec(), names, "seed={seed}");
     assert_acknowledged(&network, names.len());
-    if !is_complete {
-        assert!(report.retry_deadline.is_some() && report.missing.len() < names.len(), "seed={seed}: {report:?}");
-        network.publish_directory(&[]);
-        let next_report = bob.run_poll(Full).await;
-        assert!(next_report.is_complete, "seed={seed}");
-        report.missing.extend(next_report.missing);
-    }
     assert_eq!(report.missing.len(), if has_gaps { names.len() } else { 0 }, "seed={seed}");
-    is_complete
 }
 
 #[tokio::test(start_paused = true)]

@@ -478,15 +478,11 @@ async fn the_poll_that_reveals_a_gap_reports_it_with_two_mailboxes() {
     assert_eq!(list_missing_ids(&bob).await.len(), 2, "the gap was left to the next poll");
 }
 
-/// With many mailboxes, a deferred fetch often reveals the gap, and its search may need a second delay.
+/// With many mailboxes, a deferred fetch often reveals the gap.
 #[tokio::test(start_paused = true)]
 async fn a_poll_is_complete_only_with_the_report_of_its_gap_and_waits_at_most_10_minutes() {
     let mut outcomes = BTreeSet::new();
-    for seed in 0..1024 {
-        // About one seed in a hundred has a complete poll whose gap was deferred.
-        if seed >= 48 && outcomes.len() == 3 {
-            break;
-        }
+    for seed in 0..48 {
         let network = TestNetwork::new();
         let (alice, bob) = (User::new(&network, 1), User::new(&network, 2 + seed));
         let links = Vec::from_iter((0..=seed % 16).map(|index| bob.create_mailbox(&index.to_string()).unwrap()));
@@ -499,14 +495,13 @@ async fn a_poll_is_complete_only_with_the_report_of_its_gap_and_waits_at_most_10
         assert!(start_time.elapsed() < Duration::from_secs(605), "seed={seed}");
         let is_deferred = !(events.try_iter().take_while(|event| !matches!(event, Event::Waiting(_))))
             .any(|event| matches!(event, Event::Delivered(_)));
-        assert!(report.is_complete || is_deferred, "seed={seed}");
-        assert_eq!((report.delivered.len(), report.missing.len()), (1, report.is_complete.into()), "seed={seed}");
-        assert_eq!(report.retry_deadline.is_none(), report.is_complete, "seed={seed}");
+        assert!(report.is_complete && report.retry_deadline.is_none(), "seed={seed}");
+        assert_eq!((report.delivered.len(), report.missing.len()), (1, 1), "seed={seed}");
         network.publish_directory(&[]);
         assert_eq!(report.missing.len() + list_missing_ids(&bob).await.len(), 1, "seed={seed}");
-        outcomes.insert((is_deferred, report.is_complete));
+        outcomes.insert(is_deferred);
     }
-    assert_eq!(outcomes, [(false, true), (true, false), (true, true)].into(), "the seeds omit an outcome");
+    assert_eq!(outcomes, [false, true].into(), "the seeds omit an outcome");
 }
 
 #[tokio::test(start_paused = true)]
