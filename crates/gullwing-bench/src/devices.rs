@@ -7,13 +7,14 @@ mod dishonest;
 mod resumption;
 mod trace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_client::DirectoryCache;
+use gullwing_protocol::directory::Direction;
 use parking_lot::Mutex;
 
 pub(crate) use self::access::{
@@ -62,6 +63,8 @@ struct Worker {
     records: Mutex<Records>,
     lag: Mutex<Histogram>,
     byte_counters: ByteCounters,
+    /// The direction of each founding relay, by its address.
+    directions: HashMap<String, Direction>,
     save_count: AtomicU64,
     /// The number of slow operations, by their kind and their minute of the schedule.
     trace_counts: Mutex<BTreeMap<(&'static str, u32), u32>>,
@@ -82,7 +85,16 @@ impl Worker {
             device_usage: Usage::read(std::process::id()).map(|reading| usage.advance_to(reading)).unwrap_or_default(),
             ..std::mem::take(&mut *self.records.lock())
         };
-        records.load_series.get_interval(previous_flush_time).device_cpu_s += records.device_usage.cpu_s;
+        let load = records.load_series.get_interval(previous_flush_time);
+        load.device_cpu_s += records.device_usage.cpu_s;
+        for (address, counters) in self.emulator.list_device_counters() {
+            let label = match self.directions.get(address) {
+                Some(Direction::Send) => "send",
+                Some(Direction::Receive) => "receive",
+                None => "replacement",
+            };
+            load.add_counters(counters.take_counts().map(|(name, count)| (format!("{name}.{label}"), count)));
+        }
         self.byte_counters.move_counts(&mut records);
         records.saves.retain(|(_, save)| save.time <= drain_end);
         records.complete_polls.retain(|poll| poll.end <= drain_end);
@@ -96,7 +108,9 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     let WorkerSetup { plan, access, first_device, loads } = channel.receive_message().await?;
     enter_partition(plan.relay_core_count, false)?;
     let mint = TokenMint::new(&access)?;
+    let founders = access.genesis.directory.relays.iter();
     let worker = Arc::new(Worker {
+        directions: founders.map(|relay| (relay.node.address.clone(), relay.class.direction)).collect(),
         byte_counters: ByteCounters::new(plan.workload.list_device_ranges()),
         emulator: Emulator::new(plan)?,
         directory_cache: DirectoryCache::new(Arc::clone(&access.genesis)),

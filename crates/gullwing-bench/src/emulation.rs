@@ -4,6 +4,7 @@ mod access_link;
 mod datagrams;
 mod delay_line;
 mod device_channel;
+mod device_counters;
 mod path;
 mod slow_disk;
 mod sockets;
@@ -20,6 +21,7 @@ use gullwing_transport::host::Host;
 use tokio::time::Instant;
 
 pub(crate) use self::delay_line::DelayLine;
+use self::device_counters::DeviceCounters;
 pub(crate) use self::sockets::EmulatedSockets;
 use self::sockets::Server;
 pub(crate) use self::stages::{RunClock, Stages, get_unix_time_us};
@@ -65,6 +67,11 @@ impl Emulator {
         }))
     }
 
+    /// Returns each server's address, and the counts of this process's devices with it.
+    pub(crate) fn list_device_counters(&self) -> impl Iterator<Item = (&str, &DeviceCounters)> {
+        self.servers_by_address.iter().map(|(address, server)| (address.as_str(), &*server.device_counters))
+    }
+
     /// Returns whether an event of `kind` applies to `endpoint` now.
     pub(crate) fn is_active(&self, endpoint: Endpoint, kind: EventKind) -> bool {
         self.list_active_events(endpoint, kind, Instant::now()).next().is_some()
@@ -87,11 +94,13 @@ impl Emulator {
         Arc::new(EmulatedClock { emulator: Arc::clone(self), endpoint })
     }
 
-    /// Returns whether the workload delays or drops packets between servers.
+    /// Returns whether the run delays, drops or adds packets between servers.
     pub(crate) fn has_emulated_servers(&self) -> bool {
         use EventKind::{Bandwidth, BlockUdp, BurstLoss, Delay, Jitter, Loss, Partition};
         let (workload, kinds) = (&self.plan.workload, [Partition, Delay, Jitter, Loss, BurstLoss, Bandwidth, BlockUdp]);
-        workload.relay_rtt_ms > 0.0 || kinds.into_iter().any(|kind| workload.has_event(kind))
+        workload.relay_rtt_ms > 0.0
+            || self.plan.has_unshared_packets
+            || kinds.into_iter().any(|kind| workload.has_event(kind))
     }
 
     /// Returns the clock and sockets of a server. Its sockets are the system's if there is nothing to inject.

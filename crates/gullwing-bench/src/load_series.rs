@@ -1,6 +1,7 @@
 //! The operations and CPU time of each interval of a run, summed over the machines.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,12 +9,19 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::plan::MachineShare;
-use crate::report::round_hundredths;
+use crate::report::{LoadReport, round_hundredths};
 use crate::time::Time;
 
 /// The length of an interval.
 pub(crate) const INTERVAL_DURATION: Duration = Duration::from_secs(5);
 const STALL_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The counters whose sum is the number of packets, and those of the packets that sharing saved.
+const PACKET_COUNTER_PREFIXES: [&str; 3] = ["sent_datagrams.", "device_sent_datagrams.", "sent_tcp_segments"];
+const SAVED_COUNTER_PREFIX: &str = "saved_datagrams.";
+
+/// Numbers of events, by name.
+pub(crate) type Counters = BTreeMap<String, u64>;
 
 /// The load of one interval.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -31,9 +39,41 @@ pub(crate) struct IntervalLoad {
     pub machine_utilization: Vec<f64>,
     /// The longest delay of any agent's timer. See [`measure_longest_stall`].
     pub longest_stall_ms: u64,
+    pub counters: Counters,
 }
 
 impl IntervalLoad {
+    pub(crate) fn add_counters(&mut self, counters: impl IntoIterator<Item = (String, u64)>) {
+        for (name, value) in counters.into_iter().filter(|(_, value)| *value > 0) {
+            *self.counters.entry(name).or_default() += value;
+        }
+    }
+
+    fn sum_counters(&self, prefix: &str) -> u64 {
+        self.counters.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value).sum()
+    }
+
+    fn count_packets(&self) -> u64 {
+        PACKET_COUNTER_PREFIXES.iter().map(|prefix| self.sum_counters(prefix)).sum()
+    }
+
+    fn count_unshared_packets(&self) -> u64 {
+        self.count_packets() + self.sum_counters(SAVED_COUNTER_PREFIX)
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.send_count += other.send_count;
+        self.poll_count += other.poll_count;
+        self.relay_cpu_s += other.relay_cpu_s;
+        self.cpu_s_by_relay.extend(other.cpu_s_by_relay);
+        self.service_cpu_s += other.service_cpu_s;
+        self.device_cpu_s += other.device_cpu_s;
+        self.relay_file_count += other.relay_file_count;
+        self.machine_utilization.extend(other.machine_utilization);
+        self.longest_stall_ms = self.longest_stall_ms.max(other.longest_stall_ms);
+        self.add_counters(other.counters);
+    }
+
     /// Returns the index of the relay with the most CPU time, and that time divided by the relays' mean.
     pub(crate) fn find_busiest_relay(&self) -> Option<(u32, f64)> {
         let (&index, cpu_s) = self.cpu_s_by_relay.iter().max_by(|left, right| left.1.total_cmp(right.1))?;
@@ -76,22 +116,31 @@ impl LoadSeries {
     /// Adds the load of other processes or machines.
     pub(crate) fn merge(&mut self, other: Self) {
         for (index, other) in other.0 {
-            let load = self.0.entry(index).or_default();
-            load.send_count += other.send_count;
-            load.poll_count += other.poll_count;
-            load.relay_cpu_s += other.relay_cpu_s;
-            load.cpu_s_by_relay.extend(other.cpu_s_by_relay);
-            load.service_cpu_s += other.service_cpu_s;
-            load.device_cpu_s += other.device_cpu_s;
-            load.relay_file_count += other.relay_file_count;
-            load.machine_utilization.extend(other.machine_utilization);
-            load.longest_stall_ms = load.longest_stall_ms.max(other.longest_stall_ms);
+            self.0.entry(index).or_default().merge(other);
         }
     }
 
     /// Returns the percentiles of the machines' utilization in the last interval that all have reported by `time`.
     pub(crate) fn summarize_utilization_before(&self, time: Time) -> Value {
         self.0.get(&get_interval_index(time).saturating_sub(2)).map_or(Value::Null, IntervalLoad::summarize_utilization)
+    }
+
+    /// Sums the intervals that overlap `span`.
+    pub(crate) fn summarize_span(&self, span: &Range<Time>) -> LoadReport {
+        let interval_s = INTERVAL_DURATION.as_secs();
+        let indexes = get_interval_index(span.start)..(span.end.as_seconds() / interval_s as f64).ceil() as u64;
+        let mut total = IntervalLoad::default();
+        self.0.range(indexes.clone()).for_each(|(_, load)| total.merge(load.clone()));
+        LoadReport {
+            time_s: [indexes.start, indexes.end].map(|index| index * interval_s),
+            send_count: total.send_count,
+            poll_count: total.poll_count,
+            packet_count: total.count_packets(),
+            unshared_packet_count: total.count_unshared_packets(),
+            relay_cpu_s: round_hundredths(total.relay_cpu_s),
+            device_cpu_s: round_hundredths(total.device_cpu_s),
+            counters: total.counters,
+        }
     }
 
     /// Returns the longest stall of any machine in any interval.
@@ -121,6 +170,9 @@ impl LoadSeries {
                 "relay_file_count": load.relay_file_count,
                 "machine_utilization": load.summarize_utilization(),
                 "longest_machine_stall_ms": load.longest_stall_ms,
+                "packet_count": load.count_packets(),
+                "unshared_packet_count": load.count_unshared_packets(),
+                "counters": load.counters,
             })
         })
     }
@@ -165,6 +217,14 @@ pub(crate) async fn measure_longest_stall(duration: Duration) -> Duration {
     longest_stall
 }
 
+/// Returns the number of TCP segments that this network namespace has sent, or 0 if it is unknown.
+pub(crate) fn count_tcp_segments() -> u64 {
+    let text = std::fs::read_to_string("/proc/net/snmp").unwrap_or_default();
+    let mut rows = text.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    let mut columns = rows.next().into_iter().flatten().zip(rows.next().into_iter().flatten());
+    columns.find(|(name, _)| *name == "OutSegs").and_then(|(_, value)| value.parse().ok()).unwrap_or(0)
+}
+
 /// Returns the number of open files of a process. Linux before 6.2 reports 0.
 pub(crate) fn count_open_files(process_id: u32) -> u64 {
     std::fs::metadata(format!("/proc/{process_id}/fd")).map_or(0, |metadata| metadata.len())
@@ -186,6 +246,18 @@ mod tests {
         let row = total.list_rows(&[]).last().unwrap();
         assert_eq!([&row["time_s"], &row["poll_count"]], [5, 6]);
         assert_eq!(row["machine_utilization"], json!({"p50": 0.3, "p95": 0.9, "max": 0.9}));
+    }
+
+    #[test]
+    fn sums_the_packets_of_the_intervals_of_a_span() {
+        let mut series = LoadSeries::default();
+        let names =
+            ["sent_datagrams.copy", "device_sent_datagrams.send", "sent_tcp_segments", "saved_datagrams.copy", "puts"];
+        for (time_s, value) in [(4.0, 1000), (5.0, 1), (10.0, 10), (15.0, 1000)] {
+            series.get_interval(Time::from_seconds(time_s)).add_counters(names.map(|name| (name.to_owned(), value)));
+        }
+        let report = series.summarize_span(&(Time::from_seconds(5.0)..Time::from_seconds(15.0)));
+        assert_eq!((report.time_s, report.packet_count, report.unshared_packet_count), ([5, 15], 33, 44));
     }
 
     #[test]

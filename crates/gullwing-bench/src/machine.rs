@@ -2,6 +2,7 @@
 
 mod assignment;
 mod inspection;
+mod relay_counters;
 mod supervisor;
 mod workers;
 
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, bail};
+use futures::future::join_all;
 use gullwing::monitoring_client::fetch_text;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -25,7 +27,7 @@ pub use self::inspection::open_state_directory;
 use self::supervisor::{Supervisor, UsageMeter};
 use self::workers::start_workers;
 use crate::emulation::{DelayLine, Emulator, Stages};
-use crate::load_series::{self, CoreUsage, count_open_files, measure_longest_stall};
+use crate::load_series::{self, CoreUsage, count_open_files, count_tcp_segments, measure_longest_stall};
 use crate::plan::NodePlacement;
 use crate::records::{Records, Usage};
 use crate::time::{Time, split_interval};
@@ -137,7 +139,10 @@ impl MachineState {
     async fn observe_nodes(self: Arc<Self>) -> anyhow::Result<()> {
         let (clock, drain_end) = (&self.emulator.clock, self.emulator.plan.workload.get_drain_end());
         clock.wait_until(Time::ZERO).await;
-        let mut core_usage = CoreUsage::read();
+        let (mut core_usage, mut segment_count) = (CoreUsage::read(), count_tcp_segments());
+        // The agents of one host share its TCP counters.
+        let (hosts, machine_index) = (&self.emulator.plan.hosts, self.assignment.machine_index);
+        let is_first_of_host = hosts[..machine_index].iter().all(|host| host.name != hosts[machine_index].name);
         let mut node_usages: Vec<_> = self.nodes.iter().map(|(_, meter)| meter.read_usage()).collect();
         for interval in split_interval(clock.now()..drain_end, load_series::INTERVAL_DURATION) {
             let stall = measure_longest_stall(interval.end - clock.now()).await;
@@ -158,6 +163,10 @@ impl MachineState {
             let load = records.load_series.get_interval(interval.start);
             (load.relay_cpu_s, load.service_cpu_s, load.relay_file_count) = (relays.cpu_s, services.cpu_s, file_count);
             load.cpu_s_by_relay = cpu_s_by_relay;
+            if is_first_of_host {
+                let earlier_count = std::mem::replace(&mut segment_count, count_tcp_segments());
+                load.add_counters([("sent_tcp_segments".to_owned(), segment_count.saturating_sub(earlier_count))]);
+            }
             load.machine_utilization.push(utilization);
             load.longest_stall_ms = stall.as_millis() as u64;
         }
@@ -227,7 +236,8 @@ impl Machine {
     fn start_recording(&mut self, workers: impl Future<Output = ()> + Send + 'static) {
         let state = Arc::clone(&self.state);
         self.tasks.spawn(async move {
-            if let (Err(error), ()) = tokio::join!(Arc::clone(&state).observe_nodes(), workers) {
+            let counters = join_all(state.list_relays().map(|relay| state.observe_counters(relay)));
+            if let (Err(error), ..) = tokio::join!(Arc::clone(&state).observe_nodes(), counters, workers) {
                 state.record_failure(&error);
             }
             state.is_finished.store(true, Ordering::Release);

@@ -1,6 +1,8 @@
 //! The JSON report of a run. `workloads/FORMAT.md` defines every field that has no comment here.
 #![expect(missing_docs, reason = "the fields are those of workloads/FORMAT.md")]
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) fn round_hundredths(value: f64) -> f64 {
@@ -22,6 +24,10 @@ pub struct Report {
     pub service_cpu_s: f64,
     pub bytes_per_device: f64,
     pub violations: Violations,
+    /// The cost of the first rollover window, if the run has one.
+    pub rollover_window: Option<LoadReport>,
+    /// The cost of the load and the drain.
+    pub whole_run: LoadReport,
     /// Further observations.
     pub details: Details,
 }
@@ -39,6 +45,19 @@ pub struct PeriodReport {
     pub time_s: [f64; 2],
     pub send_to_saved_ms: Percentiles,
     pub poll_to_delivered_ms: Percentiles,
+}
+
+/// The work of all processes in a span of whole 5 s intervals. `docs/benchmarking.md` defines the packet counts.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoadReport {
+    pub time_s: [u64; 2],
+    pub send_count: u64,
+    pub poll_count: u64,
+    pub packet_count: u64,
+    pub unshared_packet_count: u64,
+    pub relay_cpu_s: f64,
+    pub device_cpu_s: f64,
+    pub counters: BTreeMap<String, u64>,
 }
 
 /// The fields that `workloads/FORMAT.md` does not require.

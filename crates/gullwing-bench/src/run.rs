@@ -68,6 +68,9 @@ pub struct RunOptions {
     /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
     #[arg(long)]
     relay_core_count: Option<NonZero<u16>>,
+    /// Send a packet between relays for each circuit, as among thousands of relays, where circuits rarely share one.
+    #[arg(long)]
+    unshared_packets: bool,
     #[command(flatten)]
     device_network: DeviceNetwork,
     /// Inject a bug, to show that the checker detects it.
@@ -97,6 +100,7 @@ async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostE
         relay_core_count,
         device_network,
         has_traces,
+        has_unshared_packets: options.unshared_packets,
         ..RunPlan::new(workload, hosts)
     })?;
     check_event_placement(&emulator)?;

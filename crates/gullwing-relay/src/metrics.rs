@@ -4,9 +4,11 @@ use std::fmt::{self, Debug};
 use std::sync::Arc;
 
 use gullwing_runtime::define_metrics;
+use gullwing_transport::datagram::{DatagramCount, DatagramCounters};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric as _};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 
@@ -48,6 +50,23 @@ impl Metrics {
     /// Counts a refusal under the name of the enum variant `reason`.
     pub(crate) fn count_refusal(&self, reason: impl Debug) {
         self.refusals.get_or_create(&[("reason", format!("{reason:?}"))]).inc();
+    }
+}
+
+/// Reports the counts of the sent datagrams at each scrape.
+#[derive(Debug)]
+pub(crate) struct DatagramCollector(pub(crate) Arc<DatagramCounters>);
+
+impl Collector for DatagramCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let mut encode_family = |name, description, get_value: fn(DatagramCount) -> u64| {
+            let mut family = encoder.encode_descriptor(name, description, None, MetricType::Counter)?;
+            self.0.list_counts().try_for_each(|count| {
+                ConstCounter::new(get_value(count)).encode(family.encode_family(&[("cause", count.cause)])?)
+            })
+        };
+        encode_family("sent_datagrams", "UDP datagrams sent, by cause.", |count| count.sent_count)?;
+        encode_family("saved_datagrams", "Datagrams saved by circuits that shared one.", |count| count.saved_count)
     }
 }
 

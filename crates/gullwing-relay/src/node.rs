@@ -38,7 +38,7 @@ use crate::host_health::HostHealth;
 use crate::links::Links;
 use crate::mailbox::{MailboxService, select_verifier};
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
-use crate::metrics::{Metrics, StoreCollector};
+use crate::metrics::{DatagramCollector, Metrics, StoreCollector};
 use crate::pacer::{Pacer, ThreadSleep};
 use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics};
 use crate::revocations::{RevocationService, follow_revocations, submit_payments};
@@ -204,6 +204,7 @@ impl Node {
             if config.datagram_links { network.bind_datagrams(&config.listen_address).await? } else { None };
         if let Some(endpoint) = &mut datagrams {
             endpoint.accept_clients(greeting);
+            self.registry.register_collector(Box::new(DatagramCollector(Arc::clone(endpoint.counters()))));
         }
         let receive_capacity = datagrams.as_ref().map_or(usize::MAX, |endpoint| endpoint.get_receive_capacity());
         let rng = self.derive_rng();

@@ -16,6 +16,7 @@ mod client_listener;
 mod client_session;
 mod clients;
 mod congestion;
+mod counters;
 mod handshake;
 pub(crate) mod noise;
 mod packet;
@@ -29,6 +30,7 @@ mod ticket;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,6 +48,8 @@ use tokio::time::Instant;
 use self::client_listener::ClientListener;
 pub use self::client_listener::{ClientEvent, ClientId};
 use self::congestion::CongestionMonitor;
+use self::counters::CountingSocket;
+pub use self::counters::{DatagramCount, DatagramCounters, count_circuits};
 use self::handshake::{Dial, Handshakes};
 use self::noise::RelayIdentity;
 use self::packet::{ControlMessage, SessionId, group_frames};
@@ -79,6 +83,7 @@ pub enum Delivery {
 /// and [`Self::handle_tick`], and sends the frames of [`Self::take_returned_frames`] again.
 pub struct DatagramEndpoint {
     socket: Box<dyn DatagramSocket>,
+    counters: Arc<DatagramCounters>,
     /// The arrival time of all datagrams until the socket is empty or the endpoint is flushed.
     batch_time: Option<Instant>,
     clients: Option<ClientListener>,
@@ -104,8 +109,10 @@ pub struct DatagramEndpoint {
 
 impl DatagramEndpoint {
     pub(crate) fn new(socket: Box<dyn DatagramSocket>, identity: RelayIdentity) -> Self {
+        let counters = Arc::<DatagramCounters>::default();
         Self {
-            socket,
+            socket: Box::new(CountingSocket { socket, counters: Arc::clone(&counters) }),
+            counters,
             batch_time: None,
             clients: None,
             sessions: HashMap::default(),
@@ -130,6 +137,11 @@ impl DatagramEndpoint {
     /// Draws session ids from `rng`.
     pub fn with_rng(self, rng: StdRng) -> Self {
         Self { rng, ..self }
+    }
+
+    /// Returns the counts of the datagrams that this endpoint sends.
+    pub fn counters(&self) -> &Arc<DatagramCounters> {
+        &self.counters
     }
 
     /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
@@ -214,6 +226,7 @@ impl DatagramEndpoint {
     }
 
     fn send_frames(&mut self, id: SessionId, frames: &[Bytes], delivery: Delivery, now: Instant) {
+        group_frames(frames).for_each(|group| self.counters.count_first_transmission(group, delivery));
         // Slow handshakes indicate a lack of CPU time, which copies would make worse.
         let is_protected = delivery > Delivery::BestEffort
             && self.loss_rate.is_significant()

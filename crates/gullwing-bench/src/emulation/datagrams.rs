@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use gullwing_testnet::arrival_queue::ArrivalQueue;
-use gullwing_transport::datagram::MAX_DATAGRAM_LENGTH;
+use gullwing_transport::datagram::{MAX_DATAGRAM_LENGTH, count_circuits};
 use gullwing_transport::socket::DatagramSocket;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
@@ -21,6 +22,9 @@ use crate::timeline::Endpoint;
 
 /// Ends a datagram from a device, which emulates both directions itself.
 pub(super) const DEVICE_TRAILER: [u8; 4] = u32::MAX.to_le_bytes();
+
+/// Ends a datagram that stands for one that a larger network would have needed. Its receiver discards it.
+const FILLER_TRAILER: [u8; 4] = (u32::MAX - 1).to_le_bytes();
 
 /// Ends each datagram with the sender's port and relay index, from which the receiver knows its response's path.
 pub(super) struct EmulatedDatagramSocket {
@@ -57,6 +61,37 @@ impl EmulatedDatagramSocket {
             queued,
         }
     }
+
+    fn send_with_trailer(&mut self, datagram: &[u8], trailer: [u8; 4], address: SocketAddr) {
+        let (destination, now) = (self.endpoints.lock().get(&address).copied(), Instant::now());
+        let [path, _] = self.local.build_paths(destination);
+        let Some(arrival) = path.draw_datagram_arrival(now, datagram.len()) else { return };
+        if destination.is_none() {
+            if arrival <= now {
+                self.socket.send_to(datagram, address);
+            } else {
+                self.in_flight.insert_item(arrival, (datagram.to_vec(), address));
+            }
+            return;
+        }
+        if self.local.emulator.plan.has_unshared_packets {
+            self.socket.flush();
+        }
+        self.send_buffer.clear();
+        for field in [datagram, &self.port.to_le_bytes(), &trailer] {
+            self.send_buffer.extend_from_slice(field);
+        }
+        if arrival <= now {
+            return self.socket.send_to(&self.send_buffer, address);
+        }
+        // Datagrams for different relays must not share a system call because they share the delay line.
+        if self.last_destination.replace(address) != Some(address) {
+            self.socket.flush();
+        }
+        append_route(&mut self.send_buffer, address, arrival - now);
+        let delay_line = self.local.emulator.delay_line_address.get().expect("the agent assigns a delay line");
+        self.socket.send_to(&self.send_buffer, *delay_line);
+    }
 }
 
 impl DatagramSocket for EmulatedDatagramSocket {
@@ -72,31 +107,17 @@ impl DatagramSocket for EmulatedDatagramSocket {
     }
 
     fn send_to(&mut self, datagram: &[u8], address: SocketAddr) {
-        let (destination, now) = (self.endpoints.lock().get(&address).copied(), Instant::now());
-        let [path, _] = self.local.build_paths(destination);
-        let Some(arrival) = path.draw_datagram_arrival(now, datagram.len()) else { return };
-        if destination.is_none() {
-            if arrival <= now {
-                self.socket.send_to(datagram, address);
-            } else {
-                self.in_flight.insert_item(arrival, (datagram.to_vec(), address));
-            }
-            return;
+        self.send_with_trailer(datagram, self.relay_index.to_le_bytes(), address);
+    }
+
+    /// With unshared packets, each further circuit in `frames` adds a filler with the length of a packet's overhead.
+    /// Really splitting the packet would overflow the window of a session that stands for many.
+    fn send_frames_to(&mut self, datagram: &[u8], frames: &[Bytes], address: SocketAddr) {
+        self.send_to(datagram, address);
+        if self.local.emulator.plan.has_unshared_packets {
+            let overhead = &datagram[..datagram.len() - frames.iter().map(Bytes::len).sum::<usize>()];
+            (1..count_circuits(frames)).for_each(|_| self.send_with_trailer(overhead, FILLER_TRAILER, address));
         }
-        self.send_buffer.clear();
-        for field in [datagram, &self.port.to_le_bytes(), &self.relay_index.to_le_bytes()] {
-            self.send_buffer.extend_from_slice(field);
-        }
-        if arrival <= now {
-            return self.socket.send_to(&self.send_buffer, address);
-        }
-        // Datagrams for different relays must not share a system call because they share the delay line.
-        if self.last_destination.replace(address) != Some(address) {
-            self.socket.flush();
-        }
-        append_route(&mut self.send_buffer, address, arrival - now);
-        let delay_line = self.local.emulator.delay_line_address.get().expect("the agent assigns a delay line");
-        self.socket.send_to(&self.send_buffer, *delay_line);
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
@@ -112,6 +133,9 @@ impl DatagramSocket for EmulatedDatagramSocket {
             let mut extended = ReadBuf::uninit(&mut storage);
             let mut source = ready!(self.socket.poll_receive(context, &mut extended))?;
             let (mut datagram, &trailer) = extended.filled().split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
+            if trailer == FILLER_TRAILER {
+                continue;
+            }
             if trailer != DEVICE_TRAILER {
                 let (payload, &port) = datagram.split_last_chunk().ok_or(io::ErrorKind::InvalidData)?;
                 datagram = payload;

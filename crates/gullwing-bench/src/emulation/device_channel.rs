@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::datagrams::DEVICE_TRAILER;
+use super::device_counters::{DatagramKind, DeviceCounters};
 use super::path::Path;
 
 /// Accepts each datagram with its arrival time and its socket.
@@ -53,6 +54,8 @@ pub(super) struct DeviceChannel {
     /// Completes when `connectivity` is cancelled.
     pub disconnection: Pin<Box<WaitForCancellationFutureOwned>>,
     pub byte_count: Arc<AtomicU64>,
+    pub counters: Arc<DeviceCounters>,
+    pub has_sent: bool,
 }
 
 impl DatagramChannel for DeviceChannel {
@@ -61,6 +64,10 @@ impl DatagramChannel for DeviceChannel {
             return Err(io::ErrorKind::NetworkUnreachable.into());
         }
         self.byte_count.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+        self.counters.count_datagram(DatagramKind::Sent);
+        if !std::mem::replace(&mut self.has_sent, true) {
+            self.counters.count_datagram(DatagramKind::First);
+        }
         if let Some(arrival) = self.outbound.draw_datagram_arrival(Instant::now(), datagram.len()) {
             let trailer: &[u8] = if self.has_trailer { &DEVICE_TRAILER } else { &[] };
             let _ = self.outbound_queue.send((arrival, Arc::clone(&self.socket), [datagram, trailer].concat()));
@@ -85,6 +92,7 @@ impl DatagramChannel for DeviceChannel {
         }
         let datagram = ready!(self.inbound_queue.poll_arrival(context));
         self.byte_count.fetch_add(datagram.len() as u64, Ordering::Relaxed);
+        self.counters.count_datagram(DatagramKind::Received);
         Poll::Ready(Ok(datagram))
     }
 }

@@ -24,6 +24,7 @@ use tokio_util::sync::{CancellationToken, PollSender};
 use super::Emulator;
 use super::datagrams::EmulatedDatagramSocket;
 use super::device_channel::{DeviceChannel, spawn_outbound_queue};
+use super::device_counters::DeviceCounters;
 use super::path::{LocalEndpoint, Path};
 use super::tcp_flow::{TcpFlow, Write, transmit_syn};
 use crate::plan::UdpAccess;
@@ -42,13 +43,14 @@ const DEVICE_IP_COUNT: u32 = 1 << 22;
 /// A node that can be dialed.
 pub(super) struct Server {
     pub endpoint: Endpoint,
+    pub device_counters: Arc<DeviceCounters>,
     /// Cached, because a name lookup per connection would dominate the cost of a simulated device.
     socket_address: OnceCell<SocketAddr>,
 }
 
 impl Server {
     pub(super) fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, socket_address: OnceCell::new() }
+        Self { endpoint, device_counters: Arc::default(), socket_address: OnceCell::new() }
     }
 
     pub(super) async fn resolve_address(&self, address: &str) -> io::Result<SocketAddr> {
@@ -163,6 +165,8 @@ impl Sockets for EmulatedSockets {
             has_trailer: self.local.emulator.has_emulated_servers(),
             connectivity,
             byte_count: Arc::clone(&self.byte_count),
+            counters: Arc::clone(&server.device_counters),
+            has_sent: false,
         }))
     }
 }

@@ -102,6 +102,11 @@ impl Coordinator<'_> {
                 invalid_credit: credit.invalid_count,
                 ..verdict.violations
             },
+            rollover_window: workload
+                .list_rollover_windows()
+                .next()
+                .map(|span| records.load_series.summarize_span(&span)),
+            whole_run: records.load_series.summarize_span(&(Time::ZERO..workload.get_drain_end())),
             details: Details {
                 machine_count: self.agents.len(),
                 lost_machine_count,

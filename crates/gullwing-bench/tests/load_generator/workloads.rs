@@ -43,6 +43,22 @@ fn delivers_every_message_of_the_smoke_workload() {
 }
 
 #[test]
+fn counts_the_packets_of_every_hop_also_when_circuits_share_none() {
+    let report = run_workload(&get_workload_path("smoke.toml"), &["--unshared-packets"], 0);
+    assert_eq!(report.counts.delivered, report.counts.scheduled);
+    let (load, saved_count) = (&report.whole_run, report.counts.saved);
+    for name in ["sent_datagrams.send_guard_middle", "sent_datagrams.send_middle_storage", "device_sent_datagrams.send"]
+    {
+        assert!(load.counters[name] >= saved_count, "{name}: {load:?}");
+    }
+    let received_count =
+        load.counters["device_received_datagrams.send"] + load.counters["device_received_datagrams.receive"];
+    let sent_count = load.counters["sent_datagrams.client_stream"] + load.counters["sent_datagrams.client_handshake"];
+    assert!((sent_count / 2..sent_count * 11 / 10).contains(&received_count), "{load:?}");
+    assert!(load.unshared_packet_count >= load.packet_count && load.counters["puts"] >= 5 * saved_count, "{load:?}");
+}
+
+#[test]
 fn keeps_the_promises_under_mixed_faults() {
     assert_promises_kept(&run_workload(&get_workload_path("faults/mixed.toml"), &[], 0));
 }
