@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::budget::Priority;
 use crate::circuit::CircuitTable;
 use crate::clock::{ClockOffset, ClockReading};
 use crate::guard_link::{GuardStatus, LinkPlan};
@@ -120,6 +121,12 @@ impl Context {
         self.links.close_matching(|_| true);
         self.revocations.download_task = None;
         (self.clock_task, self.synchronization_task, self.recovery_task, self.has_changed) = (None, None, None, true);
+    }
+
+    /// Returns when a failed operation with `priority` may be repeated, unless that is now.
+    pub fn get_retry_time(&self, priority: Priority) -> Option<Instant> {
+        let refusal_time = self.refusals.get_retry_time(priority).filter(|&time| self.now < time);
+        self.links.budget.get_retry_time(priority, self.now).max(refusal_time)
     }
 
     /// Spends the whole dial budget on a directory recovery, unless one is running or the budget is too small.

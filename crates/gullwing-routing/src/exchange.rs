@@ -10,13 +10,13 @@ use gullwing_protocol::request::{ChannelBinding, Request};
 use gullwing_transport::cell::Destination;
 use tokio::time::{Sleep, sleep_until};
 
+use crate::budget::Priority;
 use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::driver::SharedOwner;
 use crate::error::RoutingError;
 use crate::overlap::Overlap;
-use crate::refusals::Priority;
 use crate::request::{Event, RequestId};
 use crate::request_table::{ExchangeId, RequestTable, Step};
 

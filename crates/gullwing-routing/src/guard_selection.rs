@@ -1,17 +1,18 @@
 //! The choice of the first working guard of a sample, with hedged connections.
 
-use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_transport::cell::Congestion;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use crate::budget::Priority;
 use crate::context::{Context, Task};
 use crate::error::RoutingError;
 use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
 use crate::link_table::{MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
 use crate::overlap::RelayContact;
-use crate::refusals::{Priority, RefusalRecord};
+use crate::refusals::RefusalRecord;
 use crate::sample::{PRIMARY_GUARD_COUNT, SAMPLE_LENGTH};
 use crate::suspension::is_task_suspended;
 use crate::timers::Timers;
@@ -111,51 +112,66 @@ impl Context {
                 // The query fails, so nothing would use a new link.
                 return None;
             }
+            let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
+            let has_sample_failed = self.has_sample_failed(&guards);
             let can_dial = |&guard: &RelayIndex| {
                 self.links.find_link(guard).is_none() && self.links.get_failure_time(guard) < Some(query.started_at)
             };
-            let next_guard = self
-                .limit_dials(&guards, query)
+            let next_guard = guards
                 .iter()
                 .copied()
                 .filter(can_dial)
-                .min_by_key(|&guard| (get_refusal_rank(guard), self.links.has_recent_failure(guard, now)))
+                .min_by_key(|&guard| match has_sample_failed {
+                    true => (get_refusal_rank(guard), true, self.get_rotation_rank(guard, &guards)),
+                    false => (get_refusal_rank(guard), self.links.has_recent_failure(guard, now), None),
+                })
                 // A connected guard that has refused the client is asked again only after the others.
                 .filter(|&guard| open_link.is_none_or(|(_, rank)| get_refusal_rank(guard) < rank));
-            let can_grow = refusals.is_none_or(RefusalRecord::allows_sample_growth);
-            if let Some(dial_time) = self.links.dial_pacer.get_next_dial_time(now).filter(|_| open_link.is_none()) {
-                return Some(LinkSelection::Waiting(dial_time.min(self.get_query_deadline(query))));
-            } else if let Some(guard) = next_guard {
-                self.start_link(guard, query);
-            } else if !(can_grow && self.samples.try_grow_guards(query.set, self.device_time)) {
-                return match open_link {
-                    Some((link_id, _)) => Some(self.select_open_link(link_id)),
-                    None if guards.iter().all(|&guard| self.links.find_link(guard).is_none()) => None,
-                    None => Some(LinkSelection::Waiting(now + self.links.network.get_step_timeout())),
-                };
+            let dial_time = self.get_dial_time(&guards, query);
+            if dial_time.is_none() {
+                let needs_growth = next_guard.is_none() || has_sample_failed;
+                if needs_growth && can_grow && self.samples.try_grow_guards(query.set, self.device_time) {
+                    continue;
+                } else if let Some(guard) = next_guard {
+                    self.start_link(guard, query);
+                    continue;
+                }
             }
+            return match (open_link, dial_time) {
+                (Some((link_id, _)), _) => Some(self.select_open_link(link_id)),
+                (None, Some(time)) if self.links.budget.has_timeout() => {
+                    Some(LinkSelection::Waiting(time.min(self.get_query_deadline(query))))
+                }
+                _ if guards.iter().all(|&guard| self.links.find_link(guard).is_none()) => None,
+                _ => Some(LinkSelection::Waiting(now + self.links.network.get_step_timeout())),
+            };
         }
     }
 
-    /// Returns those of `guards` that `query` may dial. Once nearly all have failed, the device is probably offline
-    /// or the network congested. A send or background operation, which is repeated anyway, then dials only the first
-    /// and the one that has waited longest.
-    fn limit_dials(&self, guards: &[RelayIndex], query: &LinkQuery) -> Vec<RelayIndex> {
-        let get_failure_time = |&guard: &RelayIndex| self.links.get_failure_time(guard);
-        let failed_count = guards.iter().filter_map(get_failure_time).count();
-        let is_explicit_poll =
-            query.priority == Priority::Foreground && query.set.class.direction == Direction::Receive;
-        if is_explicit_poll || failed_count < SAMPLE_LENGTH.max(guards.len().saturating_sub(1)) {
-            return guards.to_vec();
-        }
-        let is_dialed = |guard: &RelayIndex| {
-            self.links.find_link(*guard).is_some() || get_failure_time(guard) >= Some(query.started_at)
+    /// Returns when the budget lets `query` dial one of `guards`, unless that is now. The first dials of an operation
+    /// wait only after a timeout, so a device whose network has returned connects at once.
+    fn get_dial_time(&self, guards: &[RelayIndex], query: &LinkQuery) -> Option<Instant> {
+        let is_dialed = |&&guard: &&RelayIndex| {
+            self.links.find_link(guard).is_some() || self.links.get_dial_time(guard) >= Some(query.started_at)
         };
-        let other_guards = || guards[1..].iter().copied();
-        let oldest_guard = other_guards().min_by_key(get_failure_time);
-        let other_guard = oldest_guard
-            .filter(|guard| get_failure_time(guard).is_none() || !other_guards().any(|guard| is_dialed(&guard)));
-        [guards[0]].into_iter().chain(other_guard).collect()
+        let is_exempt =
+            !self.links.budget.has_timeout() && guards.iter().filter(is_dialed).count() < PRIMARY_GUARD_COUNT;
+        self.links.budget.get_dial_time(query.priority, self.now).filter(|_| !is_exempt)
+    }
+
+    /// Returns whether nearly all `guards` have failed, so that the device is probably offline or the network congested.
+    fn has_sample_failed(&self, guards: &[RelayIndex]) -> bool {
+        let failed_count = guards.iter().filter_map(|&guard| self.links.get_failure_time(guard)).count();
+        failed_count >= SAMPLE_LENGTH.max(guards.len().saturating_sub(1))
+    }
+
+    /// Returns a key that makes the dials to failed `guards` alternate between the first and the one that has waited
+    /// longest.
+    fn get_rotation_rank(&self, guard: RelayIndex, guards: &[RelayIndex]) -> Option<Instant> {
+        let dial_time = self.links.get_dial_time(guard);
+        let is_latest = self.links.has_recent_failure(guard, self.now)
+            && guards[1..].iter().all(|&other| self.links.get_dial_time(other) < dial_time);
+        dial_time.filter(|_| guard != guards[0] || is_latest)
     }
 
     fn start_link(&mut self, guard: RelayIndex, &LinkQuery { set, priority, .. }: &LinkQuery) {
@@ -180,6 +196,7 @@ impl Context {
         let mut link = GuardLink::new(plan, queue, task, self.now);
         link.handshake_started_at = handshake_started_at;
         self.links.insert_link(link);
+        self.links.budget.record_dial(priority, &mut self.rng, self.now);
     }
 
     fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {
@@ -239,7 +256,7 @@ impl Context {
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
         let mut hedge_time = latest_step_time + self.links.network.get_step_timeout() * factor;
         // The backoff already limits a routine poll to three hellos.
-        if query.priority == Priority::Foreground && awaited_links().count() >= PRIMARY_GUARD_COUNT {
+        if query.priority != Priority::Background && awaited_links().count() >= PRIMARY_GUARD_COUNT {
             hedge_time = hedge_time.max(
                 links().map(|link| link.started_at).min()? + self.links.network.get_primary_guard_period(self.now),
             );

@@ -7,13 +7,14 @@
 //!
 //! | Modules | Job |
 //! | --- | --- |
-//! | `timers`, `sample`, `overlap`, `refusals`, `congestion`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
+//! | `timers`, `sample`, `overlap`, `budget`, `refusals`, `congestion`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
 //! | `context`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
 //! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
 //! | `driver`, `router`, `exchange`, `revocations` | The lock, tasks, sleeps and network |
 //!
 //! All but the last layer are synchronous: they take an event and the time, and queue cells, events and tasks.
 
+mod budget;
 mod circuit;
 mod circuit_id;
 mod clock;
@@ -45,12 +46,12 @@ mod suspension;
 mod timers;
 mod window;
 
+pub use self::budget::Priority;
 pub use self::circuit_id::CircuitKey;
 pub use self::directory::DirectoryCache;
 pub use self::error::RoutingError;
 pub use self::exchange::Exchange;
 pub use self::options::RoutingOptions;
 pub use self::overlap::Overlap;
-pub use self::refusals::Priority;
 pub use self::request::{Event, EventKind, RequestId};
 pub use self::router::{Environment, PushRequirement, Router};

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::Epoch;
-use gullwing_runtime::dial_pacer::DialPacer;
 use gullwing_transport::datagram::{Ticket, TicketSlot};
 use tokio::time::Instant;
 
+use crate::budget::RetryBudget;
 use crate::device_network::DeviceNetwork;
 use crate::guard_link::{GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
@@ -27,6 +27,7 @@ pub(crate) const OVERLOAD_BACKOFF_FACTOR: u32 = 4;
 
 #[derive(Default)]
 struct GuardHistory {
+    dialed_at: Option<Instant>,
     /// When its last link failed, unless one has opened since.
     failed_at: Option<Instant>,
     /// The number of links that skip datagrams after the last failure of a session. It doubles with each failure.
@@ -49,7 +50,7 @@ pub(crate) struct LinkTable {
     histories: BTreeMap<RelayIndex, GuardHistory>,
     pub next_id: LinkId,
     pub network: DeviceNetwork,
-    pub dial_pacer: DialPacer,
+    pub budget: RetryBudget,
     uses_datagrams: bool,
     /// Whether the device's last task waited for the CPU for at least [`Timers::OVERLOAD_QUEUEING_DELAY`].
     pub is_device_overloaded: bool,
@@ -63,7 +64,7 @@ impl LinkTable {
             histories: BTreeMap::new(),
             next_id: LinkId(0),
             network,
-            dial_pacer: DialPacer::default(),
+            budget: RetryBudget::default(),
             uses_datagrams,
             is_device_overloaded: false,
             push_requirement_count: 0,
@@ -121,8 +122,12 @@ impl LinkTable {
         self.network.record_connection(started_at, now);
         if (now - started_at).min(self.network.get_connection_timeout()) > old_timeout {
             self.histories.values_mut().for_each(|history| history.failed_at = None);
-            self.dial_pacer.clear_timeout();
+            self.budget.refill();
         }
+    }
+
+    pub fn get_dial_time(&self, guard: RelayIndex) -> Option<Instant> {
+        self.histories.get(&guard)?.dialed_at
     }
 
     pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
@@ -201,7 +206,7 @@ impl LinkTable {
     /// Adds `link`, which has [`Self::next_id`].
     pub fn insert_link(&mut self, link: GuardLink) {
         self.next_id.0 += 1;
-        self.dial_pacer.record_dial(link.started_at);
+        self.histories.entry(link.guard).or_default().dialed_at = Some(link.started_at);
         self.links.reserve_exact(1);
         self.links.push(link);
     }
@@ -240,9 +245,8 @@ impl LinkTable {
     /// Marks link `id` as open, and closes the unused links to the guards in `less_preferred`.
     pub fn handle_open(&mut self, id: LinkId, less_preferred: &[RelayIndex], now: Instant) {
         let Some(link) = self.get_link_mut(id) else { return };
-        let (guard, duration) = (link.guard, now - link.started_at);
+        let guard = link.guard;
         link.opened_at = Some(now);
-        self.dial_pacer.record_response(duration);
         self.histories.entry(guard).and_modify(|history| history.failed_at = None);
         self.close_matching(|link| !link.is_selected && less_preferred.contains(&link.guard));
     }
@@ -270,7 +274,7 @@ impl LinkTable {
     /// Removes link `id`. If `is_expected`, a resumed session has ended after one exchange.
     pub fn handle_close(&mut self, id: LinkId, is_expected: bool, now: Instant) {
         let Some(link) = self.get_link(id) else { return };
-        let dial_duration = link.opened_at.is_none().then(|| now - link.started_at);
+        let has_timed_out = link.opened_at.is_none() && now >= link.started_at + Timers::LINK_TIMEOUT / 2;
         let lifetime = link.opened_at.map_or(Duration::ZERO, |opened_at| now - opened_at);
         if is_expected || link.is_resuming {
             // A guard that has restarted no longer has the ticket. It is judged by the handshake that follows.
@@ -280,10 +284,8 @@ impl LinkTable {
         } else if lifetime < Timers::MIN_LINK_LIFETIME {
             self.fail_link(id, link.started_at);
         }
-        match dial_duration {
-            Some(duration) if duration >= Timers::LINK_TIMEOUT / 2 => self.dial_pacer.record_timeout(),
-            Some(duration) => self.dial_pacer.record_response(duration),
-            None => {}
+        if has_timed_out {
+            self.budget.record_timeout();
         }
         self.close_matching(|link| link.id == id);
     }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Congestion;
 use gullwing_transport::link::VersionMismatch;
@@ -12,6 +12,7 @@ use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use crate::budget::Priority;
 use crate::error::RoutingError;
 use crate::guard_link::GuardLink;
 use crate::guard_set::GuardSet;
@@ -22,16 +23,6 @@ const PERSISTENT_REFUSAL_COUNT: u32 = 6;
 /// The consecutive refusals after which the guard sample may grow, so that overload does not expose a client to more
 /// guards.
 const GROWTH_REFUSAL_COUNT: u32 = 64;
-
-/// How soon an operation is retried after an overloaded guard has refused it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum Priority {
-    /// A user waits for it, so it is retried within seconds.
-    #[default]
-    Foreground,
-    /// A later poll can do its work, so it is retried only if the guard advises that.
-    Background,
-}
 
 /// The consecutive refusals by the guards of one set.
 pub(crate) struct RefusalRecord {
@@ -47,7 +38,7 @@ pub(crate) struct RefusalRecord {
 impl RefusalRecord {
     pub fn get_retry_time(&self, priority: Priority) -> Instant {
         match priority {
-            Priority::Foreground => self.foreground_retry_time,
+            Priority::Send | Priority::Foreground => self.foreground_retry_time,
             Priority::Background => self.background_retry_time.max(self.foreground_retry_time),
         }
     }
@@ -112,6 +103,13 @@ impl Refusals {
         self.records
             .iter()
             .find(|record| record.set == set && now < record.foreground_retry_time + Timers::FAILURE_MEMORY)
+    }
+
+    /// Returns until when refusals hold back the operations with `priority`.
+    pub fn get_retry_time(&self, priority: Priority) -> Option<Instant> {
+        let is_affected =
+            |record: &&RefusalRecord| (record.set.class.direction == Direction::Send) == (priority == Priority::Send);
+        self.records.iter().filter(is_affected).map(|record| record.get_retry_time(priority)).min()
     }
 
     /// Returns the error of an operation that found no usable guard of `set`.

@@ -12,12 +12,12 @@ use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 use tokio::time::Instant;
 
+use crate::budget::Priority;
 use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::LinkId;
 use crate::overlap::RelayContact;
-use crate::refusals::Priority;
 use crate::request::{Event, EventKind, RequestBuilder, RequestId, RequestState};
 use crate::timers::Timers;
 use crate::window::ReservedLength;
@@ -72,7 +72,7 @@ impl RequestTable {
         Self {
             id,
             circuit_id,
-            priority: Priority::default(),
+            priority: Priority::for_direction(circuit_id.direction()),
             waker: None,
             wake_time: None,
             blocking_link: None,

@@ -18,11 +18,11 @@ use gullwing_transport::cell::{Destination, ForwardFailure};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use crate::budget::Priority;
 use crate::circuit::{Circuit, Hop};
 use crate::guard_link::GuardLink;
 use crate::link_table::LinkTable;
 use crate::path::{AttemptId, PathId};
-use crate::refusals::Priority;
 use crate::request::{Attempt, AttemptState, RequestKind, RequestState};
 use crate::sample::SAMPLE_LENGTH;
 use crate::timers::Timers;

@@ -13,9 +13,10 @@ use gullwing_transport::link::{Network, VersionMismatch};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::budget::Priority;
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::clock::ClockOffset;
 use crate::context::Context;
@@ -289,6 +290,37 @@ impl Router {
             () = self.0.wait_until(take_permission), if accepts_resumption => Ok(()),
             result = connection => result,
         }
+    }
+
+    /// Waits until an operation with `priority` may be repeated after `failure_count` consecutive failures: for its own
+    /// backoff, and then for the device's retry budget. Cancel-safe.
+    pub async fn wait_for_retry(&self, priority: Priority, failure_count: u32) {
+        if failure_count > 0 {
+            sleep(self.0.update_context(|context| priority.draw_backoff(failure_count, &mut context.rng))).await;
+        }
+        loop {
+            let change = self.0.changes.notified();
+            let retry_time = self.0.update_context(|context| {
+                let retry_time = context.get_retry_time(priority);
+                if retry_time.is_none() {
+                    context.links.budget.record_retry(context.now);
+                }
+                retry_time
+            });
+            let Some(retry_time) = retry_time else { return };
+            if timeout_at(retry_time, change).await.is_ok() && self.draw_retry_delay(priority, 0).is_zero() {
+                // The connection that has refilled the budget must not set the time of another address's requests.
+                sleep(self.fork_rng().random_range(Duration::ZERO..Timers::MAX_RESUMPTION_DELAY)).await;
+            }
+        }
+    }
+
+    /// Returns the delay of [`Self::wait_for_retry`] as far as it is known now, for a caller with its own timer.
+    pub fn draw_retry_delay(&self, priority: Priority, failure_count: u32) -> Duration {
+        self.0.update_context(|context| {
+            let budget_delay = context.get_retry_time(priority).map_or(Duration::ZERO, |time| time - context.now);
+            priority.draw_backoff(failure_count, &mut context.rng).max(budget_delay)
+        })
     }
 
     /// Waits until a link to a guard for one of `directions` is open.

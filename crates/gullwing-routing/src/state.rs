@@ -129,6 +129,9 @@ impl State {
                     && let Some(status) = link.record_status(cell, received_at)
                 {
                     self.context.refusals.record_delay(link, self.context.now);
+                    if !link.reports_long_delay() {
+                        self.context.links.budget.refill();
+                    }
                     self.context.handle_status(status);
                 }
             }

@@ -38,6 +38,8 @@ impl Timers {
 
 /// Retrying after an overloaded guard has refused the client.
 impl Timers {
+    /// The longest random delay of an operation whose wait for the retry budget has ended early.
+    pub const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(2);
     /// For an operation for which a user waits.
     pub const FOREGROUND_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
     /// A guard that reports this queueing delay, or a device with this scheduling delay, is overloaded.
@@ -58,7 +60,7 @@ impl Timers {
     /// For a background operation after mild congestion.
     pub const SHORT_BACKGROUND_RETRY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
     /// The same after severe congestion. No operation waits this long for a link, so the refused one fails at once.
-    pub const LONG_BACKGROUND_RETRY: RangeInclusive<Duration> = Self::LINK_TIMEOUT..=Duration::from_secs(30);
+    pub const LONG_BACKGROUND_RETRY: RangeInclusive<Duration> = Self::LINK_TIMEOUT..=Duration::from_secs(18);
 }
 
 /// Waiting for a response.

@@ -8,19 +8,21 @@ use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
 use gullwing_delivery::compute_deadline;
 use gullwing_protocol::message::MessageId;
-use gullwing_runtime::backoff::Backoff;
 use rand::RngExt as _;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::poll::receive_messages;
-use super::retry::{MAX_RETRY_DELAY, RetryPolicy, is_withdrawal, list_released_records, run_attempts};
+use super::retry::{RetryPolicy, is_withdrawal, list_released_records, run_attempts};
 use crate::messaging::outbox::Payload;
+use crate::routing::Priority;
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, PollMode};
 
 /// How often the outbox is listed, and how long a new message is left to the process that queued it.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// For how long a poll serves the attempts of a disconnected follower that have not failed in the network.
+const MAX_POLL_AGE: Duration = Duration::from_secs(30);
 /// The longest time for which the outbox waits for one poll.
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -59,7 +61,7 @@ async fn retry_message(
     mut needs_poll: bool,
     last_poll_time: &Mutex<Option<Instant>>,
 ) {
-    let (_send, mut backoff) = (client.active_sends().join_send(id), Backoff::new(SCAN_INTERVAL, MAX_RETRY_DELAY));
+    let (_send, mut failure_count) = (client.active_sends().join_send(id), 0);
     loop {
         sleep(delay).await;
         let attempt = async {
@@ -69,7 +71,8 @@ async fn retry_message(
         };
         let Some(error) = attempt.await.err().filter(|error| !is_withdrawal(error)) else { return };
         needs_poll = matches!(error.kind(), ErrorKind::Network | ErrorKind::Storage);
-        delay = backoff.next_delay(&mut client.router().fork_rng());
+        failure_count += 1;
+        delay = SCAN_INTERVAL / 2 + client.router().draw_retry_delay(Priority::Send, failure_count);
     }
 }
 
@@ -82,10 +85,11 @@ async fn fetch_announcements(
     last_poll_time: &Mutex<Option<Instant>>,
 ) -> Result<(), ClientError> {
     let mut poll_time = last_poll_time.lock().await;
-    let max_age = if needs_poll { SCAN_INTERVAL } else { MAX_RETRY_DELAY };
+    let max_age = if needs_poll { SCAN_INTERVAL } else { MAX_POLL_AGE };
     if (needs_poll || *client.connection_state().lock() != Some(true))
         && poll_time.is_none_or(|time| time.elapsed() > max_age)
     {
+        client.router().wait_for_retry(Priority::Send, 0).await;
         // An outage can begin during the first poll.
         for _ in 0..2 {
             client.wallet().synchronize_router().await?;

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use gullwing_protocol::message::MessageId;
-use gullwing_runtime::backoff::Backoff;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -13,12 +12,10 @@ use crate::messaging::active_sends::ActiveSend;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::sent_messages::read_saved_report;
+use crate::routing::{Priority, RoutingError};
 use crate::send::read_progress;
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, SendReport, SendStatus};
-
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Which failures end the attempts for a message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,25 +67,26 @@ pub(crate) async fn run_attempts(
     client: &Client,
     id: MessageId,
     policy: RetryPolicy,
-    mut delay: Duration,
+    delay: Duration,
     deadline: Instant,
     group_progress: &Notify,
 ) -> Result<SendReport, ClientError> {
     let (send, mut last_error) = (client.active_sends().join_send(id), None);
-    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     let idle_timeout = if policy == RetryPolicy::Send { deadline - Instant::now() } else { Duration::ZERO };
     let attempts = async {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        let mut failure_count = 0;
         loop {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
             match (run_exclusive_attempt(client, id, &send, policy).await, policy) {
                 (Err(ClientError::Send(error)), RetryPolicy::Send) if error.is_retriable() => {
                     last_error = Some(ClientError::from(error).to_string());
                 }
                 (result, _) => return result.inspect(|_| group_progress.notify_waiters()),
             }
-            delay = backoff.next_delay(&mut client.router().fork_rng());
+            failure_count += 1;
+            client.router().wait_for_retry(Priority::Send, failure_count).await;
         }
     };
     let result = tokio::select! {
@@ -107,10 +105,17 @@ async fn run_exclusive_attempt(
     send: &ActiveSend,
     policy: RetryPolicy,
 ) -> Result<SendReport, ClientError> {
-    let _permit = match policy {
-        RetryPolicy::Send => None,
-        _ => client.active_sends().background_permits.acquire().await.ok(),
-    };
+    let (router, permits) = (client.router(), &client.active_sends().background_permits);
+    let is_queued = permits.available_permits() == 0;
+    let _permit = if policy == RetryPolicy::Send { None } else { permits.acquire().await.ok() };
+    match policy {
+        RetryPolicy::Follow => router.wait_for_retry(Priority::Send, 0).await,
+        // The attempts that preceded this one have spent the retry budget.
+        RetryPolicy::Poll if is_queued && !router.draw_retry_delay(Priority::Send, 0).is_zero() => {
+            return Ok(build_pending_report(client, id, Some(RoutingError::NoGuard.to_string()))?);
+        }
+        _ => {}
+    }
     let _attempt_guard = match send.attempt_lock.try_lock() {
         Ok(guard) => guard,
         Err(_) if policy == RetryPolicy::Poll => return Ok(build_pending_report(client, id, None)?),

@@ -39,6 +39,7 @@ mod pseudonyms;
 mod receive;
 mod recovery;
 mod recovery_order;
+mod retry_budget;
 mod revocation_log;
 mod revocations;
 mod rollbacks;

@@ -16,13 +16,12 @@ use gullwing_protocol::token::{
     BlindSignature, IssuerKeyId, PendingToken, SpendableToken, TokenVerifier, is_token_valid,
 };
 use gullwing_protocol::voucher::Voucher;
-use gullwing_routing::{CircuitKey, EventKind, Router, RoutingError};
-use gullwing_runtime::backoff::Backoff;
+use gullwing_routing::{CircuitKey, EventKind, Priority, Router, RoutingError};
 use gullwing_runtime::blocking::run_blocking;
 use gullwing_runtime::store::{StoreError, Table};
 use gullwing_transport::cell::{Destination, ForwardFailure};
 use rand::RngExt as _;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{LINK_TOKENS, TokenError, TokenWallet, VOUCHERS, put_tokens};
 
@@ -38,9 +37,8 @@ const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
 /// The most tasks of one redemption. Each blinds its own tokens, at half a millisecond per token.
 const MAX_TASK_COUNT: usize = 4;
 const TOKENS_PER_TASK: usize = MAX_CONCURRENT_BATCH_COUNT * MAX_TOKENS_PER_REQUEST;
-/// For how long the requests to an overloaded issuer are repeated, and the delays between them.
+/// For how long the requests to an overloaded issuer are repeated.
 const OVERLOAD_RETRY_PERIOD: Duration = Duration::from_secs(60);
-const OVERLOAD_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Batch {
@@ -68,7 +66,7 @@ pub(super) async fn retry_during_overload<T, F: Future<Output = Result<T, TokenE
     router: &Router,
     run_requests: impl Fn() -> F,
 ) -> Result<T, TokenError> {
-    let (deadline, mut backoff) = (Instant::now() + OVERLOAD_RETRY_PERIOD, OVERLOAD_BACKOFF);
+    let (deadline, mut failure_count) = (Instant::now() + OVERLOAD_RETRY_PERIOD, 0);
     loop {
         match run_requests().await {
             Err(
@@ -77,7 +75,8 @@ pub(super) async fn retry_during_overload<T, F: Future<Output = Result<T, TokenE
             ) if Instant::now() < deadline => {}
             result => return result,
         }
-        sleep(backoff.next_delay(&mut router.fork_rng())).await;
+        failure_count += 1;
+        router.wait_for_retry(Priority::Send, failure_count).await;
     }
 }
 

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use crate::budget::Priority;
 use crate::clock::ClockReading;
 use crate::context::Context;
 use crate::directory::{DirectoryCache, get_stored_version, load_directory, save_directory};
@@ -21,7 +22,6 @@ use crate::guard_link::GuardStatus;
 use crate::guard_selection::{LinkQuery, LinkSelection};
 use crate::guard_set::GuardSet;
 use crate::options::RoutingOptions;
-use crate::refusals::Priority;
 use crate::state::State;
 use crate::suspension::TaskSpawner;
 
@@ -148,7 +148,7 @@ impl Shared {
         excluded_guards: &[RelayIndex],
         is_outdated: impl Fn(&ClockReading, &ClockReading) -> bool,
     ) -> Result<GuardStatus, RoutingError> {
-        let (priority, started_at) = (Priority::Foreground, Instant::now());
+        let (priority, started_at) = (Priority::for_direction(set.class.direction), Instant::now());
         let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards };
         loop {
             let mut retry_time = started_at;

@@ -5,6 +5,7 @@ use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass, RelayInd
 use gullwing_runtime::store::Table;
 
 use super::shared::Shared;
+use crate::budget::Priority;
 use crate::context::{Task, UpdateSources};
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
@@ -19,8 +20,10 @@ impl Shared {
     /// Asks a guard of `class` for its status, and several if that leaves the clock or the directory in doubt.
     pub async fn synchronize_in_class(&self, class: OperatorClass) -> Result<(), RoutingError> {
         let status = self.query_status(class).await;
-        if matches!(status, Err(RoutingError::Overloaded)) {
-            return Err(RoutingError::Overloaded);
+        let has_budget =
+            self.update_context(|context| context.links.budget.get_dial_time(Priority::Send, context.now).is_none());
+        if matches!(status, Err(RoutingError::Overloaded)) || (status.is_err() && !has_budget) {
+            return status.map(drop);
         }
         if let Ok(status) = status
             && self.read_context(|context| context.agrees_with_clock(&status))

@@ -6,10 +6,10 @@ use gullwing_protocol::directory::Direction;
 use itertools::Itertools as _;
 
 use super::RequestTable;
+use crate::budget::Priority;
 use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::GuardLink;
-use crate::refusals::Priority;
 use crate::request::{RequestKind, RequestState};
 use crate::retry::SuspectedHop;
 

@@ -1,0 +1,103 @@
+//! The connection attempts of a device during an outage, and its return.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use gullwing_client::{PollMode, SendStatus};
+use gullwing_protocol::directory::RelayIndex;
+use tokio::time::{Instant, sleep};
+
+use crate::network::{Faults, TestNetwork};
+use crate::user::{User, create_conversation};
+
+const MESSAGE_COUNT: usize = 200;
+const MEASURED_MINUTES: u64 = 10;
+
+#[derive(Debug, Clone, Copy)]
+enum Outage {
+    ClosedPorts,
+    LostPackets,
+    RefusingGuards,
+}
+
+impl Outage {
+    const ALL: [Self; 3] = [Self::ClosedPorts, Self::LostPackets, Self::RefusingGuards];
+
+    fn start(self, network: &TestNetwork) {
+        let relays: BTreeSet<RelayIndex> = network.genesis.directory.relays.iter().map(|relay| relay.index).collect();
+        let faults = &mut network.lock().faults;
+        match self {
+            Self::ClosedPorts => faults.stopped_guards = relays,
+            Self::LostPackets => faults.is_device_offline = true,
+            Self::RefusingGuards => faults.guards_refusing_connections = relays,
+        }
+    }
+}
+
+/// Asserts that `user` dials about six times a minute during `outage`, and has an empty outbox soon after its end.
+async fn assert_budgeted_dials(network: &TestNetwork, user: &User, outage: Outage) {
+    sleep(Duration::from_mins(2)).await;
+    network.lock().connections.clear();
+    sleep(Duration::from_mins(MEASURED_MINUTES)).await;
+    let dials_per_minute = network.lock().connections.len() as f64 / MEASURED_MINUTES as f64;
+    network.lock().faults = Faults::default();
+    let ended_at = Instant::now();
+    while !user.list_outbox().unwrap().is_empty() {
+        assert!(ended_at.elapsed() < Duration::from_secs(50), "outage={outage:?}: the outbox is not empty");
+        sleep(Duration::from_secs(1)).await;
+    }
+    println!("outage={outage:?}: dials_per_minute={dials_per_minute}, drain_duration={:?}", ended_at.elapsed());
+    assert!(dials_per_minute <= 8.0, "outage={outage:?}: dials_per_minute={dials_per_minute}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pending_messages_of_a_follower_share_six_dials_a_minute() {
+    for outage in Outage::ALL {
+        let (network, alice, _bob) = create_conversation();
+        alice.mint_tokens(MESSAGE_COUNT);
+        outage.start(&network);
+        (0..MESSAGE_COUNT).for_each(|_| _ = alice.enqueue_message("bob", b"text").unwrap());
+        tokio::select! {
+            result = alice.follow() => panic!("follow returned {result:?}"),
+            () = assert_budgeted_dials(&network, &alice, outage) => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_sends_share_six_dials_a_minute() {
+    for outage in Outage::ALL {
+        let (network, alice, _bob) = create_conversation();
+        alice.mint_tokens(20);
+        outage.start(&network);
+        let sends = join_all((0..20).map(|_| alice.send("bob", b"text", Duration::from_mins(20))));
+        let (reports, ()) = tokio::join!(sends, assert_budgeted_dials(&network, &alice, outage));
+        assert!(reports.into_iter().all(|report| report.unwrap().status == SendStatus::Saved));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_retry_of_a_long_outbox_makes_one_burst_of_dials() {
+    let (network, alice, _bob) = create_conversation();
+    alice.mint_tokens(MESSAGE_COUNT);
+    Outage::ClosedPorts.start(&network);
+    (0..MESSAGE_COUNT).for_each(|_| _ = alice.enqueue_message("bob", b"text").unwrap());
+    assert_eq!(alice.retry_outbox(Duration::from_secs(60)).await.unwrap().len(), MESSAGE_COUNT);
+    let dial_count = network.lock().connections.len();
+    assert!(dial_count <= 24, "dial_count={dial_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_operation_connects_at_once_after_refused_dials_have_spent_the_budget() {
+    let (network, alice, bob) = create_conversation();
+    alice.mint_tokens(2);
+    Outage::ClosedPorts.start(&network);
+    alice.send("bob", b"first", Duration::from_mins(5)).await.unwrap();
+    for _ in 0..10 {
+        bob.run_poll(PollMode::Routine).await;
+    }
+    network.lock().faults = Faults::default();
+    assert_eq!(alice.send("bob", b"second", Duration::from_secs(1)).await.unwrap().status, SendStatus::Saved);
+    assert!(bob.poll(PollMode::Routine, Duration::from_secs(2)).await.unwrap().answer_count > 0);
+}
