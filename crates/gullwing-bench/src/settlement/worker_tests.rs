@@ -285,11 +285,17 @@ async fn loses_only_the_receipts_that_were_damaged_before_the_claim() {
 
 #[tokio::test]
 async fn is_paid_for_damaged_receipts_that_the_journal_still_has() {
-    let mut scenario = Scenario::start().await;
-    scenario.flush_receipts().await;
-    scenario.invert_record_bytes("receipts", 200);
-    scenario.publish_claim().await;
-    scenario.assert_settled_credit(FULL_CREDIT).await;
+    for (is_disk_full, becomes_readable) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut scenario = Scenario::start().await;
+        scenario.flush_receipts().await;
+        scenario.disk.set_capacity(is_disk_full.then_some(0));
+        scenario.invert_record_bytes("receipts", 200);
+        scenario.publish_claim().await;
+        if becomes_readable {
+            scenario.invert_record_bytes("receipts", 200);
+        }
+        scenario.assert_settled_credit(FULL_CREDIT).await;
+    }
 }
 
 #[tokio::test]
