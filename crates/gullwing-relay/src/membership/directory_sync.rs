@@ -88,11 +88,13 @@ fn is_cache_outdated(cached: &DirectoryView, current: &DirectoryView) -> bool {
     cached.version() == 0
         || current.timestamp() >= cached.timestamp() + MAX_CACHE_AGE
         || current.directory().relays != cached.directory().relays
+        || current.directory().settings != cached.directory().settings
         || current.directory().issuers.iter().any(|issuer| issuer.updated_at > cached.timestamp())
 }
 
 #[cfg(test)]
 mod tests {
+    use gullwing_protocol::genesis::ValidatorEntry;
     use gullwing_runtime::memory_disk::MemoryDisk;
 
     use super::*;
@@ -116,6 +118,20 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(wait_s), &mut task).await.unwrap_err();
             assert!(read_file(&disk, DIRECTORY_FILE_NAME).unwrap().starts_with(&versions[expected].encode_file()));
         }
+    }
+
+    #[test]
+    fn caches_a_change_of_the_committee_at_once() {
+        let base = DirectoryView::from_genesis(&build_test_genesis());
+        let mut directory = base.directory().clone();
+        directory.version = 1;
+        let cached = base.trust_successor(directory.clone(), None);
+        directory.version = 2;
+        assert!(!is_cache_outdated(&cached, &cached.trust_successor(directory.clone(), None)));
+        let id = directory.relays[0].node.id;
+        directory.settings.validators =
+            vec![ValidatorEntry { id, address: "a:1".into(), consensus_address: "a:2".into() }];
+        assert!(is_cache_outdated(&cached, &cached.trust_successor(directory, None)));
     }
 
     #[test]
