@@ -1,6 +1,7 @@
 //! The stored streams of each conversation, and the state of each sent message.
 
 mod received;
+mod seal_times;
 mod sent;
 mod sent_message;
 

@@ -226,3 +226,16 @@ pub(crate) fn reassign_history(
     }
     Ok(())
 }
+
+/// Gives new positions to the received messages `ids`, which are in the order of their numbers in a forked stream.
+pub(crate) fn order_by_time(transaction: &mut dyn Transaction, ids: &[MessageId]) -> Result<(), StoreError> {
+    let mut records = Vec::new();
+    for key in ids.iter().map(|id| (MessageDirection::Incoming, *id)) {
+        records.extend(take_record(transaction, key)?.map(|record| (key, record)));
+    }
+    for (key, mut record) in records {
+        record.origin.iter_mut().for_each(|origin| origin.order.is_forked = true);
+        insert_record(transaction, key, record)?;
+    }
+    Ok(())
+}

@@ -95,7 +95,7 @@ impl Client {
             return Ok(false);
         }
         self.store().read(|transaction| {
-            if revocations::is_recovery_interrupted(transaction, options.compute_hash())? {
+            if revocations::is_recovery_interrupted(self.router(), transaction, options.compute_hash())? {
                 return Ok(true);
             }
             let id = identities::find_mailbox_in_use(transaction, Some(name))?.id;
@@ -106,7 +106,7 @@ impl Client {
     /// Returns what [`Client::recover`] would do. A backup lacks the later blocks, so show the recipients first.
     pub fn plan_recovery(&self, options: &RecoveryOptions) -> Result<RecoveryPlan, ClientError> {
         self.store().read(|transaction| {
-            if revocations::is_recovery_interrupted(transaction, options.compute_hash())? {
+            if revocations::is_recovery_interrupted(self.router(), transaction, options.compute_hash())? {
                 return Ok(RecoveryPlan { is_resumed: true, ..RecoveryPlan::default() });
             }
             let (scope, mut plan) = (self.compute_scope(transaction, options)?, RecoveryPlan::default());
@@ -159,7 +159,8 @@ impl Client {
                     code = None;
                 }
                 link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
-                revocations::submit_revocations(self.router(), self.store(), self.wallet()).await
+                revocations::submit_revocations(self.router(), self.store(), self.wallet()).await?;
+                Ok::<_, ClientError>(self.store().write(revocations::end_recovery)?)
             };
             let error = match timeout_at(deadline, Box::pin(attempt)).await {
                 Ok(Ok(())) => return Ok(RecoveryReport { is_certified: true, link, pending_reason: None }),
@@ -203,7 +204,7 @@ impl Client {
             if seed.as_ref().is_some_and(|seed| !seed.is_derived_from(code)) {
                 return Err(ClientError::IncorrectRecoveryCode);
             }
-            if revocations::is_recovery_interrupted(transaction, options_hash)? {
+            if revocations::is_recovery_interrupted(self.router(), transaction, options_hash)? {
                 return Ok(None);
             }
             let scope = self.compute_scope(transaction, options)?;
@@ -259,7 +260,7 @@ impl Client {
                 return Err(ClientError::ConcurrentRecovery);
             }
             recovery::replace_keys(router, transaction, code, &scope, renewals)?;
-            Ok(revocations::begin_recovery(transaction, options_hash)?)
+            Ok(revocations::begin_recovery(router, transaction, options_hash)?)
         })
     }
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::message::{MessageId, MessageReference, StreamAcknowledgement, StreamEnd, StreamId};
+use gullwing_protocol::message::{MessageReference, StreamAcknowledgement, StreamEnd, StreamId};
 use gullwing_protocol::time::Timestamp;
 
 use super::{ConversationLog, MAX_STREAM_COUNT, StreamKey};
@@ -62,24 +62,34 @@ impl ReceivedLog {
         PREDECESSORS.put(transaction, &self.key, &message, &previous)
     }
 
-    /// Adds `message`, and returns whether the stream is known to be forked.
+    pub(crate) fn is_forked(&self) -> bool {
+        self.is_forked
+    }
+
+    /// Records that the stream is forked, and returns its messages in the order of their numbers.
+    pub(crate) fn record_fork(
+        &mut self,
+        transaction: &mut dyn Transaction,
+    ) -> Result<Vec<MessageReference>, StoreError> {
+        self.is_forked = true;
+        PREDECESSORS.list_keys(transaction, &self.key, .., Order::Ascending, usize::MAX)
+    }
+
+    /// Adds `message`. If it is new, returns the messages that were nearest to it, the lower one first.
     pub(crate) fn insert_message(
         &mut self,
         transaction: &mut dyn Transaction,
         message: MessageReference,
         previous: Option<MessageReference>,
-    ) -> Result<bool, StoreError> {
-        if !self.has_message(transaction, message)? {
-            for reference in previous.into_iter().chain([message]) {
-                let [first, last] =
-                    [0, u8::MAX].map(|byte| MessageReference { id: MessageId([byte; 16]), ..reference });
-                let references = PREDECESSORS.list_keys(transaction, &self.key, first..=last, Order::Ascending, 2)?;
-                self.is_forked |= references.iter().any(|other| *other != reference);
-            }
-            self.put_predecessor(transaction, message, previous)?;
-            self.updates.push(StreamUpdate::Received { message, previous });
+    ) -> Result<[Option<MessageReference>; 2], StoreError> {
+        if self.has_message(transaction, message)? {
+            return Ok([None; 2]);
         }
-        Ok(self.is_forked)
+        let lower = PREDECESSORS.list_keys(transaction, &self.key, ..message, Order::Descending, 1)?.pop();
+        let upper = PREDECESSORS.list_keys(transaction, &self.key, message.., Order::Ascending, 1)?.pop();
+        self.put_predecessor(transaction, message, previous)?;
+        self.updates.push(StreamUpdate::Received { message, previous });
+        Ok([lower, upper])
     }
 
     /// Records the statement that the messages of `ranges` are saved. It may name one of them.
@@ -274,9 +284,9 @@ impl ConversationLog {
             return;
         }
         let end_rank = end_log.map(|log| log.rank);
-        for log in
-            self.received.iter_mut().filter(|log| log.generation < Some(generation) && Some(log.rank) >= end_rank)
-        {
+        // A stream without a generation may be the sender's own, and has only messages that are flagged anyway.
+        let is_earlier = |log: &ReceivedLog| log.generation.is_some_and(|other| other < generation);
+        for log in self.received.iter_mut().filter(|log| is_earlier(log) && Some(log.rank) >= end_rank) {
             log.vouched_sequence.get_or_insert(if log.id == end.stream_id { end.sequence } else { 0 });
         }
     }
@@ -338,6 +348,8 @@ impl ConversationLog {
         let id = self.id;
         for source_log in std::mem::take(&mut source.received) {
             let log = self.open_received_log(transaction, None, source_log.id, source_log.generation)?;
+            log.vouched_sequence = log.vouched_sequence.or(source_log.vouched_sequence);
+            log.is_forked |= source_log.is_forked;
             for (message, previous) in PREDECESSORS.list(transaction, &source_log.key)? {
                 log.put_predecessor(transaction, message, previous)?;
             }

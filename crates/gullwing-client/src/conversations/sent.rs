@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{MessageId, MessageReference, StreamEnd, StreamId, StreamQuery};
 
+use super::seal_times::delete_seal_times;
 use super::{ConversationLog, MAX_STREAM_COUNT, SentMessage, StreamKey};
 use crate::model::stream::{SentEntry, SentStream};
 use crate::store::{PartitionedTable, StoreError, Table, Transaction};
@@ -70,6 +71,7 @@ impl SentLog {
     }
 
     pub(super) fn delete_entries(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+        delete_seal_times(transaction, self.key)?;
         SHARED_STREAMS.delete(transaction, &self.key)?;
         SENT_ENTRIES.delete_partition(transaction, &self.key).map(drop)
     }

@@ -6,6 +6,7 @@ use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, Mes
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
+use parking_lot::Mutex;
 
 use super::announcements::{compute_route_hash, record_route_save};
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
@@ -24,6 +25,10 @@ pub(crate) struct PreparedMessage {
     pub destination: Destination,
     pub parts: Vec<MessagePart>,
     position: Option<Position>,
+    /// `position`, unless the message has been saved there, so that its timestamp is final.
+    unsaved_position: Option<Position>,
+    /// The timestamp of the last result of [`Self::seal_envelopes`].
+    sealed_time: Mutex<Timestamp>,
 }
 
 /// The result of [`prepare_message`].
@@ -89,7 +94,7 @@ pub(crate) fn prepare_message(
         Payload::Repeat { requests_confirmation: true } => true,
         _ => message.is_some_and(|message| message.requests_confirmation),
     };
-    let log = ConversationLog::load(transaction, record.conversation_id)?;
+    let mut log = ConversationLog::load(transaction, record.conversation_id)?;
     let header = ConversationHeader { requests_confirmation, ..build_header(transaction, &log, position)? };
     let key = (MessageDirection::Outgoing, id);
     let (kind, sent_at, body) = match history::get_record(transaction, key)?.zip(history::get_body(transaction, key)?) {
@@ -98,7 +103,19 @@ pub(crate) fn prepare_message(
     };
     let mut parts = split_message(record.seed, kind, sent_at, &body, router.genesis().parameters.coding)?;
     parts.iter_mut().for_each(|part| part.header = header.clone());
-    Ok(Preparation::Ready(Box::new(PreparedMessage { id, record, destination, parts, position })))
+    let unsaved_position = position.filter(|position| {
+        log.find_sent_log(position.stream_key).is_some_and(|sent| !sent.stream.is_saved(position.sequence))
+    });
+    let sealed_time = Mutex::new(sent_at);
+    Ok(Preparation::Ready(Box::new(PreparedMessage {
+        id,
+        record,
+        destination,
+        parts,
+        position,
+        unsaved_position,
+        sealed_time,
+    })))
 }
 
 /// Returns the header of the message at `position`, or of a control message.
@@ -137,6 +154,17 @@ impl PreparedMessage {
         has_room_for_route(&self.destination.sender_route, part, router.genesis().parameters.coding)
     }
 
+    /// Returns the time nearest to `timestamp` with which the message may be sealed.
+    pub(crate) fn order_timestamp(
+        &self,
+        router: &Router,
+        transaction: &mut dyn Transaction,
+        timestamp: Timestamp,
+    ) -> Result<Timestamp, StoreError> {
+        self.unsaved_position
+            .map_or(Ok(timestamp), |position| position.order_timestamp(transaction, timestamp, router.now()))
+    }
+
     /// Returns the fragments of each envelope, with the timestamp `sent_at`.
     pub(crate) fn seal_envelopes(
         &self,
@@ -146,6 +174,7 @@ impl PreparedMessage {
         sent_at: Timestamp,
     ) -> Result<Vec<Vec<Fragment>>, SealError> {
         let (network_id, parameters, mut rng) = (&router.network_id(), &router.genesis().parameters, router.fork_rng());
+        *self.sealed_time.lock() = sent_at;
         let destination @ Destination { recipient, .. } = &self.destination;
         let group =
             compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
@@ -171,11 +200,19 @@ impl PreparedMessage {
     }
 
     /// Records what the result of [`Self::seal_envelopes`] contains, in the transaction that stores it.
-    pub(crate) fn record_seal(&self, router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-        let Some(record) = OutboxRecord::load(transaction, self.id)? else { return Ok(()) };
+    /// Returns false, and changes nothing, if a concurrent seal has made its timestamp invalid.
+    pub(crate) fn record_seal(&self, router: &Router, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+        let Some(record) = OutboxRecord::load(transaction, self.id)? else { return Ok(true) };
+        let time = *self.sealed_time.lock();
+        if self.order_timestamp(router, transaction, time)? != time {
+            return Ok(false);
+        }
+        self.unsaved_position.map(|position| position.record_seal_time(transaction, time)).transpose()?;
         let has_route = self.parts.iter().any(|part| self.has_room_for_route(router, part));
         let route_hash = has_route.then(|| compute_route_hash(&self.destination));
-        OutboxRecord { seal: Some(SealRecord { payload: self.record.payload, route_hash }), ..record }.save(transaction)
+        OutboxRecord { seal: Some(SealRecord { payload: self.record.payload, route_hash }), ..record }
+            .save(transaction)?;
+        Ok(true)
     }
 
     /// Removes the saved message, whose current record is `record`, from the outbox. Returns the id of an announcement
@@ -198,6 +235,9 @@ impl PreparedMessage {
             && let Some(sent) = log.find_sent_log(position.stream_key)
         {
             sent.stream.record_save(position.sequence, epoch, matches!(record.payload, Payload::Repeat { .. }));
+            let time =
+                position.take_seal_time(transaction, &sent.stream)?.filter(|time| *time != self.parts[0].sent_at);
+            time.map(|time| history::set_timestamp(transaction, self.id, time)).transpose()?;
         }
         let mut announcement_id = None;
         // The header of a control message may have been composed before its last request.

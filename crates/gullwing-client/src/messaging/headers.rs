@@ -1,6 +1,6 @@
 //! The effects of a received header on the streams of its conversation.
 
-use gullwing_protocol::message::{ConversationHeader, MessageReference, StreamAcknowledgement, StreamId};
+use gullwing_protocol::message::{ConversationHeader, MessagePart, MessageReference, StreamAcknowledgement, StreamId};
 
 use super::outbox::{ControlPurpose, OutboxRecord, Payload, fork_stream, queue_control};
 use super::repeats::{compute_repeat_window, queue_repeats};
@@ -10,8 +10,11 @@ use super::sent_messages::build_delivery_event;
 use crate::conversations::{
     Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage, ignore_detached_messages,
 };
+use crate::history;
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
+use crate::model::message::MessageDirection;
+use crate::model::order::MAX_CLOCK_ERROR;
 use crate::model::stream::{Absence, Conclusions, RepeatWindow, StreamUpdate};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -85,13 +88,49 @@ fn record_own_stream(
     if received.attribution == Attribution::Blocked {
         stream.push_update(StreamUpdate::Ignored(get_highest_sequence(&part.header)));
     } else if sequence > 0 && received.is_complete && part.kind.is_content() {
-        is_forked = stream.insert_message(transaction, message, previous)?;
+        let neighbours = stream.insert_message(transaction, message, previous)?;
+        if !stream.is_forked() && shows_fork(router, transaction, part, neighbours)? {
+            let ids = Vec::from_iter(stream.record_fork(transaction)?.into_iter().map(|message| message.id));
+            history::order_by_time(transaction, &ids)?;
+        }
+        is_forked = stream.is_forked();
     }
     if is_verified {
         record_legacy_withdrawals(stream, received, previous);
         stream.record_saved_messages(transaction, &part.header.saved_ranges, previous, absence)?;
     }
     stream.flush_updates(transaction, id).map(|()| is_forked)
+}
+
+/// Returns whether one store cannot have sent both `part` and the messages that are nearest to it in its stream.
+fn shows_fork(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    MessagePart { header, sent_at, .. }: &MessagePart,
+    [lower, upper]: [Option<MessageReference>; 2],
+) -> Result<bool, StoreError> {
+    for other in lower.into_iter().chain(upper) {
+        let contradicts_previous =
+            |previous: MessageReference| previous.sequence == other.sequence && previous != other;
+        if other.sequence == header.sequence || header.previous.is_some_and(contradicts_previous) {
+            return Ok(true);
+        }
+        // The formats 1 to 3 did not keep their timestamps in order.
+        if header.stream_id != StreamId::LEGACY
+            && header.previous != Some(other)
+            && let Some(record) = history::get_record(transaction, (MessageDirection::Incoming, other.id))?
+            && let Some(origin) = record.origin
+        {
+            let (lower_time, arrival_time, upper_time) = match other.sequence < header.sequence {
+                true => (record.timestamp, origin.order.written_at, *sent_at),
+                false => (*sent_at, router.now(), record.timestamp),
+            };
+            if upper_time < lower_time && lower_time <= arrival_time + MAX_CLOCK_ERROR {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// The formats 2 and 3 stated unused numbers as saved, and excluded them by a notice or by skipping them.

@@ -1,7 +1,10 @@
 //! The client's use of the revocation log: it learns of its contacts' revocations, and submits its own.
 
+use std::time::Duration;
+
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::identity::{Credentials, RecoveryKey, Revocation, RevocationId};
+use gullwing_protocol::time::Timestamp;
 use gullwing_routing::revocations::{
     RevocationStatus, get_revocation_status, list_known_revocations, list_unknown_revocations, take_new_revocations,
 };
@@ -16,6 +19,11 @@ use crate::{ClientError, contacts};
 const PENDING_REVOCATIONS: Table<RevocationId, Revocation> = Table::backed_up("pending_revocations");
 /// The hash of the options of the recovery that queued them. A restored copy starts a new recovery instead.
 const INTERRUPTED_RECOVERY: Table<(), [u8; 32]> = Table::local("interrupted_recovery");
+/// When that recovery replaced the keys. Absent once its caller has been told that it is certified.
+const RECOVERY_START: Table<(), Timestamp> = Table::local("recovery_start");
+
+/// For this long, a repeated call reports a recovery that a poll has completed. A later one may mean another loss.
+const MAX_RESUMPTION_DELAY: Duration = Duration::from_hours(24);
 
 /// Returns the named contacts' ids whose status is unknown, up to the first generation of each that is not revoked. A
 /// lookup for a stranger would show the guard that an envelope was real.
@@ -77,16 +85,29 @@ pub(crate) fn has_pending_revocations(transaction: &mut dyn Transaction) -> Resu
     Ok(!PENDING_REVOCATIONS.list_first(transaction, 1)?.is_empty())
 }
 
-/// Records that the recovery with `options_hash` lasts until its revocations are certified.
-pub(crate) fn begin_recovery(transaction: &mut dyn Transaction, options_hash: [u8; 32]) -> Result<(), StoreError> {
+/// Records that the recovery with `options_hash` lasts until its revocations are certified, and until [`end_recovery`].
+pub(crate) fn begin_recovery(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    options_hash: [u8; 32],
+) -> Result<(), StoreError> {
+    RECOVERY_START.put(transaction, &(), &router.now())?;
     INTERRUPTED_RECOVERY.put(transaction, &(), &options_hash)
 }
 
+pub(crate) fn end_recovery(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    RECOVERY_START.delete(transaction, &()).map(drop)
+}
+
 pub(crate) fn is_recovery_interrupted(
+    router: &Router,
     transaction: &mut dyn Transaction,
     options_hash: [u8; 32],
 ) -> Result<bool, StoreError> {
-    Ok(has_pending_revocations(transaction)? && INTERRUPTED_RECOVERY.get(transaction, &())? == Some(options_hash))
+    let is_unreported =
+        RECOVERY_START.get(transaction, &())?.is_some_and(|time| router.now() < time + MAX_RESUMPTION_DELAY);
+    Ok((is_unreported || has_pending_revocations(transaction)?)
+        && INTERRUPTED_RECOVERY.get(transaction, &())? == Some(options_hash))
 }
 
 /// Submits the pending revocations, and returns once all are certified.

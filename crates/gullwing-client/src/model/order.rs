@@ -3,9 +3,14 @@
 //! A message gets its [`Position`] once, from its neighbours, and no other message moves. For example, if Alice's
 //! messages 1 and 3 and then a reply are stored, her late message 2 goes directly before 3.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{ConversationHeader, StreamEnd, StreamId};
 use gullwing_protocol::time::Timestamp;
+
+/// A timestamp that is further in the future is from a clock that no guard has corrected, and orders nothing.
+pub(crate) const MAX_CLOCK_ERROR: Duration = Duration::from_secs(60);
 
 /// What a received message states about its place in its conversation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -25,7 +25,7 @@ use crate::routing::Router;
 use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
 use crate::tokens::TokenError;
-use crate::{Client, ClientError, Event, SendReport, SendStatus, contacts, history};
+use crate::{Client, ClientError, Event, SendReport, SendStatus, contacts};
 
 /// A smaller correction of a timestamp is the time between two readings of one clock.
 const MIN_TIMESTAMP_CORRECTION: Duration = Duration::from_secs(1);
@@ -83,7 +83,11 @@ pub(super) async fn attempt_message(
             Payload::Repeat { .. } => None,
             Payload::Control { .. } => Some(read_clocks(client)),
         };
-        let get_timestamp = || correct_timestamp(client, message.parts[0].sent_at, written_at);
+        let get_timestamp = || {
+            let time = correct_timestamp(client, message.parts[0].sent_at, written_at);
+            // The transaction of the seal repeats this read, and reports its error.
+            client.store().read(|transaction| message.order_timestamp(router, transaction, time)).unwrap_or(time)
+        };
         let saved = match Box::pin(put_message(client, &message, &get_timestamp, record_progress)).await {
             Err(SendError::NotQueued) => continue,
             result => result?,
@@ -96,8 +100,6 @@ pub(super) async fn attempt_message(
             record_save_epoch(client, transaction, saved.epoch)?;
             if record.is_announcement() {
                 complete_retirements(router, transaction)?;
-            } else if message.parts[0].kind.is_content() && get_timestamp() != message.parts[0].sent_at {
-                history::set_timestamp(transaction, id, get_timestamp())?;
             }
             let events = client.log_events(transaction, vec![Event::Saved(report.clone())])?;
             Ok::<_, StoreError>(Some((announcement_id, events)))
@@ -151,7 +153,7 @@ async fn put_message(
     // It runs once a guard link is open, when the clock has been corrected.
     let seal = |epoch, tokens: &[SpendableToken]| message.seal_envelopes(router, epoch, tokens, get_timestamp());
     let commit_seal = |transaction: &mut dyn Transaction| match router.is_revocation_log_confirmed() {
-        true => message.record_seal(router, transaction).map(|()| true),
+        true => message.record_seal(router, transaction),
         false => Ok(false),
     };
     let outgoing = OutgoingMessage {

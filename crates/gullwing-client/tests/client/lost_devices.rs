@@ -552,3 +552,20 @@ async fn a_conversation_that_the_thief_has_started_without_a_route_is_left_by_ad
     alice.save_text("bob", "reply").await;
     assert_eq!(bob.receive_texts(Full).await, ["reply"]);
 }
+
+/// Alice's announcement waits in the mailbox that Bob revokes.
+#[tokio::test(start_paused = true)]
+async fn the_messages_of_a_recovered_contact_are_not_flagged_after_the_recipients_own_recovery() {
+    let (_network, alice_phone, bob_phone, bob_code) = create_recoverable_contacts();
+    let alice_code = alice_phone.create_recovery_code().unwrap();
+    flush_outbox(&alice_phone).await;
+    bob_phone.run_poll(Full).await;
+    let alice = alice_phone.recover_identity(&alice_code, 3).await;
+    let bob = bob_phone.recover_identity(&bob_code, 4).await;
+    bob.run_poll(Full).await;
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    alice.save_text("bob", "from the new device").await;
+    bob.run_poll(Full).await;
+    let message = find_message(&bob, "from the new device");
+    assert!(message.contact == "alice" && !message.may_be_forged);
+}

@@ -433,3 +433,23 @@ async fn no_contact_is_moved_to_a_mailbox_that_a_recovery_has_omitted() {
         bob.move_contact("alice", "other").unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_recovery_keeps_the_link_that_a_poll_has_certified_within_a_day() {
+    for (delay, expected_generation) in [(HOUR, 2), (25 * HOUR, 3)] {
+        let (network, _alice, phone, code) = create_recoverable_contacts();
+        let (bob, options) = (phone.restore_identity(3), RecoveryOptions::default());
+        network.certify_revocations(&[]);
+        network.lock().nodes.log.is_ledger_stopped = true;
+        bob.mint_tokens(2);
+        assert!(!bob.recover(&code, &options, TIMEOUT).await.unwrap().is_certified);
+        network.lock().nodes.log.is_ledger_stopped = false;
+        bob.run_poll(Full).await;
+        sleep(delay).await;
+        network.publish_directory(&[]);
+        for generation in [expected_generation, expected_generation + 1] {
+            bob.run_recovery(&code, &options).await;
+            assert_eq!(get_generation(&bob, "default"), generation);
+        }
+    }
+}

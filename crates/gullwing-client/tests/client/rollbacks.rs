@@ -5,7 +5,7 @@ use std::time::Duration;
 use gullwing_client::DeliveryState::Confirmed;
 use gullwing_client::Event;
 use gullwing_client::PollMode::{Full, Routine};
-use itertools::{Itertools as _, iproduct};
+use itertools::iproduct;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
@@ -133,7 +133,7 @@ async fn no_arrival_order_after_rollbacks_causes_a_false_report_or_prevents_a_co
         let (mut envelopes, events) = (take_envelopes(&network), bob.record_events());
         envelopes.shuffle(&mut rng);
         deliver_backlog(&network, &bob, &envelopes).await;
-        assert_eq!(bob.list_received_texts().into_iter().sorted().collect_vec(), texts, "seed={seed}");
+        assert_eq!(bob.list_received_texts(), texts, "seed={seed}");
         assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))), "seed={seed}");
         assert_exact_confirmations(&network, &alice, &bob, &format!("seed={seed}")).await;
     }
@@ -141,7 +141,6 @@ async fn no_arrival_order_after_rollbacks_causes_a_false_report_or_prevents_a_co
 
 /// Bob has the numbers 1 and 4 of the first copy, and 2 of the second.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the history is out of order")]
 async fn the_messages_of_two_copies_without_a_common_number_are_ordered_by_time() {
     let (network, alice, bob) = create_mutual_contacts();
     alice.save_text("bob", "1").await;
@@ -158,7 +157,6 @@ async fn the_messages_of_two_copies_without_a_common_number_are_ordered_by_time(
 
 /// The same as above, and then the numbers 2 and 3 of the first copy arrive, which show the fork.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the history is out of order")]
 async fn a_common_number_orders_the_earlier_arrivals_of_two_copies_by_time() {
     let (network, alice, bob) = create_mutual_contacts();
     alice.save_text("bob", "1").await;

@@ -98,6 +98,10 @@ impl SentStream {
         !self.confirmed.is_empty()
     }
 
+    pub(crate) fn is_saved(&self, sequence: u32) -> bool {
+        self.saved.contains_key(&sequence)
+    }
+
     /// Returns the `saved_ranges` of a header.
     pub(crate) fn list_saved_ranges(&self) -> Vec<RangeInclusive<u32>> {
         self.saved.iter().rev().take(MAX_LIST_LENGTH).map(|(range, ())| range.clone()).collect()
