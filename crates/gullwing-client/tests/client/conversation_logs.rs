@@ -985,7 +985,7 @@ async fn a_version_2_branch_is_ordered_by_time_before_a_message_reveals_the_fork
     assert_eq!(bob.list_received_texts(), ["1", "2"], "the history is out of order");
 }
 
-/// Alice's clock changes between the writing and the seal of each message, so their timestamps are in random order.
+/// Alice's clock changes between the writing and the seal of each message, so their corrected times are in random order.
 #[tokio::test(start_paused = true)]
 async fn the_timestamps_of_one_branch_never_reorder_it() {
     for seed in 0..SCENARIO_COUNT {
@@ -1002,12 +1002,13 @@ async fn the_timestamps_of_one_branch_never_reorder_it() {
         messages.retain(|_| rng.random_ratio(2, 3));
         let (mut ids, texts): (Vec<_>, Vec<_>) = messages.into_iter().unzip();
         ids.chunks_mut(rng.random_range(1..40)).for_each(|ids| ids.shuffle(&mut rng));
+        assert!(!alice.list_history(None).unwrap().is_sorted_by_key(|message| message.timestamp), "seed={seed}");
         alice.mint_tokens(ids.len());
         for ids in ids.chunks(4) {
             futures::future::join_all(ids.iter().map(|id| alice.transmit_message(*id, TIMEOUT))).await;
         }
         bob.run_poll(Full).await;
-        assert!(!bob.list_history(None).unwrap().is_sorted_by_key(|message| message.timestamp), "seed={seed}");
+        assert!(bob.list_history(None).unwrap().is_sorted_by_key(|message| message.timestamp), "seed={seed}");
         assert_eq!(bob.list_received_texts(), texts, "seed={seed}");
     }
 }
