@@ -53,7 +53,7 @@ The rules shrank far more than that, because the indexes, pseudonyms, endorsemen
 - The first design let anyone attach an endorsement to any link, because it signs only the successor's id. Mallory could have written under Bob's name with equal safety numbers. The route's
   signature now covers the endorsement.
 - A stranger's endorsement indexed its generation 0 even if that was revoked, so adding the old link bound the name to the thief's successor. Found by reading; it has a test.
-- A thief that had last written to another mailbox kept that conversation selected after the recovery, so replies waited forever. Replies now prefer a conversation with the new route.
+- A thief that had last written to another mailbox kept that conversation selected after the recovery, so replies waited forever. Replies then preferred a conversation with the new route, which [was worse](bugs/recovery-switches-identity-of-replies.md).
 - A contact that had lost the route got it again only after a message, and a recovered device sends only an announcement. The test of a backup that lacks the contact's move found it.
 - Each moved conversation took the next revision, which told a contact its rank, and made its link differ from the owner's. One operation now uses one revision.
 - A poll on an open link opened envelopes before the log was current, so a revoked device had the contact's name. Only the variant of the test without a new connection failed.
@@ -78,4 +78,8 @@ Of the 25 reproduction scripts about moves, recovery and tip lines, 17 hold unch
 
 - **The first successor.** Before a recovery code exists, owner and thief have the same secrets, so every statement of one can be made by the other. The order of arrival decides the pin, and a conflict reports the rest.
 - **A contact's move that the backup lacks.** Any address that the recovered device can compute from the backup, the thief can too. The contact stops writing, and one link reconnects them.
+- **Generation 0 and the code alone.** The key of generation 0 and the code are independent random values. A holder of the old link knows only the first, and the new device only the second, so
+  it can compute no entry that the holder recognizes. Only a record that the old device leaves in the ledger could relate them, and that would publish an entry per user. Revoking generation 0 at `recovery create` would end all old links.
+- **An unread notice of an earlier release.** Such a move changed the identity. The mover's store is the same whether the contact has read the notice or it has expired, and an envelope has one identity, so one of the two
+  contacts sees a stranger. A proof from the former identity would help only while its secret is not erased, and would give its thief a move that no revocation ends. One link reconnects them.
 - **Simultaneous revocations.** A holder of two links sees both entries. Delaying one leaves that identity to the thief, and hides little.

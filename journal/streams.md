@@ -35,13 +35,29 @@ which treats an interrupted catch-up like an absence. The window is 30 epochs af
 6 days before a shutdown of 30, and the exchange afterwards takes time too.
 
 **Only the default identity reports by itself.** Two newsrooms that get reports from two pseudonyms within 10 minutes, after the same 10 days of silence, can link them.
-A longer random delay does not help, because reports are rare. So a pseudonym loses expired replies until it writes, or its contact reports. That is the price of not linking it.
+A longer random delay does not help, because reports are rare.
 
-**A stranger's expired messages are not recovered** until the recipient writes to it. The recipient must not report to it, and the sender cannot tell an
-unread message from an unanswered one. `deferred-holders-let-message-expire` has such a sender, and also never brings it back.
+**Every unconfirmed message has one final repeat.** With reports alone, a shutdown still lost the messages to a pseudonym, and those from a stranger, which include every tip.
+The options were compared by argument, not built:
 
-**A closed stream is repeated only within its retention.** Its backup may lack confirmations, so a thief's empty report would otherwise get 38 days of
+| Option | What it shows of the recipient | Tokens |
+| --- | --- | --- |
+| Each identity reports, after a delay of days | An absence that ended in those days, which few people have | 1 per contact and absence |
+| Each identity reports periodically, absent or not | The same, as a missed report, unless the period is much longer than an absence. Also that a source is still active | 1 per contact and period, forever |
+| The sender repeats once per retention | Nothing | 4 more per unconfirmed message |
+| The sender repeats once, on day 31 (chosen) | Nothing | 1 more per unconfirmed message |
+
+Any scheme in which the recipient speaks within a bounded time shows its return, and none serves strangers. A repeat on day 31 is retained until day 38, and a shutdown of 30 days that began within the
+first retention has ended by day 37. The price is a wait of up to a month, and twice the tokens for traffic that is never answered, such as a broadcast without `--confirm`. A header could exempt recipients
+that report, but would tell each contact whether it has the default identity. The repeats of one sender's identities could coincide, so one identity makes them per day.
+A first version would have delivered what a block had discarded, once the sender was unblocked.
+
+**A stream that another copy may have continued is repeated only within its retention.** Its backup may lack confirmations, so a thief's empty report would otherwise get 38 days of
 messages that were confirmed and deleted.
+
+**The timestamps of a stream do not decrease.** Otherwise a copied directory whose common numbers are lost has the same envelopes as a clock that was set back. The sender moves a timestamp
+between those of its sealed neighbours, which it has revealed anyway, and the transaction of the seal checks that. A flag in the header, as at a67b550, needs the same state and another format.
+When a stream first shows a fork, its stored messages get new positions. This costs one small record per seal and per save.
 
 **A removed conversation keeps its ranges,** under a hash of the local identity and the stream id. This replaces the global "untracked" number and ids, which made one
 `missing` line stand for several messages. The device already kept the ids of those messages, which identify their sender no less.
@@ -65,7 +81,7 @@ neither client obtained a later directory, and so the key of the report's token.
 ## Limits
 
 - A copied data directory whose lost messages reuse numbers repeats all its unconfirmed messages below them, because it cannot tell which the recipient has.
-- A fork of a copied directory, or under the old formats, shows only when two messages have one number. The order before that is not corrected, [as it was](test-changes.md) at a67b550.
+- Under the old formats, a fork shows only when two messages have one number. Otherwise it has the same envelopes as a clock that was set back.
 
 ## Cost
 

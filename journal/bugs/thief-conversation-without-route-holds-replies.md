@@ -6,3 +6,4 @@
 - Fix: Without a route, the generation of the last envelope decides.
 - Test: `lost_devices::a_conversation_that_the_thief_has_started_without_a_route_holds_no_reply_after_the_recovery`.
 - Cost: None.
+- Reverted: the choice of another conversation [revealed the default identity](recovery-switches-identity-of-replies.md). The test is now `a_conversation_that_the_thief_has_started_without_a_route_is_left_by_adding_the_old_link`.
