@@ -19,6 +19,7 @@ mod fixtures;
 mod future_epochs;
 mod gap_searches;
 mod guard_samples;
+mod hedges;
 mod identity;
 mod indexes;
 mod long_messages;

@@ -228,10 +228,7 @@ impl<'a> AddressFetch<'a> {
             self.enforce_capacity();
             let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
-            if !self.sources.iter().any(FetchSource::is_responsive)
-                && self.has_enough_responses()
-                && !self.is_resuming()
-            {
+            if !self.expects_backlog() {
                 self.sink.end_listing();
             }
             let next_search =
@@ -298,8 +295,10 @@ impl<'a> AddressFetch<'a> {
     }
 
     fn handle_event(&mut self, Event { request_id, destination, kind }: Event) {
-        if matches!(kind, EventKind::Completed(_)) {
-            self.last_response_at = Some(Instant::now());
+        if matches!(kind, EventKind::Completed(_)) && self.last_response_at.replace(Instant::now()).is_none() {
+            // A failure before the first response may have been that of the guard or the middles.
+            let failed_sources = self.sources.iter_mut().filter(|source| source.state == SourceState::Failed);
+            failed_sources.for_each(|source| source.state = SourceState::Unqueried);
         }
         if matches!(kind, EventKind::Fragment(_) | EventKind::Completed(Response::Saved)) {
             self.active_relays.insert(destination);
@@ -321,7 +320,8 @@ impl<'a> AddressFetch<'a> {
                 for source in self.sources.iter_mut().filter(|source| Destination::Relay(source.relay) == destination) {
                     source.handle_event(&mut self.exchange, request_id, &kind);
                 }
-                self.acknowledgements.handle_event(&mut self.exchange, &self.plan, request_id, &kind);
+                let router = self.receiver.router();
+                self.acknowledgements.handle_event(router, &mut self.exchange, &self.plan, request_id, &kind);
             }
         }
     }
@@ -450,6 +450,19 @@ impl<'a> AddressFetch<'a> {
         }
     }
 
+    /// Returns whether further messages are likely, so that a follower should withhold the others for their order. Members
+    /// that are silent while others respond are no such sign.
+    fn expects_backlog(&self) -> bool {
+        let may_be_delayed = || {
+            !self.has_response()
+                || self.sources.iter().any(|source| source.is_late() && source.has_backlog)
+                || self.can_late_sources_complete_envelope()
+        };
+        self.sources.iter().any(FetchSource::is_responsive)
+            || self.is_resuming()
+            || (!self.has_enough_responses() && may_be_delayed())
+    }
+
     fn can_late_sources_complete_envelope(&self) -> bool {
         self.assembler.iter().filter(|assembly| assembly.search_start.is_some()).any(|assembly| {
             let late_count = self.count_sources(|source| source.is_late() && source.may_serve(assembly));
@@ -472,7 +485,14 @@ impl<'a> AddressFetch<'a> {
         self.has_enough_responses()
             && !self.assembler.has_overflowed()
             && !self.has_unreported_envelopes
-            && !self.acknowledgements.has_unerased_envelope(&self.plan)
+            && !self.acknowledgements.has_unerased_envelope(&self.plan, false)
+    }
+
+    /// Returns whether k holders of an envelope have not confirmed its deletion. Cover counts, or a guard could drop the
+    /// acknowledgements and recognize a message by the retry.
+    #[expect(dead_code, reason = "the retry of an address does not use it yet")]
+    pub(super) fn has_failed_acknowledgements(&self) -> bool {
+        self.acknowledgements.has_unerased_envelope(&self.plan, true)
     }
 
     /// Examines the inactive members that have not listed their fragments.

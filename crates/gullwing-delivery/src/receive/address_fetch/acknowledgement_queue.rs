@@ -1,6 +1,6 @@
 //! The transmission of stored tombstones and receipts.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gullwing_protocol::cover::Padding;
@@ -9,8 +9,7 @@ use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
-use gullwing_routing::{EventKind, Exchange, Priority, RequestId, RoutingError};
-use gullwing_runtime::backoff::Backoff;
+use gullwing_routing::{EventKind, Exchange, Priority, RequestId, Router, RoutingError};
 use gullwing_runtime::store::{StoreError, Transaction};
 use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
@@ -30,8 +29,6 @@ const MAX_WAITING_COUNT: usize = 25_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
-/// The delays before a fetch repeats acknowledgements whose requests have failed.
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
 
 impl Acknowledgement {
     /// Returns the stored tombstone, or replaces one of version 1, whose target is only a token.
@@ -86,8 +83,8 @@ pub(crate) struct AcknowledgementQueue {
     retry_count: u32,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
-    /// The keys of the entries that are not known to be completed, except those of cover.
-    unconfirmed_keys: BTreeSet<(EnvelopeId, RelayIndex)>,
+    /// The keys of the entries that are not known to be completed, each with whether it is of cover.
+    unconfirmed_keys: BTreeMap<(EnvelopeId, RelayIndex), bool>,
 }
 
 /// The requests that can carry an acknowledgement. Each adds what a relay that refused the previous one lacks.
@@ -102,7 +99,7 @@ enum RequestForm {
 
 impl AcknowledgementQueue {
     pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
-        self.unconfirmed_keys.extend(entries.iter().filter(|entry| !entry.is_cover()).map(Acknowledgement::key));
+        self.unconfirmed_keys.extend(entries.iter().map(|entry| (entry.key(), entry.is_cover())));
         self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Batch)));
     }
 
@@ -111,9 +108,12 @@ impl AcknowledgementQueue {
     }
 
     /// Returns whether k active holders of one envelope have not confirmed its tombstone, and can still rebuild it.
-    pub(crate) fn has_unerased_envelope(&self, plan: &Plan) -> bool {
-        let keys = self.unconfirmed_keys.iter().filter(|(_, relay)| plan.directory.is_relay_active(*relay));
-        keys.map(|(id, _)| id).dedup_with_count().any(|(count, _)| count >= plan.coding().required_count.into())
+    pub(crate) fn has_unerased_envelope(&self, plan: &Plan, includes_cover: bool) -> bool {
+        let keys = self
+            .unconfirmed_keys
+            .iter()
+            .filter(|&(&(_, relay), &is_cover)| plan.directory.is_relay_active(relay) && (includes_cover || !is_cover));
+        keys.map(|((id, _), _)| id).dedup_with_count().any(|(count, _)| count >= plan.coding().required_count.into())
     }
 
     /// Returns whether fetching should pause until more acknowledgements are sent.
@@ -185,6 +185,7 @@ impl AcknowledgementQueue {
     /// Handles the event of a request, if it is an acknowledgement.
     pub(crate) fn handle_event(
         &mut self,
+        router: &Router,
         exchange: &mut Exchange,
         plan: &Plan,
         request_id: RequestId,
@@ -218,7 +219,7 @@ impl AcknowledgementQueue {
                 EventKind::Failed(RoutingError::Overloaded | RoutingError::Timeout | RoutingError::NotForwarded(_)) => {
                     let envelope_id = entry.envelope_id;
                     self.failed.push(entry);
-                    self.retry_if_recoverable(exchange, plan, envelope_id);
+                    self.retry_if_recoverable(router, exchange, plan, envelope_id);
                 }
                 _ => self.failed.push(entry),
             }
@@ -227,16 +228,15 @@ impl AcknowledgementQueue {
 
     /// Queues the failed acknowledgements of `envelope_id` again if their holders can still rebuild it. The next poll
     /// may be hours away, and anti-entropy needs a tombstone at some holder.
-    fn retry_if_recoverable(&mut self, exchange: &mut Exchange, plan: &Plan, envelope_id: EnvelopeId) {
+    fn retry_if_recoverable(&mut self, router: &Router, exchange: &mut Exchange, plan: &Plan, envelope_id: EnvelopeId) {
         let failed_entries = self.failed.iter().filter(|entry| entry.envelope_id == envelope_id);
         let failed_count = failed_entries.filter(|entry| plan.directory.is_relay_active(entry.relay)).count();
         if failed_count < plan.coding().required_count.into() {
             return;
         }
         if self.waiting.is_empty() {
-            self.next_batch_at =
-                Some(Instant::now() + RETRY_BACKOFF.with_retry_count(self.retry_count).get_upper_bound());
             self.retry_count += 1;
+            self.next_batch_at = Some(Instant::now() + router.draw_retry_delay(Priority::Foreground, self.retry_count));
         }
         let entries = self.failed.extract_if(.., |entry| entry.envelope_id == envelope_id);
         self.waiting.extend(entries.map(|entry| (entry, RequestForm::Compact)));
