@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::identity::{Certificate, RevocationId, SignedRoute};
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_routing::revocations::{RevocationStatus, get_revocation_status, unwatch_revocation, watch_revocation};
+use gullwing_routing::revocations::{RevocationStatus, get_revocation_status, unwatch_revocation, watch_generations};
 
 pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
@@ -129,6 +129,10 @@ pub(crate) fn save_contact(transaction: &mut dyn Transaction, contact: &ContactR
     let previous = get_contact(transaction, contact.id)?;
     if previous.as_ref().is_none_or(|previous| !previous.has_same_index_keys(contact)) {
         let revocation_ids = contact.list_revocation_ids();
+        // The status of a later generation follows from that of the one which is still watched.
+        for certificate in contact.list_certificates().filter(|_| matches!(contact.sender, SenderKey::Identity(_))) {
+            watch_generations(transaction, certificate)?;
+        }
         previous.map_or(Ok(()), |previous| delete_index_entries(transaction, &previous, &revocation_ids))?;
         CONTACTS_BY_NAME.put(transaction, &contact.name, &contact.id)?;
         for sender in contact.list_senders() {
@@ -137,7 +141,6 @@ pub(crate) fn save_contact(transaction: &mut dyn Transaction, contact: &ContactR
         for id in &revocation_ids {
             if matches!(contact.sender, SenderKey::Identity(_)) {
                 CONTACTS_BY_REVOCATION.put(transaction, id, &contact.id)?;
-                watch_revocation(transaction, id)?;
             }
         }
         for former in &contact.former_mailboxes {

@@ -2,13 +2,16 @@
 //!
 //! A client stores a *cursor*, which is the newest certified head that it has processed, and the status of each id that
 //! it *watches*. Every status holds as of the cursor. It stores the entries only while the whole log is short.
+//!
+//! The generations of an identity enter the log in ascending order. So a client that knows the status of one derives
+//! those of the later ones, and makes no lookup whose time would show its guard that an entry concerns it.
 
 pub(crate) mod confirmation;
 pub(crate) mod cursor;
 mod lookup;
 mod submission;
 
-use gullwing_protocol::identity::RevocationId;
+use gullwing_protocol::identity::{Certificate, RevocationId};
 use gullwing_protocol::revocation_log::LogHead;
 use gullwing_protocol::time::Epoch;
 use gullwing_runtime::store::{StoreError, Table, Transaction};
@@ -17,12 +20,17 @@ const CURSOR: Table<(), LogHead> = Table::backed_up("revocation_cursor");
 /// Every entry, while the cursor is at most at [`cursor::MAX_DOWNLOAD_LENGTH`].
 const WHOLE_LOG: Table<(), Vec<RevocationId>> = Table::backed_up("revocation_log");
 const WATCHED_IDS: Table<RevocationId, RevocationStatus> = Table::backed_up("watched_revocations");
+/// The watched ids whose revocation passes the watch to the next generation, each with a certificate of its identity.
+const CERTIFICATES: Table<RevocationId, Certificate> = Table::backed_up("watched_certificates");
 /// The watched ids whose status is [`RevocationStatus::Unknown`].
 const UNKNOWN_IDS: Table<RevocationId, ()> = Table::backed_up("unknown_revocations");
 /// The watched ids whose status is [`RevocationStatus::Revoked`].
 const REVOKED_IDS: Table<RevocationId, ()> = Table::backed_up("known_revocations");
 /// The watched ids that are revoked, until [`take_new_revocations`] returns them.
 const NEW_IDS: Table<RevocationId, ()> = Table::backed_up("new_revocations");
+
+/// A certificate that skips more generations needs a lookup.
+const MAX_SKIPPED_GENERATION_COUNT: usize = 64;
 
 /// Whether the revocation log has an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -59,9 +67,33 @@ pub fn watch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) ->
     set_status(transaction, id, status).map(|_| status)
 }
 
+/// Watches the generation of `certificate`, and after its revocation the later ones up to the first that is not revoked.
+pub fn watch_generations(transaction: &mut dyn Transaction, certificate: &Certificate) -> Result<(), StoreError> {
+    let id = certificate.revocation_id();
+    if watch_revocation(transaction, &id)? == RevocationStatus::Unknown {
+        for earlier_id in certificate.list_earlier_revocation_ids().take(MAX_SKIPPED_GENERATION_COUNT) {
+            if WATCHED_IDS.get(transaction, &earlier_id)? == Some(RevocationStatus::NotRevoked) {
+                set_status(transaction, &id, RevocationStatus::NotRevoked)?;
+                break;
+            }
+        }
+    }
+    CERTIFICATES.put(transaction, &id, certificate)
+}
+
+/// Watches the successor of the watched generation `id`, whose entry the cursor is passing, so that it has no earlier one.
+fn watch_successor(transaction: &mut dyn Transaction, id: &RevocationId) -> Result<(), StoreError> {
+    let Some(certificate) = CERTIFICATES.get(transaction, id)? else { return Ok(()) };
+    let ids = std::iter::once(certificate.revocation_id()).chain(certificate.list_later_revocation_ids());
+    let Some(next_id) = ids.skip_while(|other| other != id).nth(1) else { return Ok(()) };
+    set_status(transaction, &next_id, RevocationStatus::NotRevoked)?;
+    CERTIFICATES.put(transaction, &next_id, &certificate)
+}
+
 /// Deletes every record of `id`.
 pub fn unwatch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) -> Result<(), StoreError> {
     WATCHED_IDS.delete(transaction, id)?;
+    CERTIFICATES.delete(transaction, id)?;
     UNKNOWN_IDS.delete(transaction, id)?;
     REVOKED_IDS.delete(transaction, id)?;
     NEW_IDS.delete(transaction, id).map(drop)

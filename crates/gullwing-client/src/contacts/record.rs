@@ -180,10 +180,13 @@ impl ContactRecord {
             .chain(predecessor.map(|certificate| SenderKey::Identity(certificate.identity_id())))
     }
 
-    /// Returns the entries of the revocation log that concern this contact.
+    /// Returns the certificates whose revocation concerns this contact.
+    pub(super) fn list_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.predecessor.iter().chain([self.conversations[0].peer.certificate()])
+    }
+
     pub(super) fn list_revocation_ids(&self) -> Vec<RevocationId> {
-        let certificates = self.predecessor.iter().chain([self.conversations[0].peer.certificate()]);
-        certificates.map(Certificate::revocation_id).collect()
+        self.list_certificates().map(Certificate::revocation_id).collect()
     }
 
     pub(super) fn has_same_index_keys(&self, other: &Self) -> bool {

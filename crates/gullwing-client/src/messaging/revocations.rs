@@ -56,18 +56,19 @@ pub(crate) fn apply_new_revocations(transaction: &mut dyn Transaction) -> Result
     Ok(())
 }
 
-/// Returns the next generation of the identity of `key`, and the revocations of those from `first_generation` on that
-/// the log lacks. The log shows the recoveries that the store does not know of, so an old backup works twice.
+/// Returns the next generation of the identity of `key`, and the revocations of the earlier ones that the log lacks.
+/// The lost device has `lost_generation` or a later one.
+/// The log shows the recoveries that the store does not know of, so an old backup works twice.
 pub(crate) async fn issue_next_generation(
     router: &Router,
     key: &RecoveryKey,
-    first_generation: u16,
+    lost_generation: u16,
 ) -> Result<(Credentials, Vec<Revocation>), ClientError> {
     let mut revocations = Vec::new();
     let mut follows_unrevoked_generation = false;
-    for generation in first_generation..=u16::MAX {
+    for generation in 1..=u16::MAX {
         let is_revoked = router.look_up_revocation(key.compute_revocation_id(generation), Direction::Send).await?;
-        if !is_revoked && follows_unrevoked_generation {
+        if !is_revoked && follows_unrevoked_generation && generation > lost_generation {
             let credentials = key.issue_successor(generation - 1, &mut router.fork_rng());
             return Ok((credentials.expect("`generation` is at least 2"), revocations));
         }
@@ -110,23 +111,22 @@ pub(crate) fn is_recovery_interrupted(
         && INTERRUPTED_RECOVERY.get(transaction, &())? == Some(options_hash))
 }
 
-/// Submits the pending revocations, and returns once all are certified.
+/// Submits the pending revocations, those of one identity in ascending order, and returns once all are certified.
 pub(crate) async fn submit_revocations(
     router: &Router,
     store: &dyn Store,
     wallet: &TokenWallet,
 ) -> Result<(), ClientError> {
-    let submit_revocation = async |(id, revocation)| {
-        router
-            .submit_revocation(&revocation, async |token_count| {
-                Ok::<_, ClientError>(wallet.take_tokens(token_count).await?)
-            })
-            .await?;
-        Ok::<_, ClientError>(store.write(|transaction| PENDING_REVOCATIONS.delete(transaction, &id))?)
+    let submit_in_order = async |revocations: Vec<Revocation>| {
+        for revocation in revocations {
+            let take_tokens = async |token_count| Ok::<_, ClientError>(wallet.take_tokens(token_count).await?);
+            router.submit_revocation(&revocation, take_tokens).await?;
+            store.write(|transaction| PENDING_REVOCATIONS.delete(transaction, &revocation.compute_id()))?;
+        }
+        Ok(())
     };
-    let revocations = store.read(|transaction| PENDING_REVOCATIONS.list(transaction))?;
-    futures::future::join_all(revocations.into_iter().map(submit_revocation))
-        .await
-        .into_iter()
-        .try_for_each(|result| result.map(drop))
+    let mut revocations = store.read(|transaction| PENDING_REVOCATIONS.list_values(transaction))?;
+    revocations.sort_by_key(|revocation| (revocation.key, revocation.generation));
+    let identities = Vec::from_iter(revocations.chunk_by(|first, second| first.key == second.key).map(Vec::from));
+    futures::future::join_all(identities.into_iter().map(submit_in_order)).await.into_iter().collect()
 }

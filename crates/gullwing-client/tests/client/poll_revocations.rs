@@ -2,13 +2,17 @@
 
 use gullwing_client::PollMode::Routine;
 use gullwing_client::store::Transaction;
+use gullwing_client::{RecoveryCode, RecoveryOptions};
 use gullwing_protocol::identity::RevocationId;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
 use crate::lost_devices::REVOCATION_DELAY;
-use crate::moves::take_envelopes;
+use crate::moves::{flush_outbox, take_envelopes};
+use crate::network::TestNetwork;
 use crate::revocation_log::LogFault;
-use crate::user::{create_conversation, create_recoverable_contacts};
+use crate::user::{TIMEOUT, User, create_conversation, create_recoverable_contacts};
 
 #[tokio::test(start_paused = true)]
 async fn a_poll_after_a_long_absence_looks_up_the_sender_before_it_opens_an_envelope() {
@@ -64,4 +68,77 @@ async fn a_long_log_gives_no_name_to_a_revoked_generation_that_the_contact_has_n
     alice.remove_contact("bob").unwrap();
     let list_ids = |transaction: &mut dyn Transaction| transaction.list_records("watched_revocations", usize::MAX);
     assert_eq!(alice.store.read(list_ids).unwrap().len(), 1, "expected only her own id");
+}
+
+/// Returns the contacts of [`create_recoverable_contacts`] on a log that no client stores whole. Alice has Bob's status.
+async fn create_long_log() -> (TestNetwork, User, User, RecoveryCode) {
+    let (network, alice, bob, code) = create_recoverable_contacts();
+    network.certify_revocations(&Vec::from_iter((0..5000_u128).map(|index| RevocationId(index.to_le_bytes()))));
+    network.lock().nodes.chunk_length = 1000;
+    alice.save_text("bob", "looks up the contact").await;
+    (network, alice, bob, code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_recovery_of_a_contact_causes_a_lookup() {
+    for seed in 0..8 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (network, alice, backup, code) = create_long_log().await;
+        let mut devices = vec![backup.copy_identity(10)];
+        for index in 0..4 {
+            for count in 0..rng.random_range(1..=2) {
+                devices.push(backup.recover_identity(&code, 20 + 2 * index + count).await);
+            }
+            if rng.random() {
+                take_envelopes(&network);
+            }
+            sleep(REVOCATION_DELAY).await;
+            let (owner, thieves) = devices.split_last().unwrap();
+            for (device, revoked_contact) in [(thieves.last().unwrap(), Some("bob")), (owner, None)] {
+                device.save_text("alice", "hello").await;
+                network.lock().nodes.log.observers.clear();
+                let [delivery] = alice.run_poll(Routine).await.delivered.try_into().unwrap();
+                assert_eq!(delivery.message.revoked_contact.as_deref(), revoked_contact, "seed={seed}");
+                assert!(network.lock().nodes.log.observers.is_empty(), "a lookup followed the entry: seed={seed}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_announcement_that_precedes_its_revocation_causes_no_lookup() {
+    let (network, alice, backup, code) = create_long_log().await;
+    network.lock().nodes.log.is_ledger_stopped = true;
+    let bob = backup.restore_identity(3);
+    bob.mint_tokens(2);
+    assert!(!bob.recover(&code, &RecoveryOptions::default(), TIMEOUT).await.unwrap().is_certified);
+    flush_outbox(&bob).await;
+    network.lock().nodes.log.observers.clear();
+    alice.run_poll(Routine).await;
+    alice.save_text("bob", "reply").await;
+    assert!(network.lock().nodes.log.observers.is_empty());
+}
+
+/// The first recovery is never certified. Contacts rely on the order when they take a generation for unrevoked.
+#[tokio::test(start_paused = true)]
+async fn the_generations_of_an_identity_are_revoked_in_ascending_order() {
+    let (network, _alice, phone, code) = create_recoverable_contacts();
+    let first_link = phone.create_mailbox("work").unwrap();
+    network.certify_revocations(&[]);
+    network.lock().nodes.log.is_ledger_stopped = true;
+    let second_phone = phone.restore_identity(3);
+    second_phone.mint_tokens(4);
+    assert!(!second_phone.recover(&code, &RecoveryOptions::default(), TIMEOUT).await.unwrap().is_certified);
+    let second_link = second_phone.get_link(Some("work")).unwrap();
+    let [first_id, second_id] = [first_link, second_link].map(|link| link.certificate().revocation_id());
+
+    let (bob, options) = (User::new(&network, 4), RecoveryOptions { links: vec![second_link], ..Default::default() });
+    network.lock().nodes.log.observers.clear();
+    bob.mint_tokens(4);
+    assert!(!bob.recover(&code, &options, TIMEOUT).await.unwrap().is_certified);
+    let is_submitted = |id| network.lock().nodes.log.observers.contains_key(&id);
+    assert_eq!([first_id, second_id].map(is_submitted), [true, false]);
+    network.lock().nodes.log.is_ledger_stopped = false;
+    bob.run_recovery(&code, &options).await;
+    assert!(is_submitted(second_id));
 }

@@ -126,6 +126,12 @@ impl Certificate {
         generations.map_while(move |generation| Some(RevocationId::compute(&key?, generation, 0)))
     }
 
+    /// Returns the entries of the earlier generations of this identity from the latest down to 1.
+    pub fn list_earlier_revocation_ids(&self) -> impl Iterator<Item = RevocationId> + use<> {
+        let key = self.get_recovery_parameters().map(|(recovery_key, _)| recovery_key);
+        (1..self.generation()).rev().map_while(move |generation| Some(RevocationId::compute(&key?, generation, 0)))
+    }
+
     pub(super) fn get_recovery_parameters(&self) -> Option<([u8; 32], Origin)> {
         match &self.0 {
             CertificateForm::Mailbox(_) => None,

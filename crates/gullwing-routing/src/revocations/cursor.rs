@@ -6,7 +6,7 @@ use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::revocation_log::{LogHead, LogSegment, MAX_SEGMENT_LENGTH};
 use gullwing_runtime::store::{Store, StoreError, Transaction};
 
-use super::{CURSOR, RevocationStatus, WATCHED_IDS, WHOLE_LOG, set_status};
+use super::{CURSOR, RevocationStatus, WATCHED_IDS, WHOLE_LOG, set_status, watch_successor};
 
 /// The most entries that a client downloads to reach a head: 16 s at 32 kbit/s. Beyond that it skips them, and looks up
 /// each watched id when it needs it.
@@ -105,10 +105,14 @@ pub(crate) fn load_cursor(store: &dyn Store) -> Result<Option<LogHead>, StoreErr
 
 /// Returns whether one of `entries` was watched and not yet revoked.
 fn revoke_watched_ids(transaction: &mut dyn Transaction, entries: &[RevocationId]) -> Result<bool, StoreError> {
-    entries.iter().try_fold(false, |has_changed, id| {
-        Ok((WATCHED_IDS.contains(transaction, id)? && set_status(transaction, id, RevocationStatus::Revoked)?)
-            | has_changed)
-    })
+    let mut has_changed = false;
+    for id in entries {
+        if WATCHED_IDS.contains(transaction, id)? {
+            has_changed |= set_status(transaction, id, RevocationStatus::Revoked)?;
+            watch_successor(transaction, id)?;
+        }
+    }
+    Ok(has_changed)
 }
 
 /// Like [`revoke_watched_ids`], and gives each watched id outside `entries` the `other_status`.
