@@ -27,7 +27,7 @@ use self::sockets::Server;
 pub(crate) use self::stages::{RunClock, Stages, get_unix_time_us};
 use crate::plan::{Layout, RunPlan};
 use crate::timeline::{Endpoint, Timeline};
-use crate::workload::{Event, EventKind};
+use crate::workload::{CalendarSpeed, Event, EventKind};
 
 /// The wall-clock length of an epoch in the settle stage.
 const SETTLE_EPOCH_S: f64 = 2.0;
@@ -42,6 +42,8 @@ pub(crate) struct Emulator {
     pub layout: Layout,
     /// The stage boundaries.
     pub clock: RunClock,
+    /// The workload's `fast_forward` events.
+    pub calendar_speed: CalendarSpeed,
     /// The input of the [`DelayLine`] of this process's relay.
     pub delay_line_address: OnceLock<SocketAddr>,
     servers_by_address: HashMap<String, Server>,
@@ -58,6 +60,7 @@ impl Emulator {
         });
         Ok(Arc::new(Self {
             servers_by_address: servers.collect(),
+            calendar_speed: plan.workload.get_calendar_speed(),
             plan,
             timeline,
             layout,
@@ -121,12 +124,13 @@ struct EmulatedClock {
 
 impl Clock for EmulatedClock {
     fn now(&self) -> Timestamp {
-        let Emulator { plan, timeline, clock, .. } = &*self.emulator;
+        let Emulator { plan, timeline, clock, calendar_speed, .. } = &*self.emulator;
         let Some(time) = clock.get_time(Instant::now()) else { return plan.genesis_time };
         let skew_s = timeline.sum_values(self.endpoint, EventKind::ClockSkew, time) * plan.workload.get_hour_s();
         let settle_s = clock.get_settle_start().map_or(0.0, |start| (time - start).as_secs_f64());
         let advance_s = settle_s * (plan.workload.day_length_s / SETTLE_EPOCH_S - 1.0);
-        Timestamp(plan.genesis_time.0.saturating_add_signed(((time.as_seconds() + skew_s + advance_s) * 1e3) as i64))
+        let elapsed_s = calendar_speed.compute_elapsed(time).as_secs_f64();
+        Timestamp(plan.genesis_time.0.saturating_add_signed(((elapsed_s + skew_s + advance_s) * 1e3) as i64))
     }
 }
 

@@ -33,3 +33,5 @@ pub mod store;
 pub mod time;
 pub mod timeline;
 pub mod workload;
+
+pub use self::plan::rehearsal;

@@ -10,7 +10,8 @@ use tokio::time::Instant;
 
 use crate::plan::MachineShare;
 use crate::report::{LoadReport, round_hundredths};
-use crate::time::Time;
+use crate::time::{Time, has_overlap};
+use crate::workload::Workload;
 
 /// The length of an interval.
 pub(crate) const INTERVAL_DURATION: Duration = Duration::from_secs(5);
@@ -143,6 +144,17 @@ impl LoadSeries {
         }
     }
 
+    /// Returns the value of [`crate::report::Report::costliest_minute`].
+    pub(crate) fn find_costliest_minute(&self, workload: &Workload) -> Option<LoadReport> {
+        let mut excluded: Vec<_> = workload.get_calendar_speed().list_fast_intervals().cloned().collect();
+        excluded.extend(workload.list_rollover_windows());
+        excluded.extend([Time::ZERO..Time::from_seconds(workload.warmup_s), workload.get_load_end()..Time::MAX]);
+        let starts = self.0.keys().map(|&index| Time::ZERO + INTERVAL_DURATION * index as u32);
+        let minutes = starts.map(|start| start..start + Duration::from_mins(1));
+        let minutes = minutes.filter(|minute| !excluded.iter().any(|interval| has_overlap(interval, minute)));
+        minutes.map(|minute| self.summarize_span(&minute)).max_by_key(|report| report.unshared_packet_count)
+    }
+
     /// Returns the longest stall of any machine in any interval.
     pub(crate) fn get_longest_stall_ms(&self) -> u64 {
         self.0.values().map(|load| load.longest_stall_ms).max().unwrap_or_default()
@@ -258,6 +270,18 @@ mod tests {
         }
         let report = series.summarize_span(&(Time::from_seconds(5.0)..Time::from_seconds(15.0)));
         assert_eq!((report.time_s, report.packet_count, report.unshared_packet_count), ([5, 15], 33, 44));
+    }
+
+    #[test]
+    fn finds_the_costliest_minute_outside_the_window_and_the_fast_calendar() {
+        let text =
+            "duration_s = 300\nfirst_rollover_s = 60\nevent = [{kind = 'fast_forward', end_s = 60, value = 0.5}]";
+        let mut series = LoadSeries::default();
+        for (time_s, value) in [(0.0, 90), (115.0, 80), (120.0, 3), (180.0, 2), (235.0, 2), (245.0, 1), (300.0, 70)] {
+            series.get_interval(Time::from_seconds(time_s)).add_counters([("sent_tcp_segments".to_owned(), value)]);
+        }
+        let report = series.find_costliest_minute(&Workload::parse_partial(text).unwrap()).unwrap();
+        assert_eq!((report.time_s, report.packet_count), ([180, 240], 4));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The `gullwing-bench` command.
 
+use std::io::Write as _;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -13,6 +14,7 @@ use gullwing_bench::daemon::{DaemonOptions, measure_daemon};
 use gullwing_bench::linkability::shared_guard::{SharedGuardOptions, measure_shared_guards};
 use gullwing_bench::linkability::{LinkabilityOptions, measure_linkability};
 use gullwing_bench::process::{ChildKind, run_child, run_until_signal};
+use gullwing_bench::rehearsal::{HostListOptions, build_host_list};
 use gullwing_bench::run::{RunOptions, run_workload};
 use gullwing_bench::schedule::summarize_schedule;
 use gullwing_bench::settlement::{SettlementOptions, run_settlement};
@@ -71,12 +73,19 @@ enum Command {
     Validate(WorkloadSource),
     /// Print a workload with `--scale` and `--seed` applied, as TOML.
     PrintWorkload(WorkloadSource),
+    /// Print a host list that divides a workload's operators and devices evenly among machines.
+    PrintHosts(HostListOptions),
 }
 
 /// Prints `report`, and returns the exit status for `violation_count`.
 fn print_report(report: &impl Serialize, violation_count: u64) -> anyhow::Result<ExitCode> {
     println!("{}", serde_json::to_string(report)?);
     Ok(ExitCode::from(u8::from(violation_count > 0)))
+}
+
+fn print_text(text: &str) -> anyhow::Result<ExitCode> {
+    std::io::stdout().write_all(text.as_bytes())?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -130,10 +139,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             print_report(&report, report.violation_count)
         }
         Command::Validate(source) => print_report(&summarize_schedule(&source.read()?), 0),
-        Command::PrintWorkload(source) => {
-            print!("{}", source.read_text()?);
-            Ok(ExitCode::SUCCESS)
-        }
+        Command::PrintWorkload(source) => print_text(&source.read_text()?),
+        Command::PrintHosts(options) => print_text(&build_host_list(&options)?),
     }
 }
 

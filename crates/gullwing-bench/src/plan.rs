@@ -2,9 +2,9 @@
 
 mod hosts;
 mod layout;
+pub mod rehearsal;
 
 use std::num::NonZero;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing::provision::GROUPS_PER_RELAY;
@@ -105,7 +105,7 @@ impl RunPlan {
     /// Returns the default genesis parameters for the workload's calendar and size.
     pub(crate) fn build_parameters(&self) -> Parameters {
         let epoch_ms = (self.workload.day_length_s * 1e3).round() as u64;
-        let first_rollover = self.genesis_time + Duration::from_secs_f64(self.workload.get_first_rollover_s());
+        let first_rollover = self.genesis_time + self.workload.get_first_rollover_delay();
         let past_epoch_count = u64::from(FIRST_EPOCH.0 + 1).min(first_rollover.0 / epoch_ms);
         let calendar = Calendar::new(Timestamp(first_rollover.0 - past_epoch_count * epoch_ms), epoch_ms);
         Parameters { group_count: self.workload.relay_count * GROUPS_PER_RELAY, ..Parameters::new(calendar) }
@@ -113,6 +113,7 @@ impl RunPlan {
 
     /// Returns the epoch of a correct clock at `time`.
     pub(crate) fn get_epoch(&self, time: Time) -> Epoch {
-        self.build_parameters().calendar.get_epoch(self.genesis_time + (time - Time::ZERO))
+        let elapsed = self.workload.get_calendar_speed().compute_elapsed(time);
+        self.build_parameters().calendar.get_epoch(self.genesis_time + elapsed)
     }
 }

@@ -1,5 +1,7 @@
 //! Founds the network of a run, and packs each machine's part of it.
 
+mod stored_messages;
+
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
@@ -12,13 +14,16 @@ use gullwing_protocol::time::Epoch;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_validator::{ValidatorAddresses, init_validator};
 
+pub(crate) use self::stored_messages::StoredFragments;
+use self::stored_messages::{add_past_keys, place_messages};
 use crate::devices::NetworkAccess;
 use crate::emulation::Emulator;
 use crate::machine::{Assignment, NodeFiles, get_metrics_address};
 use crate::node::validator_votes::write_changes;
 use crate::plan::NodeRole;
+use crate::time::Time;
 use crate::timeline::Endpoint;
-use crate::workload::VALIDATOR_COUNT;
+use crate::workload::{EventKind, VALIDATOR_COUNT};
 
 fn build_network_plan(emulator: &Emulator, listen_ips: &[IpAddr], escrowed_token_count: u64) -> NetworkPlan {
     let (mut relays, mut validators, mut issuer) = (Vec::new(), Vec::new(), None);
@@ -85,10 +90,22 @@ pub(crate) async fn provision_machines(
         gullwing_issuer::create_token_key(issuer_directory, epoch)?;
         token_keys.insert(epoch, gullwing_issuer::load_token_signer(issuer_directory, epoch)?.to_pkcs8().to_vec());
     }
-    let (mut relays, mut node_files) = (BTreeMap::new(), vec![Vec::new(); listen_ips.len()]);
-    for (placement, node) in emulator.layout.nodes.iter().zip(&network.nodes) {
-        relays.extend(placement.role.to_relay().map(|instance| (node.id, instance)));
-        node_files[placement.machine_index].push(NodeFiles::read(&node.data_directory)?);
+    let nodes = emulator.layout.nodes.iter().zip(&network.nodes);
+    let relays = nodes.clone().filter_map(|(placement, node)| Some((node.id, placement.role.to_relay()?)));
+    let relays: BTreeMap<_, _> = relays.collect();
+    let mut stored_fragments = BTreeMap::new();
+    if let message_count @ 1.. = emulator.plan.workload.stored_messages_per_group {
+        let signers = add_past_keys(&mut network.genesis, issuer_directory)?;
+        // The fragments of a relay that is down at t = 0 have been repaired.
+        let has_departed =
+            |relay| emulator.timeline.has_event(relay, &EventKind::DEPARTURES, &Time::ZERO.to_interval());
+        let is_running = |id: &_| !has_departed(Endpoint::Relay(relays[id].index));
+        stored_fragments = place_messages(&network.genesis, &signers, message_count, is_running)?;
+    }
+    let mut node_files = vec![Vec::new(); listen_ips.len()];
+    for (placement, node) in nodes {
+        node_files[placement.machine_index]
+            .push(NodeFiles::read(&node.data_directory, stored_fragments.remove(&node.id))?);
     }
     let access = Arc::new(NetworkAccess { genesis: Arc::new(network.genesis), relays, token_keys });
     let assignments = node_files.into_iter().enumerate().map(|(machine_index, node_files)| Assignment {

@@ -26,6 +26,8 @@ pub struct Report {
     pub violations: Violations,
     /// The cost of the first rollover window, if the run has one.
     pub rollover_window: Option<LoadReport>,
+    /// The minute after the warm-up with the most unshared packets, outside the rollover windows and `fast_forward` events.
+    pub costliest_minute: Option<LoadReport>,
     /// The cost of the load and the drain.
     pub whole_run: LoadReport,
     /// Further observations.

@@ -1,5 +1,6 @@
 //! The workload file. `workloads/FORMAT.md` defines every key.
 
+mod calendar;
 mod event;
 mod scaling;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools as _;
 use serde::Deserialize;
 
+pub use self::calendar::CalendarSpeed;
 use self::event::EventTable;
 pub use self::event::{Event, EventKind};
 pub use self::scaling::WorkloadSource;
@@ -26,6 +28,8 @@ const MAX_VALUE: f64 = 1e9;
 pub const VALIDATOR_COUNT: u32 = 4;
 /// The shortest duration or period in seconds.
 const MIN_PERIOD_S: f64 = 1e-3;
+/// At a higher speed, one network delay of the calendar could exceed the 10 s by which clocks may differ.
+const MAX_CALENDAR_SPEED: f64 = 64.0;
 const REQUIRED_KEYS: [&str; 4] = ["duration_s", "device_count", "relay_count", "messages_per_s"];
 
 /// A workload that cannot be executed.
@@ -68,6 +72,7 @@ pub struct Workload {
     pub churn_per_hour: f64,
     pub churn_mix: Vec<f64>,
     pub churn_downtime_hours: f64,
+    pub stored_messages_per_group: u32,
     event: Vec<EventTable>,
 }
 
@@ -98,6 +103,7 @@ impl Workload {
             churn_per_hour: 0.0,
             churn_mix: vec![0.95, 0.01, 0.04],
             churn_downtime_hours: 1.0,
+            stored_messages_per_group: 0,
             event: Vec::new(),
         }
     }
@@ -131,12 +137,21 @@ impl Workload {
         for (index, event) in self.event.iter().enumerate() {
             event.validate(self).map_err(|error| WorkloadError::Invalid(format!("event {index}: {error}")))?;
         }
-        let mut hot_events = self.list_events();
-        hot_events.retain(|event| event.kind == EventKind::HotRecipient);
-        hot_events.sort_by_key(|event| event.interval.start);
-        if hot_events.windows(2).any(|pair| has_overlap(&pair[0].interval, &pair[1].interval)) {
-            return Err(WorkloadError::Invalid("two hot_recipient events overlap in time".to_owned()));
+        for (kind, name) in [(EventKind::HotRecipient, "hot_recipient"), (EventKind::FastForward, "fast_forward")] {
+            if self
+                .list_events_of(kind)
+                .tuple_windows()
+                .any(|(first, next)| has_overlap(&first.interval, &next.interval))
+            {
+                return Err(WorkloadError::Invalid(format!("two {name} events overlap in time")));
+            }
         }
+        for Event { interval, value, .. } in self.list_events_of(EventKind::FastForward) {
+            let speed = 1.0 + value * self.get_hour_s() / (interval.end - interval.start).as_secs_f64();
+            check_range("the calendar's speed in a fast_forward event", speed, 1.0..=MAX_CALENDAR_SPEED)?;
+        }
+        let rollover_s = self.get_first_rollover_delay().as_secs_f64();
+        check_range("first_rollover_s plus the fast_forward events before it", rollover_s, 0.0..=self.day_length_s)?;
         check_range(
             "the sum of the replace_validators values",
             self.list_validator_replacements().len() as u32,
@@ -148,6 +163,7 @@ impl Workload {
         check_range("device_count", self.device_count, 2..=100_000_000)?;
         check_range("relay_count", self.relay_count, 24..=100_000)?;
         check_range("contact_count", self.contact_count, 1..self.device_count)?;
+        check_range("stored_messages_per_group", self.stored_messages_per_group, 0..=100_000)?;
         check_range("offline_fraction", self.offline_fraction, 0.0..1.0)?;
         [
             ("duration_s", self.duration_s, MIN_PERIOD_S..=MAX_VALUE),
@@ -190,6 +206,19 @@ impl Workload {
     /// Returns the events in file order, with their defaults applied.
     pub fn list_events(&self) -> Vec<Event> {
         self.event.iter().map(|table| table.to_event(self.get_drain_end())).collect()
+    }
+
+    /// Returns the events of `kind` in the order of their start.
+    fn list_events_of(&self, kind: EventKind) -> impl Iterator<Item = Event> {
+        let tables = self.event.iter().filter(|table| table.kind == kind);
+        tables.map(|table| table.to_event(self.get_drain_end())).sorted_by_key(|event| event.interval.start)
+    }
+
+    /// Returns the effect of the `fast_forward` events.
+    pub fn get_calendar_speed(&self) -> CalendarSpeed {
+        let to_duration = |hours| Duration::from_secs_f64(hours * self.get_hour_s());
+        let events = self.list_events_of(EventKind::FastForward);
+        CalendarSpeed { fast_intervals: events.map(|event| (event.interval, to_duration(event.value))).collect() }
     }
 
     /// Returns the distinct device ranges of the events, in file order.
@@ -243,10 +272,18 @@ impl Workload {
         self.first_rollover_s.unwrap_or(self.day_length_s / 2.0)
     }
 
+    /// Returns the calendar time from t = 0 to the first rollover.
+    pub fn get_first_rollover_delay(&self) -> Duration {
+        self.get_calendar_speed().compute_elapsed(Time::from_seconds(self.get_first_rollover_s()))
+    }
+
     /// Returns the rollovers before the end of the drain.
     pub fn list_rollovers(&self) -> impl Iterator<Item = Time> {
-        (0u32..)
-            .map(|day| Time::from_seconds(self.get_first_rollover_s() + f64::from(day) * self.day_length_s))
+        let (speed, first_delay) = (self.get_calendar_speed(), self.get_first_rollover_delay());
+        let later_rollovers =
+            (1..).map(move |day| speed.find_time(first_delay + Duration::from_secs_f64(self.day_length_s) * day));
+        std::iter::once(Time::from_seconds(self.get_first_rollover_s()))
+            .chain(later_rollovers)
             .take_while(|rollover| *rollover < self.get_drain_end())
     }
 

@@ -10,7 +10,7 @@ use crate::machine::Assignment;
 use crate::records::Records;
 
 /// The version of these messages and of the agent's files.
-pub(crate) const PROTOCOL_VERSION: u32 = 1;
+pub(crate) const PROTOCOL_VERSION: u32 = 2;
 
 /// A random number that precedes each request. The agent executes a repeated request once.
 pub(crate) type RequestId = u64;

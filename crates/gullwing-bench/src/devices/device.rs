@@ -23,6 +23,8 @@ use crate::workload::EventKind;
 
 /// How long a suspended app runs after a send or poll, which is also the timeout of every poll.
 const SUSPENSION_DELAY: Duration = Duration::from_secs(30);
+/// The least wall-clock time for which it runs while the calendar is fast.
+const MIN_SUSPENSION_DELAY: Duration = Duration::from_secs(10);
 const SAVES_PER_PROBE: u64 = 1000;
 
 #[derive(Debug, Clone, Copy)]
@@ -116,7 +118,7 @@ impl Device {
     /// Starts each operation at its scheduled time, without waiting for earlier ones.
     pub(super) async fn run(mut self: Arc<Self>, sends: Vec<ScheduledMessage>) {
         let emulator = Arc::clone(self.emulator());
-        let Emulator { plan, timeline, clock, .. } = &*emulator;
+        let Emulator { plan, timeline, clock, calendar_speed, .. } = &*emulator;
         let schedule = draw_polls(&plan.workload, timeline, self.index);
         let mut operations = Vec::with_capacity(schedule.polls.len() + sends.len());
         for interval in timeline.list_offline_intervals(self.index) {
@@ -155,7 +157,8 @@ impl Device {
                 _ => {}
             }
             if self.start_operation(time, operation) && schedule.is_suspended_app {
-                suspension_time = Some(time + SUSPENSION_DELAY);
+                let calendar_end = calendar_speed.find_time(calendar_speed.compute_elapsed(time) + SUSPENSION_DELAY);
+                suspension_time = Some(calendar_end.max(time + MIN_SUSPENSION_DELAY));
             }
         }
     }

@@ -6,19 +6,27 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_runtime::files::{NETWORK_FILE_NAME, WithPath as _, create_file, create_private_directory};
+use gullwing_runtime::files::{
+    NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, WithPath as _, create_file, create_private_directory,
+};
 
 use crate::devices::NetworkAccess;
 use crate::emulation::Emulator;
 use crate::plan::RunPlan;
+use crate::provision::StoredFragments;
 
-/// The relative path and content of each file in a node's data directory, except `network.toml`.
+/// The content of a node's data directory, except `network.toml`.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct NodeFiles(Vec<(String, Vec<u8>)>);
+pub struct NodeFiles {
+    /// The relative path and content of each file.
+    files: Vec<(String, Vec<u8>)>,
+    /// What a relay's store starts with.
+    fragments: Option<StoredFragments>,
+}
 
 impl NodeFiles {
     /// Reads the files under `data_directory`.
-    pub fn read(data_directory: &Path) -> anyhow::Result<Self> {
+    pub fn read(data_directory: &Path, fragments: Option<StoredFragments>) -> anyhow::Result<Self> {
         let (mut files, mut directories) = (Vec::new(), vec![data_directory.to_owned()]);
         while let Some(directory) = directories.pop() {
             for entry in fs::read_dir(&directory).with_path(&directory)? {
@@ -31,11 +39,11 @@ impl NodeFiles {
                 }
             }
         }
-        Ok(Self(files))
+        Ok(Self { files, fragments })
     }
 
     fn write(&self, data_directory: &Path) -> anyhow::Result<()> {
-        for (name, content) in &self.0 {
+        for (name, content) in &self.files {
             let is_contained = Path::new(name).components().all(|component| matches!(component, Component::Normal(_)));
             ensure!(is_contained, "the file name {name:?} is outside the data directory");
             let path = data_directory.join(name);
@@ -62,7 +70,7 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Creates the nodes' data directories in `run_directory`.
+    /// Creates the nodes' data directories in `run_directory`. With stored fragments, it needs a blocking thread of a runtime.
     pub fn install_nodes(&self, run_directory: &Path) -> anyhow::Result<()> {
         let emulator = Emulator::new(self.plan.clone())?;
         ensure!(
@@ -76,6 +84,11 @@ impl Assignment {
         for ((_, node), files) in emulator.layout.list_nodes(self.machine_index).zip(&self.node_files) {
             let data_directory = run_directory.join(node.role.format_name());
             files.write(&data_directory)?;
+            if let Some(fragments) = &files.fragments {
+                let state_directory = data_directory.join(STATE_DIRECTORY_NAME);
+                let creation = fragments.write_store(&state_directory, &self.access.genesis.parameters);
+                tokio::runtime::Handle::current().block_on(creation)?;
+            }
             fs::hard_link(&network_file, data_directory.join(NETWORK_FILE_NAME)).with_path(&data_directory)?;
             fs::File::open(&data_directory).and_then(|directory| directory.sync_all()).with_path(&data_directory)?;
         }
@@ -92,7 +105,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let outside_path = directory.path().join("outside");
         for name in ["../outside", outside_path.to_str().unwrap()] {
-            assert!(NodeFiles(vec![(name.to_owned(), Vec::new())]).write(&directory.path().join("node")).is_err());
+            let files = NodeFiles { files: vec![(name.to_owned(), Vec::new())], fragments: None };
+            assert!(files.write(&directory.path().join("node")).is_err());
             assert!(!outside_path.exists());
         }
     }

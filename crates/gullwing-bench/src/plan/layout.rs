@@ -9,7 +9,7 @@ use crate::timeline::{Endpoint, RelayInstance, Timeline};
 use crate::workload::VALIDATOR_COUNT;
 
 /// Genesis needs this many operators. With fewer relay machines, each relay is its own operator.
-const MIN_OPERATOR_COUNT: usize = 24;
+pub(super) const MIN_OPERATOR_COUNT: usize = 24;
 
 /// What a node process runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -132,9 +132,16 @@ fn select_machines(hosts: &[HostEntry], role: &str, has_role: fn(&HostEntry) -> 
     Ok(machine_indexes)
 }
 
+/// Returns the part with `part_index` of `part_count` consecutive parts of `0..count`.
+pub(super) fn divide_evenly(count: u32, part_count: usize, part_index: usize) -> Range<u32> {
+    let get_bound = |index: usize| (count as usize * index / part_count) as u32;
+    get_bound(part_index)..get_bound(part_index + 1)
+}
+
 fn divide_range(count: u32, machine_indexes: &[usize], machine_index: usize) -> Range<u32> {
-    let get_bound = |position: usize| (count as usize * position / machine_indexes.len()) as u32;
-    machine_indexes.binary_search(&machine_index).map_or(0..0, |position| get_bound(position)..get_bound(position + 1))
+    machine_indexes
+        .binary_search(&machine_index)
+        .map_or(0..0, |index| divide_evenly(count, machine_indexes.len(), index))
 }
 
 fn assign_ports(hosts: &[HostEntry], roles: Vec<(NodeRole, usize)>) -> anyhow::Result<Vec<NodePlacement>> {

@@ -20,12 +20,13 @@ const MAX_FAILURE_COUNT: usize = 10;
 impl Coordinator<'_> {
     /// Returns the founders, and the replacements that `directory` lists.
     fn list_forwarders(&self, directory: &DirectoryView) -> Vec<Forwarder> {
-        let Emulator { plan, timeline, .. } = &*self.emulator;
+        let Emulator { plan, timeline, calendar_speed, .. } = &*self.emulator;
         let founders = &self.access.genesis.directory.relays;
         let replacements = directory.directory().relays.iter().filter(|entry| entry.index.0 as usize >= founders.len());
         let build_forwarder = |entry: &gullwing_protocol::directory::RelayEntry| {
             let instance = *self.access.relays.get(&entry.node.id)?;
-            let listed_at = Time::ZERO + entry.activity_changes.first()?.saturating_duration_since(plan.genesis_time);
+            let listed_at =
+                calendar_speed.find_time(entry.activity_changes.first()?.saturating_duration_since(plan.genesis_time));
             let lifetime = listed_at..timeline.get_lifetime(instance).end;
             Some(Forwarder { relay: instance.index, operator: entry.operator, class: entry.class, lifetime })
         };
@@ -106,6 +107,7 @@ impl Coordinator<'_> {
                 .list_rollover_windows()
                 .next()
                 .map(|span| records.load_series.summarize_span(&span)),
+            costliest_minute: records.load_series.find_costliest_minute(workload),
             whole_run: records.load_series.summarize_span(&(Time::ZERO..workload.get_drain_end())),
             details: Details {
                 machine_count: self.agents.len(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::random::{Stream, derive_rng, draw_index, draw_uniform};
 use crate::time::Time;
 use crate::timeline::Timeline;
-use crate::workload::Workload;
+use crate::workload::{CalendarSpeed, Workload};
 
 const DRAIN_POLL_COUNT: u32 = 4;
 const RECONNECTION_WINDOW_S: f64 = 2.0;
@@ -48,9 +48,12 @@ pub fn draw_polls(workload: &Workload, timeline: &Timeline, device: u32) -> Poll
     let intervals = &workload.poll_interval_s;
     let interval_s = intervals[draw_index(rng, intervals.iter().map(|entry| entry.0))].1;
 
-    let phase = Time::ZERO + draw_uniform(rng, interval_s);
-    let periodic_times = successors(Some(phase), |time| Some(*time + Duration::from_secs_f64(interval_s)));
-    let mut times: Vec<Time> = periodic_times.take_while(|time| *time < end).collect();
+    // Polls of the other devices at the calendar's speed would multiply the load, and only repeat each other.
+    let is_suspended_app = interval_s > MAX_FOREGROUND_INTERVAL_S;
+    let speed = if is_suspended_app { workload.get_calendar_speed() } else { CalendarSpeed::default() };
+    let phase = draw_uniform(rng, interval_s);
+    let offsets = successors(Some(phase), |offset| Some(*offset + Duration::from_secs_f64(interval_s)));
+    let mut times: Vec<Time> = offsets.map(|offset| speed.find_time(offset)).take_while(|time| *time < end).collect();
     times.extend(workload.list_rollovers().map(|time| time + draw_uniform(rng, workload.rollover_window_s)));
     times.extend(offline_intervals.iter().map(|interval| interval.end + draw_uniform(rng, RECONNECTION_WINDOW_S)));
     let mut polls: Vec<Poll> = times.into_iter().map(|time| Poll { time, kind: PollKind::Routine }).collect();
@@ -61,5 +64,5 @@ pub fn draw_polls(workload: &Workload, timeline: &Timeline, device: u32) -> Poll
 
     polls.retain(|poll| poll.time < end && !offline_intervals.iter().any(|interval| interval.contains(&poll.time)));
     polls.sort();
-    PollSchedule { is_suspended_app: interval_s > MAX_FOREGROUND_INTERVAL_S, polls }
+    PollSchedule { is_suspended_app, polls }
 }

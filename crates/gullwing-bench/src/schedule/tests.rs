@@ -108,3 +108,13 @@ fn schedules_periodic_and_extra_polls() {
     assert_eq!((0..13).map(count_polls).collect::<Vec<_>>(), [1, 1, 0, 0, 2, 1, 2, 1, 1, 1, 3, 3, 0]);
     assert!(polls.iter().all(|poll| poll.kind == PollKind::Routine || poll.time >= Time::from_seconds(100.0)));
 }
+
+#[test]
+fn only_a_suspended_app_polls_by_the_fast_calendar() {
+    for (interval_s, expected_count) in [(900, 4), (50, 2)] {
+        let event = "event = [{kind = 'fast_forward', end_s = 100, value = 0.972_222_222}]";
+        let workload = Workload::parse_partial(&format!("poll_interval_s = [[1, {interval_s}]]\n{event}")).unwrap();
+        let polls = draw_polls(&workload, &Timeline::new(&workload), 0).polls;
+        assert_eq!(polls.iter().filter(|poll| poll.time < workload.get_load_end()).count(), expected_count);
+    }
+}

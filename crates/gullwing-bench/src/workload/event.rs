@@ -48,6 +48,8 @@ pub enum EventKind {
     ReplaceValidators,
     /// Adds simulated hours to the calendar clocks of the relays and devices.
     ClockSkew,
+    /// Advances every calendar clock by a number of simulated hours, evenly over the interval.
+    FastForward,
     /// The relays acknowledge fragments without storing them.
     DiscardWrites,
     /// The relays flip a bit in each fragment that they serve.
@@ -84,7 +86,7 @@ impl EventKind {
 
     fn get_arguments(self) -> (Targets, Option<RangeInclusive<f64>>) {
         match self {
-            Self::Rate => (Targets::None, Some(0.0..=MAX_VALUE)),
+            Self::Rate | Self::FastForward => (Targets::None, Some(0.0..=MAX_VALUE)),
             Self::ReplaceValidators => (Targets::None, Some(1.0..=VALIDATOR_COUNT.into())),
             Self::HotRecipient => (Targets::Devices, Some(0.0..=1.0)),
             Self::Offline | Self::DuplicateReceipts => (Targets::Devices, None),

@@ -45,6 +45,9 @@ fn names_the_cause_of_each_rejection() {
         ("poll_interval_s = [[1, 5, 7]]", "poll_interval_s"),
         ("event = [{kind = 'flood'}]", "flood"),
         (&"[[event]]\nkind = 'hot_recipient'\ndevice_range = [0, 1]\nvalue = 1\n".repeat(2), "overlap"),
+        (&"[[event]]\nkind = 'fast_forward'\nvalue = 0.1\n".repeat(2), "two fast_forward events overlap"),
+        ("event = [{kind = 'fast_forward', end_s = 36, value = 1}]", "fast_forward event is 101"),
+        ("first_rollover_s = 86000\nevent = [{kind = 'fast_forward', value = 1}]", "before it is 89600"),
         ("event = [{kind = 'rate'}]", "takes a value"),
         ("event = [{kind = 'rate', value = 2, relay_range = [0, 1]}]", "takes neither"),
         ("event = [{kind = 'crash', relay_range = [0, 1], value = 1}]", "takes no value"),
@@ -98,4 +101,20 @@ fn scale_of_one_changes_nothing_and_invalid_scales_are_rejected() {
     for (factor, expected) in [(0.0, "--scale is 0"), (f64::NAN, "--scale is NaN"), (0.0001, "device_count is 0")] {
         assert!(scale(factor).unwrap_err().to_string().contains(expected), "{factor}");
     }
+}
+
+#[test]
+fn fast_forward_events_advance_the_calendar_and_the_later_rollovers() {
+    let text = "day_length_s = 240\nfirst_rollover_s = 25\nevent = [
+        {kind = 'fast_forward', start_s = 50, end_s = 60, value = 29},
+        {kind = 'fast_forward', start_s = 10, end_s = 20, value = 2},
+    ]";
+    let workload = Workload::parse_partial(text).unwrap();
+    let speed = workload.get_calendar_speed();
+    for (time_s, elapsed_s) in [(5.0, 5), (15.0, 25), (25.0, 45), (55.0, 220), (70.0, 380)] {
+        assert_eq!(speed.compute_elapsed(Time::from_seconds(time_s)), Duration::from_secs(elapsed_s));
+        assert_eq!(speed.find_time(Duration::from_secs(elapsed_s)), Time::from_seconds(time_s));
+    }
+    let rollovers: Vec<_> = workload.list_rollovers().map(|time| (time.as_seconds() * 10.0).round()).collect();
+    assert_eq!(rollovers, [250.0, 572.0]);
 }

@@ -9,7 +9,7 @@ fn list_workloads(directory: &str) -> Vec<PathBuf> {
 
 #[test]
 fn parses_every_workload() {
-    let paths = [list_workloads("."), list_workloads("faults"), list_workloads("recovery")].concat();
+    let paths = [".", "day", "faults", "recovery", "scaling"].map(list_workloads).concat();
     assert!(paths.len() > 20);
     paths.iter().for_each(|path| drop(gullwing_bench::workload::Workload::read(path).unwrap()));
 }
@@ -56,6 +56,21 @@ fn counts_the_packets_of_every_hop_also_when_circuits_share_none() {
     let sent_count = load.counters["sent_datagrams.client_stream"] + load.counters["sent_datagrams.client_handshake"];
     assert!((sent_count / 2..sent_count * 11 / 10).contains(&received_count), "{load:?}");
     assert!(load.unshared_packet_count >= load.packet_count && load.counters["puts"] >= 5 * saved_count, "{load:?}");
+}
+
+/// Relay 0 stores three of the past epochs, and the calendar crosses a rollover.
+#[test]
+fn repairs_stored_messages_and_delivers_while_the_calendar_runs_fast() {
+    let workload = write_file(
+        "duration_s = 20\nday_length_s = 1440\nfirst_rollover_s = 8\nrollover_window_s = 5\ndevice_count = 100
+        relay_count = 30\nmessages_per_s = 10\nstored_messages_per_group = 1\npoll_interval_s = [[0.5, 5], [0.5, 90]]
+        event = [{kind = 'fast_forward', end_s = 10, value = 3}, {kind = 'destroy', relay_range = [0, 1], start_s = 1}]",
+    );
+    let report = run_workload(&workload, &[], 0);
+    assert_promises_kept(&report);
+    assert_eq!(report.counts.delivered, report.counts.scheduled);
+    // No device writes to a relay of phase 0, so every repair is of a stored message.
+    assert!(report.whole_run.counters.get("repaired_fragments") > Some(&0), "{report:?}");
 }
 
 #[test]
