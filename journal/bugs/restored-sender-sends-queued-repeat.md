@@ -6,4 +6,4 @@
 - **Cause:** The limit on repeats of a closed stream applies when a header requests one. The outbox is backed up, so a repeat that was already queued bypassed it.
 - **Fix:** Closing the streams of a restored or recovered store also withdraws its repeats. Each repeat after a restore is then decided by a header that arrives after it.
 - **Cost:** A withdrawn repeat of an unexpired message waits for the recipient's next header in a later epoch. That of an expired one needs `resend`, like the other expired messages of a backup.
-- **Test:** `a_restored_sender_does_not_send_the_queued_repeat_of_an_expired_message`.
+- **Test:** `a_restored_sender_does_not_send_the_queued_repeat_of_an_expired_message`, which fails without the fix.

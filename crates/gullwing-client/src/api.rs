@@ -11,6 +11,6 @@ mod outbox;
 mod receive;
 pub(crate) mod recovery;
 pub(crate) mod retained_events;
-mod send;
+pub(crate) mod send;
 pub(crate) mod status;
 mod tokens;

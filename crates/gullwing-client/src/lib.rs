@@ -67,6 +67,7 @@ pub use self::api::lists::BroadcastList;
 pub use self::api::mailboxes::Mailbox;
 pub use self::api::recovery::{RecoveryOptions, RecoveryPlan, RecoveryReport};
 pub use self::api::retained_events::RetainedEvent;
+pub use self::api::send::RecipientReport;
 pub use self::api::status::Status;
 pub use self::cipher::StoreKey;
 pub use self::client::Client;
@@ -78,7 +79,7 @@ pub use self::model::event::{
     ContactChange, ContactChangeReason, Delivery, Event, MissingMessage, OverlapWait, PendingMessage,
 };
 pub use self::model::message::{DeliveryState, Message, MessageDirection};
-pub use self::model::send_report::{EnvelopeReport, OutboxEntry, RecipientReport, SendReport, SendStatus};
+pub use self::model::send_report::{EnvelopeReport, OutboxEntry, SendReport, SendStatus};
 pub use self::names::{clean_name, compute_name_skeleton};
 pub use self::options::ClientOptions;
 pub use self::passphrase::{generate_passphrase, is_passphrase_guessable};

@@ -14,7 +14,20 @@ use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::submission::{QueuedMessage, insert_message, queue_message, submit_message};
 use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts};
 use crate::store::StoreError;
-use crate::{Client, ClientError, ErrorKind, RecipientReport, SendOptions, SendReport, SendStatus};
+use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
+
+/// The result of a send for one recipient.
+#[derive(Debug)]
+pub struct RecipientReport {
+    /// The recipient's name.
+    pub contact: String,
+    /// The broadcast list that the send addressed.
+    pub list: Option<String>,
+    /// The id of this recipient's message.
+    pub id: MessageId,
+    /// After an error the history lists the message as failed, and [`crate::Client::resend_message`] sends it.
+    pub result: Result<SendReport, ClientError>,
+}
 
 impl Client {
     /// Sends `body`, of at most 64 KiB, to `contact`. After `timeout` without a newly saved envelope, the message stays

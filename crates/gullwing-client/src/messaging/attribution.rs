@@ -4,8 +4,8 @@ use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::identity::{Certificate, IdentityId};
 use gullwing_protocol::message::PartFormat;
 use gullwing_protocol::time::Epoch;
+use gullwing_routing::revocations::get_upgrade_epoch;
 
-use super::legacy_moves::precedes_upgrade;
 use super::routes::{is_contact_revoked, is_revoked};
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
 use crate::identities::{self, Binding};
@@ -47,6 +47,11 @@ pub(super) fn get_legacy_mailbox(envelope: &OpenedEnvelope) -> Option<MailboxId>
     envelope.route.filter(|_| envelope.part.format == PartFormat::Legacy).map(|route| (&route.route().mailbox).into())
 }
 
+/// Returns whether a move in an envelope of `epoch` counts, which it does up to the network's upgrade.
+pub(super) fn precedes_upgrade(transaction: &mut dyn Transaction, epoch: Epoch) -> Result<bool, StoreError> {
+    Ok(get_upgrade_epoch(transaction)?.is_some_and(|upgrade_epoch| epoch <= upgrade_epoch))
+}
+
 fn find_owner(
     transaction: &mut dyn Transaction,
     certificate: &Certificate,
@@ -66,7 +71,7 @@ pub(super) fn identify_sender(
     let is_device_revoked = is_device_revoked(transaction, certificate, owner.as_ref())?;
     let (owner, relation) = match get_legacy_mailbox(envelope) {
         _ if owner.as_ref().is_some_and(|owner| !owner.is_stranger) => (owner, Relation::Same),
-        Some(_) if is_device_revoked => (owner, Relation::Same),
+        Some(_) if is_device_revoked || !precedes_upgrade(transaction, epoch)? => (owner, Relation::Same),
         Some(sender_id) => {
             relate_legacy_mailbox(transaction, (mailbox_id, &binding), epoch, envelope, sender_id, owner)?
         }
@@ -177,7 +182,7 @@ fn relate_endorsement(
 }
 
 /// Applies the moves in an envelope of an earlier release, whose mailbox `sender_id` has no contact, or only the
-/// `stranger`. They count up to the network's upgrade, and are followed only from a contact's current mailbox.
+/// `stranger`. They are followed only from the latest known mailbox, and only if that is a contact's current one.
 fn relate_legacy_mailbox(
     transaction: &mut dyn Transaction,
     (mailbox_id, binding): (MailboxId, &Binding),
@@ -186,63 +191,43 @@ fn relate_legacy_mailbox(
     sender_id: MailboxId,
     stranger: Option<ContactRecord>,
 ) -> Result<(Option<ContactRecord>, Relation), StoreError> {
-    if !precedes_upgrade(transaction, epoch)? {
-        return Ok((stranger, Relation::Same));
-    }
     let header = &envelope.part.header;
     let last_sequence = header.previous.map_or(0, |previous| previous.sequence);
-    let former_owner = contacts::find_by_former_mailbox(transaction, sender_id)?;
-    let precedes_move = |former: &FormerMailbox| {
-        former.id == sender_id
-            && epoch <= former.last_epoch
-            && header.sequence.max(last_sequence) <= former.last_sequence
-    };
-    let former_owner =
-        former_owner.filter(|owner| owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move));
-    let moved = relate_former_senders(transaction, (mailbox_id, binding), epoch, envelope, sender_id, stranger)?;
-    Ok(match (former_owner, moved) {
-        // A stranger that has left the mailbox may be the contact whose move to it arrives only now.
-        (Some(owner), moved @ (Some(ContactRecord { is_stranger: false, .. }), Relation::LegacySuccessor(_)))
-            if owner.is_stranger =>
-        {
-            moved
-        }
-        (Some(owner), _) => (Some(owner), Relation::LegacyPredecessor),
-        (None, moved) => moved,
-    })
-}
-
-/// Relates the mailbox `sender_id` to the contact of the latest known mailbox from which `envelope` proves a move.
-fn relate_former_senders(
-    transaction: &mut dyn Transaction,
-    (mailbox_id, binding): (MailboxId, &Binding),
-    epoch: Epoch,
-    envelope: &OpenedEnvelope,
-    sender_id: MailboxId,
-    stranger: Option<ContactRecord>,
-) -> Result<(Option<ContactRecord>, Relation), StoreError> {
-    let last_sequence = envelope.part.header.previous.map_or(0, |previous| previous.sequence);
-    let mut former_mailboxes = Vec::new();
+    let (mut moved, mut former_mailboxes) = ((stranger, Relation::Same), Vec::new());
     for keys in envelope.former_senders.iter().filter(|keys| MailboxId::from(*keys) != sender_id) {
         former_mailboxes.push(FormerMailbox { id: keys.into(), last_epoch: epoch, last_sequence });
-        let certificate = Certificate::from_mailbox(keys);
         if let Some(contact) = contacts::find_by_former_mailbox(transaction, keys.into())? {
             // A proof is repeated in later envelopes and epochs.
-            let is_known = stranger.as_ref().is_some_and(|stranger| stranger.id == contact.id)
-                || contact.former_mailboxes.iter().any(|former| former.id == sender_id);
-            return Ok((stranger, if is_known { Relation::Same } else { Relation::Claimant(contact.into()) }));
+            if moved.0.as_ref().is_none_or(|stranger| stranger.id != contact.id)
+                && contact.former_mailboxes.iter().all(|former| former.id != sender_id)
+            {
+                moved.1 = Relation::Claimant(contact.into());
+            }
+            break;
         }
+        let certificate = Certificate::from_mailbox(keys);
         if let Some(contact) = find_owner(transaction, &certificate)? {
             // Following a notice in another mailbox would show that both have one owner.
             let is_followed = contact.predecessor.is_none()
                 && contact.get_reply_conversation().has_used_mailbox(mailbox_id)
                 && !binding.is_revoked
                 && !is_revoked(transaction, &certificate)?;
-            return Ok(match is_followed {
-                true => (Some(contact), Relation::LegacySuccessor(former_mailboxes)),
-                false => (stranger, Relation::Claimant(contact.into())),
-            });
+            match is_followed {
+                true => moved = (Some(contact), Relation::LegacySuccessor(former_mailboxes)),
+                false => moved.1 = Relation::Claimant(contact.into()),
+            }
+            break;
         }
     }
-    Ok((stranger, Relation::Same))
+    let precedes_move = |former: &FormerMailbox| {
+        former.id == sender_id
+            && epoch <= former.last_epoch
+            && header.sequence.max(last_sequence) <= former.last_sequence
+    };
+    // A stranger that has left the mailbox may be the contact whose move to it arrives only now.
+    let is_named_move = matches!(moved, (Some(ContactRecord { is_stranger: false, .. }), Relation::LegacySuccessor(_)));
+    let former_owner = contacts::find_by_former_mailbox(transaction, sender_id)?.filter(|owner| {
+        (owner.is_blocked || owner.former_mailboxes.iter().any(precedes_move)) && !(owner.is_stranger && is_named_move)
+    });
+    Ok(former_owner.map_or(moved, |owner| (Some(owner), Relation::LegacyPredecessor)))
 }

@@ -5,11 +5,9 @@
 
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::identity::SignedRoute;
-use gullwing_protocol::message::PartFormat;
 use gullwing_protocol::time::Epoch;
-use gullwing_routing::revocations::get_upgrade_epoch;
 
-use super::attribution::{Relation, Sender};
+use super::attribution::{Relation, Sender, get_legacy_mailbox, precedes_upgrade};
 use super::contact_changes::merge_stranger;
 use super::routes::is_revoked;
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
@@ -23,11 +21,6 @@ use crate::store::{StoreError, Table, Transaction};
 const EARLY_MOVES: Table<[MailboxId; 2], Vec<(FormerMailbox, SignedRoute)>> = Table::local("early_legacy_moves");
 /// The move that is followed, and one that contradicts it.
 const MAX_MOVE_COUNT: usize = 2;
-
-/// Returns whether a move in an envelope of `epoch` counts, which it does up to the network's upgrade.
-pub(super) fn precedes_upgrade(transaction: &mut dyn Transaction, epoch: Epoch) -> Result<bool, StoreError> {
-    Ok(get_upgrade_epoch(transaction)?.is_some_and(|upgrade_epoch| epoch <= upgrade_epoch))
-}
 
 /// Keeps the latest move that a stranger's `envelope` proves to the local mailbox `mailbox_id`, or a contact's return
 /// from a mailbox that it is not yet known to have had.
@@ -47,8 +40,7 @@ pub(super) fn save_early_move(
         _ => false,
     };
     if !is_early
-        || *keys == route.route().mailbox
-        || envelope.part.format != PartFormat::Legacy
+        || get_legacy_mailbox(envelope).is_none_or(|id| id == keys.into())
         || !precedes_upgrade(transaction, epoch)?
     {
         return Ok(());

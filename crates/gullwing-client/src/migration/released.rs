@@ -17,6 +17,9 @@ use gullwing_protocol::voucher::Voucher;
 use crate::history::HistoryKey;
 use crate::model::ids::{ContactId, MailboxId};
 
+/// After a move of version 1, the former mailbox's messages without a number keep the contact's name.
+pub(super) const VERSION_1_DEPARTURE: (Epoch, u32) = (Epoch(u32::MAX), 0);
+
 #[derive(Default)]
 pub(super) struct ReleasedStore {
     pub contacts: Vec<Contact>,

@@ -5,20 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use gullwing_protocol::key_chain::AdvertisedKey;
 use gullwing_protocol::message::{MessageId, MessageKind, MessageSeed};
-use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_protocol::time::{Calendar, Timestamp};
 use unicode_normalization::UnicodeNormalization as _;
 
 use super::history::BODIES;
-use super::released::{HistoryRecord, Link, LogId, OutboxRecord, OutgoingState, Payload, Position, ReleasedStore};
+use super::released::{
+    HistoryRecord, Link, LogId, OutboxRecord, OutgoingState, Payload, Position, ReleasedStore, VERSION_1_DEPARTURE,
+};
 use super::{take_table, version_2};
 use crate::history::HistoryKey;
 use crate::identities;
 use crate::model::ids::{ContactId, MailboxId};
 use crate::model::message::MessageDirection;
 use crate::store::{StoreError, Transaction};
-
-/// After a move of this version, the former mailbox's messages without a number keep the contact's name.
-pub(super) const DEPARTURE: (Epoch, u32) = (Epoch(u32::MAX), 0);
 
 #[derive(BorshDeserialize)]
 struct ContactRecord {
@@ -52,7 +51,7 @@ pub(super) fn take_records(
     let (mut released, mut former_mailboxes) = (ReleasedStore::default(), Vec::new());
     for (id, contact_id) in take_table::<MailboxId, ContactId>(transaction, "contacts_by_mailbox")? {
         if contacts_by_id.get(&contact_id).is_some_and(|contact| id != (&contact.link.keys).into()) {
-            released.departures.insert(id, DEPARTURE);
+            released.departures.insert(id, VERSION_1_DEPARTURE);
             former_mailboxes.push((contact_id, id));
         }
     }

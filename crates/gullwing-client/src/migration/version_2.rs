@@ -12,9 +12,9 @@ use itertools::Itertools as _;
 use super::history::BODIES;
 use super::released::{
     Contact, Endpoint, Gap, HistoryRecord, Link, Log, LogId, NumberingId, PartialKey, PartialMessage, ReceivedRange,
-    ReleasedStore, SenderOrder,
+    ReleasedStore, SenderOrder, VERSION_1_DEPARTURE,
 };
-use super::{take_table, version_1, version_3};
+use super::{take_table, version_3};
 use crate::history::HistoryKey;
 use crate::model::ids::{ContactId, MailboxId};
 use crate::model::message::MessageDirection;
@@ -94,7 +94,7 @@ pub(super) fn take_records(
         // A replaced link and a move under version 1 have no departure. Only the former restarts a log.
         let has_restarted = || released.logs.iter().any(|(id, log)| id.contact_id == contact_id && log.generation > 0);
         let end = departure.map(|departure| (departure.epoch, departure.last_sequence.unwrap_or(0)));
-        let end = end.or_else(|| (!has_restarted()).then_some(version_1::DEPARTURE));
+        let end = end.or_else(|| (!has_restarted()).then_some(VERSION_1_DEPARTURE));
         released.departures.extend(end.map(|end| (id, end)));
         former_mailboxes.push((contact_id, id));
     }

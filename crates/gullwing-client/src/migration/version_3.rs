@@ -7,7 +7,9 @@ use gullwing_protocol::mailbox::MailboxKeys;
 use gullwing_protocol::message::{MessageId, MessageReference};
 use gullwing_protocol::time::{Epoch, Timestamp};
 
-use super::released::{Contact, Log, LogId, OutboxRecord, OutgoingState, ReceivedRange, ReleasedStore};
+use super::released::{
+    Contact, Log, LogId, OutboxRecord, OutgoingState, ReceivedRange, ReleasedStore, VERSION_1_DEPARTURE,
+};
 use super::{take_keys, take_table};
 use crate::model::ids::{ContactId, MailboxId};
 use crate::store::{StoreError, Transaction};
@@ -134,7 +136,7 @@ fn take_moves(transaction: &mut dyn Transaction, released: &mut ReleasedStore) -
     let awaits_version_1_messages = transaction.count_records("awaits_version_1_messages")? > 0;
     let get_end = |departure: &Departure| match departure {
         Departure { precedes_added_link: true, .. } => (Epoch(0), 0),
-        Departure { move_count: 0, .. } if awaits_version_1_messages => super::version_1::DEPARTURE,
+        Departure { move_count: 0, .. } if awaits_version_1_messages => VERSION_1_DEPARTURE,
         &Departure { epoch, last_sequence, notice_predecessor, .. } => {
             (epoch, last_sequence.max(notice_predecessor.map_or(0, |message| message.sequence)))
         }

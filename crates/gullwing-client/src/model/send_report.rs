@@ -6,7 +6,6 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use serde::Serialize;
 
-use crate::ClientError;
 use crate::send::Saved;
 
 /// Whether the network has taken responsibility for a message.
@@ -62,19 +61,6 @@ impl SendReport {
         }
         report
     }
-}
-
-/// The result of a send for one recipient.
-#[derive(Debug)]
-pub struct RecipientReport {
-    /// The recipient's name.
-    pub contact: String,
-    /// The broadcast list that the send addressed.
-    pub list: Option<String>,
-    /// The id of this recipient's message.
-    pub id: MessageId,
-    /// After an error the history lists the message as failed, and [`crate::Client::resend_message`] sends it.
-    pub result: Result<SendReport, ClientError>,
 }
 
 /// A pending message, or a confirmation, report or announcement.

@@ -24,6 +24,7 @@ use crate::moves::{
 };
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::outbox::silence_storage_relays;
+use crate::rollbacks::{create_fork_below_gap, create_random_branches};
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts, create_recoverable_contacts};
 
 const SCENARIO_COUNT: u64 = 16;
@@ -906,21 +907,7 @@ async fn exactly_the_lost_messages_among_pending_ones_are_missing() {
 /// Bob has two messages of Alice's backup and `forgotten_count` later ones. After her restore he lacks `lost_count`
 /// messages.
 async fn check_fork_below_gap(forgotten_count: usize, lost_count: usize) {
-    let (network, alice, bob) = create_mutual_contacts();
-    for _ in 0..2 {
-        alice.save_text("bob", "in the backup").await;
-    }
-    let restored = alice.restore_identity(3);
-    for _ in 0..forgotten_count {
-        alice.save_text("bob", "forgotten").await;
-    }
-    bob.run_poll(Full).await;
-    for _ in 0..lost_count {
-        lose_text(&network, &restored, "lost").await;
-    }
-    for _ in 0..70 {
-        restored.save_text("bob", "after the gap").await;
-    }
+    let (network, restored, bob) = create_fork_below_gap(User::restore_identity, forgotten_count, lost_count).await;
     network.publish_directory(&[]);
     assert_eq!(list_missing_ids(&bob).await.len(), lost_count);
     bob.save_text("alice", "reply").await;
@@ -985,6 +972,29 @@ async fn a_version_2_branch_is_ordered_by_time_before_a_message_reveals_the_fork
     assert_eq!(bob.list_received_texts(), ["1", "2"], "the history is out of order");
 }
 
+/// Earlier releases did not keep their timestamps in order. Every third message is lost.
+#[tokio::test(start_paused = true)]
+async fn the_timestamps_of_a_version_2_branch_never_reorder_it() {
+    for seed in 0..SCENARIO_COUNT {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (network, alice, bob) = create_mutual_contacts();
+        let sequences = Vec::from_iter((1..=20_u8).filter(|sequence| sequence % 3 != 0));
+        for &sequence in &sequences {
+            let (time, text) = (network.get_time() - HOUR.mul_f64(rng.random()), sequence.to_string());
+            let (seed, coding) = (MessageSeed([sequence; 16]), network.genesis.parameters.coding);
+            let mut part = split_message(seed, MessageKind::TEXT, time, text.as_bytes(), coding).unwrap().remove(0);
+            let id = MessageSeed([sequence - 1; 16]).derive_id();
+            let previous = (sequence > 1).then_some(MessageReference { sequence: u32::from(sequence) - 1, id });
+            part.header = ConversationHeader { sequence: sequence.into(), previous, ..Default::default() };
+            store_part(&network, &alice, &bob, "default", &part, 5);
+        }
+        let mut envelopes = take_envelopes(&network);
+        envelopes.shuffle(&mut rng);
+        deliver_envelopes(&network, &bob, &envelopes).await;
+        assert_eq!(bob.list_received_texts(), Vec::from_iter(sequences.iter().map(u8::to_string)), "seed={seed}");
+    }
+}
+
 /// Alice's clock changes between the writing and the seal of each message, so their corrected times are in random order.
 #[tokio::test(start_paused = true)]
 async fn the_timestamps_of_one_branch_never_reorder_it() {
@@ -1017,25 +1027,7 @@ async fn the_timestamps_of_one_branch_never_reorder_it() {
 #[tokio::test(start_paused = true)]
 async fn a_reply_confirms_exactly_the_delivered_messages_after_restores_and_losses() {
     for seed in 0..SCENARIO_COUNT {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let (network, mut alice, bob) = create_mutual_contacts();
-        let mut backup = alice.copy_identity(10);
-        for index in 0..24 {
-            match rng.random_range(0..8) {
-                0 => backup = alice.copy_identity(100 + index),
-                1 => alice = backup.restore_identity(200 + index),
-                _ => {}
-            }
-            if rng.random_ratio(1, 3) {
-                lose_text(&network, &alice, "lost").await;
-            } else {
-                alice.save_text("bob", "delivered").await;
-                bob.run_poll(Routine).await;
-            }
-        }
-        for _ in 0..64 {
-            alice.save_text("bob", "delivered").await;
-        }
+        let (_network, alice, bob) = create_random_branches(User::restore_identity, seed).await;
         bob.run_poll(Full).await;
         bob.save_text("alice", "reply").await;
         alice.run_poll(Full).await;

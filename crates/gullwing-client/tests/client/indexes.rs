@@ -30,11 +30,10 @@ fn check_random_range(transaction: &mut dyn Transaction, model: &Model, rng: &mu
     });
     let (partition, limit) = (rng.random_range(0..2), [0, 1, 50, usize::MAX][rng.random_range(0..4)]);
     let records = model.range((partition, 0)..(partition + 1, 0)).map(|(&(_, key), &value)| (key, value));
-    assert_eq!(RECORDS.get_first(transaction, &partition)?, records.clone().next());
-    assert_eq!(RECORDS.get_last(transaction, &partition)?, records.clone().next_back());
-    let mut expected = Vec::from_iter(records.filter(|(key, _)| (start, end).contains(key)));
+    assert_eq!(RECORDS.list(transaction, &partition)?, Vec::from_iter(records.clone()));
+    let mut expected = Vec::from_iter(records.map(|(key, _)| key).filter(|key| (start, end).contains(key)));
     for order in [Order::Ascending, Order::Descending] {
-        let actual = RECORDS.list_range(transaction, &partition, (start, end), order, limit)?;
+        let actual = RECORDS.list_keys(transaction, &partition, (start, end), order, limit)?;
         assert_eq!(actual, expected[..limit.min(expected.len())], "{start:?}, {end:?}, {order:?}");
         expected.reverse();
     }
@@ -64,7 +63,7 @@ fn compare_with_model(transaction: &mut dyn Transaction, seed: u64) -> Result<()
     for (_, key) in model.split_off(&(1, 0)).keys() {
         assert!(RECORDS.delete(transaction, &1, key)?);
     }
-    assert_eq!((RECORDS.count(transaction)?, transaction.count_records("index_nodes")?), (0, 0));
+    assert_eq!((RECORDS.list_all(transaction)?.len(), transaction.count_records("index_nodes")?), (0, 0));
     Ok(())
 }
 

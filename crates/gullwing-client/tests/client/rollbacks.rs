@@ -20,6 +20,57 @@ use crate::user::{User, create_mutual_contacts};
 const SCENARIO_COUNT: u64 = 16;
 const MAX_EXCHANGE_COUNT: usize = 3;
 
+/// [`User::copy_identity`] or [`User::restore_identity`].
+type Rollback = fn(&User, u64) -> User;
+
+/// Returns Alice, who has gone back to her latest backup and lost messages at random, and Bob.
+pub async fn create_random_branches(roll_back: Rollback, seed: u64) -> (TestNetwork, User, User) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (network, mut alice, bob) = create_mutual_contacts();
+    let mut backup = alice.copy_identity(10);
+    for index in 0..24 {
+        match rng.random_range(0..8) {
+            0 => backup = alice.copy_identity(100 + index),
+            1 => alice = roll_back(&backup, 200 + index),
+            _ => {}
+        }
+        if rng.random_ratio(1, 3) {
+            lose_text(&network, &alice, "lost").await;
+        } else {
+            alice.save_text("bob", "delivered").await;
+            bob.run_poll(Routine).await;
+        }
+    }
+    for _ in 0..64 {
+        alice.save_text("bob", "delivered").await;
+    }
+    (network, alice, bob)
+}
+
+/// Returns Alice, who has forgotten messages, then lost some and then saved 70, and Bob.
+pub async fn create_fork_below_gap(
+    roll_back: Rollback,
+    forgotten_count: usize,
+    lost_count: usize,
+) -> (TestNetwork, User, User) {
+    let (network, alice, bob) = create_mutual_contacts();
+    for _ in 0..2 {
+        alice.save_text("bob", "in the backup").await;
+    }
+    let restored = roll_back(&alice, 3);
+    for _ in 0..forgotten_count {
+        alice.save_text("bob", "forgotten").await;
+    }
+    bob.run_poll(Full).await;
+    for _ in 0..lost_count {
+        lose_text(&network, &restored, "lost").await;
+    }
+    for _ in 0..70 {
+        restored.save_text("bob", "after the gap").await;
+    }
+    (network, restored, bob)
+}
+
 /// Lets Bob reply, and Alice answer, until all her messages are confirmed. Asserts that none is confirmed before its
 /// delivery, and that it takes at most `MAX_EXCHANGE_COUNT` replies.
 async fn assert_exact_confirmations(network: &TestNetwork, alice: &User, bob: &User, context: &str) {
@@ -49,25 +100,7 @@ async fn assert_exact_confirmations(network: &TestNetwork, alice: &User, bob: &U
 #[tokio::test(start_paused = true)]
 async fn exactly_the_delivered_messages_are_confirmed_after_rollbacks_and_losses() {
     for seed in 0..SCENARIO_COUNT {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let (network, mut alice, bob) = create_mutual_contacts();
-        let mut copy = alice.copy_identity(10);
-        for index in 0..24 {
-            match rng.random_range(0..8) {
-                0 => copy = alice.copy_identity(100 + index),
-                1 => alice = copy.copy_identity(200 + index),
-                _ => {}
-            }
-            if rng.random_ratio(1, 3) {
-                lose_text(&network, &alice, "lost").await;
-            } else {
-                alice.save_text("bob", "delivered").await;
-                bob.run_poll(Routine).await;
-            }
-        }
-        for _ in 0..64 {
-            alice.save_text("bob", "delivered").await;
-        }
+        let (network, alice, bob) = create_random_branches(User::copy_identity, seed).await;
         assert_exact_confirmations(&network, &alice, &bob, &format!("seed={seed}")).await;
     }
 }
@@ -75,21 +108,7 @@ async fn exactly_the_delivered_messages_are_confirmed_after_rollbacks_and_losses
 #[tokio::test(start_paused = true)]
 async fn a_copy_is_confirmed_although_the_successors_of_its_last_message_are_lost() {
     for (forgotten_count, lost_count) in [(2, 40), (70, 1), (25, 25), (40, 40)] {
-        let (network, alice, bob) = create_mutual_contacts();
-        for _ in 0..2 {
-            alice.save_text("bob", "in the copy").await;
-        }
-        let copy = alice.copy_identity(3);
-        for _ in 0..forgotten_count {
-            alice.save_text("bob", "forgotten").await;
-        }
-        bob.run_poll(Full).await;
-        for _ in 0..lost_count {
-            lose_text(&network, &copy, "lost").await;
-        }
-        for _ in 0..70 {
-            copy.save_text("bob", "after the gap").await;
-        }
+        let (network, copy, bob) = create_fork_below_gap(User::copy_identity, forgotten_count, lost_count).await;
         let context = format!("forgotten_count={forgotten_count}, lost_count={lost_count}");
         assert_exact_confirmations(&network, &copy, &bob, &context).await;
     }

@@ -248,11 +248,6 @@ impl<P: Record, K: Record + Ord + Clone> Index<P, K> {
         Ok(self.open_tree(transaction, partition).load_node(ROOT_ID)?.keys.into_iter().next())
     }
 
-    /// Returns the highest key of `partition`.
-    pub fn get_last(&self, transaction: &mut dyn Transaction, partition: &P) -> Result<Option<K>, StoreError> {
-        Ok(self.list_range(transaction, partition, .., Order::Descending, 1)?.pop())
-    }
-
     /// Removes all keys of `partition`, and returns them in ascending order.
     pub fn delete_partition(&self, transaction: &mut dyn Transaction, partition: &P) -> Result<Vec<K>, StoreError> {
         self.open_tree(transaction, partition).delete_nodes()

@@ -47,26 +47,14 @@ impl<P: Record + Clone, K: Record + Ord + Clone, V: Record> PartitionedTable<P, 
 
     /// Returns the records of `partition` in ascending order.
     pub fn list(&self, transaction: &mut dyn Transaction, partition: &P) -> Result<Vec<(K, V)>, StoreError> {
-        self.list_range(transaction, partition, .., Order::Ascending, usize::MAX)
-    }
-
-    /// Returns the first `limit` records of `partition` whose keys are within `range`, in `order`.
-    pub fn list_range(
-        &self,
-        transaction: &mut dyn Transaction,
-        partition: &P,
-        range: impl RangeBounds<K>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<(K, V)>, StoreError> {
         let build_error = || StoreError::Corrupt(format!("table {} lacks an indexed record", self.records.name()));
-        let keys = self.list_keys(transaction, partition, range, order, limit)?;
+        let keys = self.list_keys(transaction, partition, .., Order::Ascending, usize::MAX)?;
         keys.into_iter()
             .map(|key| self.get(transaction, partition, &key)?.map(|value| (key, value)).ok_or_else(build_error))
             .collect()
     }
 
-    /// Like [`Self::list_range`], without reading the values.
+    /// Returns the first `limit` keys of `partition` that are within `range`, in `order`.
     pub fn list_keys(
         &self,
         transaction: &mut dyn Transaction,
@@ -76,16 +64,6 @@ impl<P: Record + Clone, K: Record + Ord + Clone, V: Record> PartitionedTable<P, 
         limit: usize,
     ) -> Result<Vec<K>, StoreError> {
         self.keys.list_range(transaction, partition, range, order, limit)
-    }
-
-    /// Returns the record of `partition` with the lowest key.
-    pub fn get_first(&self, transaction: &mut dyn Transaction, partition: &P) -> Result<Option<(K, V)>, StoreError> {
-        Ok(self.list_range(transaction, partition, .., Order::Ascending, 1)?.pop())
-    }
-
-    /// Returns the record of `partition` with the highest key.
-    pub fn get_last(&self, transaction: &mut dyn Transaction, partition: &P) -> Result<Option<(K, V)>, StoreError> {
-        Ok(self.list_range(transaction, partition, .., Order::Descending, 1)?.pop())
     }
 
     /// Deletes the records of `partition`, and returns their keys in ascending order.
@@ -101,10 +79,5 @@ impl<P: Record + Clone, K: Record + Ord + Clone, V: Record> PartitionedTable<P, 
     #[expect(clippy::type_complexity, reason = "the tuple is the key of a record")]
     pub fn list_all(&self, transaction: &mut dyn Transaction) -> Result<Vec<((P, K), V)>, StoreError> {
         self.records.list(transaction)
-    }
-
-    /// Returns the number of records in all partitions.
-    pub fn count(&self, transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
-        self.records.count(transaction)
     }
 }
