@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::clock::ClockReading;
-use crate::congestion::CongestionBackoff;
 use crate::error::RoutingError;
 use crate::guard_link::LinkId;
 use crate::path::{AttemptId, Path, PathId};
@@ -30,6 +29,8 @@ const MAX_IDLE_CIRCUIT_COUNT: usize = 32;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Hop {
     Guard(RelayIndex),
+    /// A guard that has had one silent path.
+    SuspectedGuard(RelayIndex),
     Middle(RelayIndex),
     Destination(Destination),
     /// The link from a middle to a destination.
@@ -55,7 +56,6 @@ pub(crate) struct Circuit {
     pub failure_times: BTreeMap<Hop, Instant>,
     /// From the guard to a destination and back.
     pub relay_round_trip: RoundTripEstimator,
-    pub congestion: CongestionBackoff,
 }
 
 impl Circuit {
@@ -68,7 +68,6 @@ impl Circuit {
             growth: Growth::default(),
             failure_times: BTreeMap::new(),
             relay_round_trip: RoundTripEstimator::new(Timers::RELAY_ROUND_TRIP),
-            congestion: CongestionBackoff::default(),
         }
     }
 
@@ -185,6 +184,7 @@ impl Circuit {
         };
         path.last_response_at = Some(now);
         self.failure_times.remove(&Hop::Guard(path_id.guard));
+        self.failure_times.remove(&Hop::SuspectedGuard(path_id.guard));
         self.failure_times.remove(&Hop::Middle(path_id.middle));
         let open_entry = |ResponseEntry { destination, layer }| match layer {
             Ok(layer) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{DirectoryView, GuardHalf, NodeDescriptor};
+use gullwing_protocol::directory::{DirectoryView, GuardHalf, NodeDescriptor, RelayIndex};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_transport::datagram::Ticket;
 use rand::rngs::StdRng;
@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::budget::Priority;
 use crate::circuit::CircuitTable;
 use crate::clock::{ClockOffset, ClockReading};
-use crate::guard_link::{GuardStatus, LinkPlan};
+use crate::guard_link::{GuardStatus, LinkId, LinkPlan};
 use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
@@ -153,6 +153,22 @@ impl Context {
     pub fn is_directory_stale(&self) -> bool {
         let interval = self.directory.parameters().directory_interval();
         self.get_time().saturating_duration_since(self.directory.timestamp()) > interval * STALE_INTERVAL_COUNT
+    }
+
+    /// Records the queueing delay and the silent relays that the guard of link `link_id` reports.
+    pub fn handle_conditions(&mut self, link_id: LinkId, queueing_delay_ms: u16, silent_relays: Vec<RelayIndex>) {
+        let Some(link) = self.links.get_link_mut(link_id) else { return };
+        let (guard, (round_trip_time, measured_at)) = (link.guard, link.last_round_trip);
+        (link.silent_relays, self.has_changed) = (silent_relays, true);
+        let mut delay = Duration::from_millis(queueing_delay_ms.into());
+        if std::mem::take(&mut link.has_new_round_trip) {
+            delay = delay.max(self.links.delay.measure_delay(round_trip_time, measured_at));
+        }
+        self.links.get_link_mut(link_id).into_iter().for_each(|link| link.latest_delay = delay);
+        self.links.record_delay(guard, delay, self.now);
+        if delay < Timers::LONG_QUEUEING_DELAY {
+            self.links.budget.refill();
+        }
     }
 
     /// Starts a synchronization if `status` contradicts the clock or announces a newer directory.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{Cell, MAX_GREETING_LENGTH, SESSION_IDLE_TIMEOUT};
 use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
 use gullwing_transport::link::LossMonitor;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::{ClockReading, ClockSample};
+use crate::delay::QUEUEING_DELAY_FACTOR;
 use crate::guard_set::GuardSet;
 use crate::timers::{RoundTripEstimator, Timers};
 use crate::window::Window;
@@ -24,8 +25,6 @@ use crate::window::Window;
 const HANDSHAKE_WAIT_COUNT: u32 = 4;
 /// The same with a margin.
 const SCHEDULING_DELAY_FACTOR: u32 = 16;
-/// A request and its response wait in five relay queues. The rest is a margin, since a guard reports a median.
-const QUEUEING_DELAY_FACTOR: u32 = 16;
 
 /// A guard sends an address that it has not validated three times what it has received. Without a request, this padding
 /// saves the round trip of that validation.
@@ -96,6 +95,10 @@ pub(crate) struct GuardLink {
     pub has_failed_hello: bool,
     /// Whether guard selection has returned this link.
     pub is_selected: bool,
+    /// Whether it is kept only for a hedge, beside the link to the first guard.
+    pub is_spare: bool,
+    /// Whether it is carrying a part of the directory or of the revocation log.
+    pub is_downloading: bool,
     /// When the guard last refused to admit the client.
     pub refused_at: Option<Instant>,
     pub status: Option<GuardStatus>,
@@ -104,8 +107,10 @@ pub(crate) struct GuardLink {
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
     pub silent_relays: Vec<RelayIndex>,
     pub round_trip: RoundTripEstimator,
-    /// That of the handshake or the last probe, including any wait behind responses.
-    last_round_trip: Duration,
+    /// That of the handshake or the last probe, and when it ended.
+    pub last_round_trip: (Duration, Instant),
+    /// Whether that is new to the delay estimate, and includes neither a TCP handshake nor the device's own responses.
+    pub has_new_round_trip: bool,
     pub window: Window,
     /// `None` over TCP.
     pub loss: Option<LossMonitor>,
@@ -115,7 +120,9 @@ pub(crate) struct GuardLink {
     /// The last cell that is confirmed.
     pub confirmed_position: Option<CellPosition>,
     sent_cell_count: u64,
-    /// From the guard's last status.
+    /// The queueing delay that the guard's last status reported, or had itself.
+    pub latest_delay: Duration,
+    /// See [`crate::delay::DelayEstimate::get_guard_delay`].
     pub queueing_delay: Duration,
     /// The recent peak of the time that a woken exchange has waited for the device's CPU.
     scheduling_delay: Duration,
@@ -144,18 +151,22 @@ impl GuardLink {
             scheduled_at: None,
             has_failed_hello: false,
             is_selected: false,
+            is_spare: false,
+            is_downloading: false,
             refused_at: None,
             status: None,
             suffix_requested_at: None,
             silent_relays: Vec::new(),
             round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP),
-            last_round_trip: Duration::ZERO,
+            last_round_trip: (Duration::ZERO, now),
+            has_new_round_trip: false,
             window: Window::new(Timers::LINK_ROUND_TRIP),
             loss: None,
             last_received_at: now,
             last_progress_at: now,
             confirmed_position: None,
             sent_cell_count: 0,
+            latest_delay: Duration::ZERO,
             queueing_delay: Duration::ZERO,
             scheduling_delay: Duration::ZERO,
             probe_position: None,
@@ -223,13 +234,15 @@ impl GuardLink {
         self.opened_at.is_some() && self.get_probe_deadline().is_none_or(|deadline| now < deadline)
     }
 
-    /// Returns whether the guard's last status reported a long queue, or came through one.
-    pub fn is_congested(&self) -> bool {
-        self.reports_long_delay() || self.last_round_trip >= Timers::CONGESTED_ROUND_TRIP
+    /// Returns the time after which a spare guard is asked for what this one should have served.
+    pub fn get_download_hedge_delay(&self) -> Duration {
+        let round_trip_time = self.round_trip.smoothed().min(Timers::MAX_STEP_TIMEOUT / 2);
+        Timers::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time + self.queueing_delay * QUEUEING_DELAY_FACTOR
     }
 
-    pub fn reports_long_delay(&self) -> bool {
-        self.queueing_delay >= Timers::OVERLOAD_QUEUEING_DELAY
+    /// Returns whether the link carries so little that its own queue cannot explain a timeout.
+    pub fn is_lightly_loaded(&self) -> bool {
+        !self.is_downloading && self.window.is_nearly_empty()
     }
 
     /// Returns whether a cell at `time` is certain to be covered by the admission of the handshake.
@@ -244,7 +257,7 @@ impl GuardLink {
 
     /// Returns the extension of the timers for the queues of the relays and of the device.
     fn get_queueing_allowance(&self) -> Duration {
-        Timers::MAX_QUEUEING_ALLOWANCE.min(self.queueing_delay * QUEUEING_DELAY_FACTOR)
+        self.queueing_delay * QUEUEING_DELAY_FACTOR
             + Timers::MAX_SCHEDULING_ALLOWANCE.min(self.scheduling_delay * SCHEDULING_DELAY_FACTOR)
     }
 
@@ -288,7 +301,8 @@ impl GuardLink {
 
     pub fn record_handshake(&mut self, round_trip_time: Duration, loss: Option<LossMonitor>) {
         self.round_trip.add_sample(round_trip_time);
-        self.last_round_trip = round_trip_time;
+        self.last_round_trip = (round_trip_time, self.started_at + round_trip_time);
+        self.has_new_round_trip = loss.is_some();
         match loss {
             Some(_) => (self.transport, self.handshake_started_at) = (Transport::Datagrams, Some(self.started_at)),
             None => self.transport = Transport::Tcp,
@@ -308,24 +322,28 @@ impl GuardLink {
         (self.last_received_at, self.probed_at) = (now, None);
     }
 
-    /// Records a [`Cell::Status`], and returns it if the handshake or a probe has requested it.
-    pub fn record_status(&mut self, cell: Cell, received_at: ClockReading) -> Option<GuardStatus> {
-        let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays, .. } = cell else { return None };
-        self.silent_relays = silent_relays.iter().collect();
-        self.queueing_delay = Duration::from_millis(queueing_delay_ms.into());
+    /// Records the `time` and `directory_version` of a [`Cell::Status`], and returns them if the handshake or a probe has
+    /// requested it.
+    pub fn record_status(
+        &mut self,
+        time: Timestamp,
+        directory_version: u64,
+        received_at: ClockReading,
+    ) -> Option<GuardStatus> {
         let requested_at = if std::mem::take(&mut self.is_resuming) {
             self.probe_position = None;
             self.started_at
         } else if self.opened_at.is_some() {
             let probe = self.probe_position.take()?;
             self.confirmed_position = self.confirmed_position.max(Some(probe));
-            self.last_round_trip = received_at.instant - probe.sent_at;
             // A status that was queued behind responses, or retransmitted, does not measure the round trip.
             let has_loss =
                 self.loss.as_ref().is_some_and(|loss| loss.has_loss_since(probe.sent_at, received_at.instant));
             if self.last_progress_at <= probe.sent_at && !has_loss {
                 self.round_trip.add_sample(received_at.instant - probe.sent_at);
             }
+            self.last_round_trip = (received_at.instant - probe.sent_at, received_at.instant);
+            self.has_new_round_trip = self.last_progress_at <= probe.sent_at && !self.is_downloading;
             probe.sent_at
         } else {
             self.handshake_started_at?

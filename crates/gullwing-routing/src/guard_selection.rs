@@ -6,6 +6,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::budget::Priority;
+use crate::circuit::Hop;
+use crate::circuit_id::CircuitId;
 use crate::context::{Context, Task};
 use crate::error::RoutingError;
 use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan};
@@ -49,6 +51,24 @@ impl Context {
         query.started_at + self.links.get_query_timeout(query.set, self.now)
     }
 
+    /// Returns the guards that circuit `id` avoids. A silent path does not show which of its relays has failed, so its
+    /// hedge replaces both. One middle can thus move a circuit from the first guard to the second, but no further, and
+    /// not to the opposite half.
+    pub fn list_excluded_guards(&mut self, id: CircuitId) -> Vec<RelayIndex> {
+        let circuit = &self.circuits[id];
+        let mut guards = circuit.list_silent_guards(self.now);
+        if guards.is_empty()
+            && circuit.failure_times.keys().any(|hop| matches!(hop, Hop::SuspectedGuard(_)))
+            && let [first, second, ..] = self.samples.get_guards(&self.directory, id.guard_set)[..]
+            && circuit.is_silent(Hop::SuspectedGuard(first), self.now)
+            && id.guard_set.contains(&self.directory, second)
+            && !self.links.has_recent_failure(second, self.now)
+        {
+            guards.push(first);
+        }
+        guards
+    }
+
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due. Fails if no
     /// guard is left, if the query has timed out, or if the backoff after a refusal outlasts it.
     pub fn select_link(&mut self, query: &LinkQuery) -> Result<LinkSelection, RoutingError> {
@@ -56,6 +76,7 @@ impl Context {
             return Err(RoutingError::NoGuard);
         }
         let (now, deadline) = (self.now, self.get_query_deadline(query));
+        self.links.update_delays(now);
         // The cause of an overdue probe may be a change of the device's network, so that guard is not marked as failed.
         self.has_changed |= self
             .links
@@ -77,7 +98,7 @@ impl Context {
         }
         if query.excluded_guards.is_empty()
             && retry_time.is_none()
-            && !self.refusals.is_overload_confirmed(query.set, now)
+            && !self.links.delay.is_congested(now)
             && !self.links.is_device_overloaded
         {
             self.start_recovery();
@@ -143,7 +164,7 @@ impl Context {
                     Some(LinkSelection::Waiting(time.min(self.get_query_deadline(query))))
                 }
                 _ if guards.iter().all(|&guard| self.links.find_link(guard).is_none()) => None,
-                _ => Some(LinkSelection::Waiting(now + self.links.network.get_step_timeout())),
+                _ => Some(LinkSelection::Waiting(now + self.links.get_step_timeout(now))),
             };
         }
     }
@@ -201,6 +222,10 @@ impl Context {
 
     fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {
         if let Some(link) = self.links.get_link_mut(link_id) {
+            if std::mem::take(&mut link.is_spare) {
+                // What has silenced the first guard's link may have silenced this one.
+                link.send_probe(self.now);
+            }
             link.is_selected = true;
             self.contacts.insert(&self.directory, link.guard, RelayContact::Guard, self.now);
         }
@@ -230,8 +255,9 @@ impl Context {
     /// Unanswered handshakes indicate overload, to which another would add, so each multiplies the timeout. The first
     /// few are exempt, unless a guard has just refused the client.
     fn get_hedge_time(&self, guards: &[RelayIndex], query: &LinkQuery) -> Option<Instant> {
-        let parallel_count =
-            if self.refusals.get_record(query.set, self.now).is_some() { 1 } else { query.parallel_count };
+        let is_overloaded =
+            self.refusals.get_record(query.set, self.now).is_some() || self.links.delay.is_congested(self.now);
+        let parallel_count = if is_overloaded { 1 } else { query.parallel_count };
         let links =
             || guards.iter().filter_map(|&guard| self.links.find_link(guard)).filter(|link| link.opened_at.is_none());
         let get_step_time = |link: &GuardLink| {
@@ -254,7 +280,10 @@ impl Context {
         };
         let exponent = outstanding_count.saturating_sub(if follows_refusal { 0 } else { exempt_count });
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
-        let mut hedge_time = latest_step_time + self.links.network.get_step_timeout() * factor;
+        // Three guards rarely fail together, so each further silent one makes a long queue more likely.
+        let silent_count = self.links.iter().filter(|link| !link.is_responsive(self.now)).count() as u32;
+        let factor = factor.max(2u32.pow(silent_count.saturating_sub(PRIMARY_GUARD_COUNT as u32).min(4)));
+        let mut hedge_time = latest_step_time + self.links.get_step_timeout(self.now) * factor;
         // The backoff already limits a routine poll to three hellos.
         if query.priority != Priority::Background && awaited_links().count() >= PRIMARY_GUARD_COUNT {
             hedge_time = hedge_time.max(
@@ -278,7 +307,12 @@ impl Context {
     }
 
     pub fn handle_open(&mut self, plan: &LinkPlan) {
-        let (preferred, less_preferred) = self.split_sample(plan);
+        let (preferred, mut less_preferred) = self.split_sample(plan);
+        if preferred.is_empty() && plan.set.get_dial_count() > 1 && !less_preferred.is_empty() {
+            // The spare that was dialed with it takes the hedge of a send, until that has a response.
+            let spare = less_preferred.remove(0);
+            self.links.iter_mut().filter(|link| link.guard == spare).for_each(|link| link.is_spare = true);
+        }
         self.links.close_if_unlisted(plan.id, self.now);
         self.links.handle_open(plan.id, &less_preferred, self.now);
         self.refusals.clear_record(plan.set);
@@ -291,6 +325,7 @@ impl Context {
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
     pub fn handle_refused_connection(&mut self, plan: &LinkPlan, congestion: Congestion) {
         self.links.close_matching(|link| link.id == plan.id);
+        self.links.record_delay(plan.guard, Timers::REFUSAL_DELAY, self.now);
         // The overload explains the guard's late datagrams, unless the network is known to block them.
         if !self.links.network.may_block_datagrams {
             self.links.clear_session_failures(plan.guard);
@@ -311,15 +346,22 @@ impl Context {
     ) {
         if let Some(link) = self.links.get_link_mut(link_id).filter(|link| link.refused_at < Some(position.sent_at)) {
             link.refused_at = Some(self.now);
-            self.refusals.record_refusal(set, link.guard, congestion, &mut self.rng, self.now);
+            let guard = link.guard;
+            self.refusals.record_refusal(set, guard, congestion, &mut self.rng, self.now);
+            self.links.record_delay(guard, Timers::REFUSAL_DELAY, self.now);
         }
     }
 
-    /// Ends the backoff after a response to the cell at `position`, and closes the other idle links that have refused.
+    /// Ends the backoff after a response to the cell at `position`, and closes the other idle links that have refused or
+    /// were never used.
     pub fn handle_admission(&mut self, set: GuardSet, link_id: LinkId, position: CellPosition) {
         self.refusals.record_admission(set, position.sent_at);
+        let is_spare = |link: &GuardLink| link.is_spare && !link.is_selected;
         self.has_changed |= self.links.close_matching(|link| {
-            link.set == set && link.refused_at.is_some() && link.id != link_id && link.window.is_empty()
+            link.set == set
+                && (link.refused_at.is_some() || is_spare(link))
+                && link.id != link_id
+                && link.window.is_empty()
         });
     }
 }

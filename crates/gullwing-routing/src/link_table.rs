@@ -11,12 +11,14 @@ use gullwing_protocol::time::Epoch;
 use gullwing_transport::datagram::{Ticket, TicketSlot};
 use tokio::time::Instant;
 
-use crate::budget::RetryBudget;
+use crate::budget::{Priority, RetryBudget};
+use crate::delay::DelayEstimate;
 use crate::device_network::DeviceNetwork;
 use crate::guard_link::{GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
 use crate::sample::SAMPLE_LENGTH;
 use crate::timers::Timers;
+use crate::window::{get_congested_length, get_max_queueing_delay};
 
 /// The most links to one guard that use only TCP before datagrams are tried again.
 const MAX_SKIP_COUNT: u8 = 31;
@@ -24,6 +26,8 @@ const MAX_SKIP_COUNT: u8 = 31;
 pub(crate) const MAX_HELLO_COUNT: usize = 3;
 /// The multiple of a handshake's timeouts if it is more likely queued at an overloaded guard than lost.
 pub(crate) const OVERLOAD_BACKOFF_FACTOR: u32 = 4;
+/// A handshake waits in two queues. The rest is a margin.
+const HANDSHAKE_DELAY_FACTOR: u32 = 4;
 
 #[derive(Default)]
 struct GuardHistory {
@@ -51,8 +55,9 @@ pub(crate) struct LinkTable {
     pub next_id: LinkId,
     pub network: DeviceNetwork,
     pub budget: RetryBudget,
+    pub delay: DelayEstimate,
     uses_datagrams: bool,
-    /// Whether the device's last task waited for the CPU for at least [`Timers::OVERLOAD_QUEUEING_DELAY`].
+    /// Whether the device's last task waited for the CPU for at least [`Timers::LONG_QUEUEING_DELAY`].
     pub is_device_overloaded: bool,
     pub push_requirement_count: usize,
 }
@@ -65,6 +70,7 @@ impl LinkTable {
             next_id: LinkId(0),
             network,
             budget: RetryBudget::default(),
+            delay: DelayEstimate::default(),
             uses_datagrams,
             is_device_overloaded: false,
             push_requirement_count: 0,
@@ -100,6 +106,51 @@ impl LinkTable {
     pub fn find_responsive_link(&self, guards: &[RelayIndex], now: Instant) -> Option<&GuardLink> {
         let links = guards.iter().filter_map(|&guard| self.find_link(guard));
         links.filter(|link| link.is_responsive(now)).min_by_key(|link| link.refused_at)
+    }
+
+    /// Records that `guard` has reported `delay`.
+    pub fn record_delay(&mut self, guard: RelayIndex, delay: Duration, now: Instant) {
+        self.delay.record_report(guard, delay, now);
+        self.update_delays(now);
+    }
+
+    /// Applies the current estimate to the timeouts of each link.
+    pub fn update_delays(&mut self, now: Instant) {
+        for link in &mut self.links {
+            link.queueing_delay = self.delay.get_guard_delay(link.guard, link.latest_delay, now);
+        }
+    }
+
+    /// Returns the time after which a dial or a handshake is late.
+    pub fn get_step_timeout(&self, now: Instant) -> Duration {
+        self.network.get_step_timeout() + self.delay.get_confirmed_delay(now) * HANDSHAKE_DELAY_FACTOR
+    }
+
+    /// Returns when to ask again, if the queue behind link `id` is too long for `priority`. Probes the guard meanwhile.
+    pub fn check_queueing_delay(&mut self, id: LinkId, priority: Priority, now: Instant) -> Option<Instant> {
+        let link = self.links.iter_mut().find(|link| link.id == id)?;
+        let max_delay = get_max_queueing_delay(priority);
+        let is_reported = self.delay.is_congested(now) && link.latest_delay >= max_delay;
+        let (round_trip_time, measured_at) = link.last_round_trip;
+        if is_reported && now >= measured_at + Timers::CONGESTION_PROBE_INTERVAL {
+            link.send_probe(now);
+        }
+        // A report alone must not stop the device, so the guard's own responses have to be that late.
+        let is_closed = is_reported && round_trip_time >= 2 * max_delay;
+        if !is_closed || now >= *self.delay.closed_at.get_or_insert(now) + Timers::MAX_CLOSED_WINDOW_DURATION {
+            self.delay.closed_at = None;
+            return None;
+        }
+        let probe_time = measured_at + Timers::CONGESTION_PROBE_INTERVAL;
+        Some(if now < probe_time { probe_time } else { now + Timers::CONGESTION_PROBE_INTERVAL })
+    }
+
+    /// Returns whether an exchange with `priority` and `own_length` bytes in flight may send more on link `id`. During
+    /// congestion all links share one short window.
+    pub fn has_capacity(&self, id: LinkId, priority: Priority, own_length: usize, now: Instant) -> bool {
+        let get_total_length = || self.links.iter().map(|link| link.window.get_reserved_length()).sum::<usize>();
+        self.get_link(id).is_some_and(|link| link.window.has_capacity(own_length))
+            && (!self.delay.is_congested(now) || get_total_length() < get_congested_length(priority))
     }
 
     /// Returns the time allowed to open link `id`.
@@ -219,12 +270,12 @@ impl LinkTable {
             link.record_scheduling_delay(now - link.started_at);
             link.get_scheduling_allowance(now)
         });
-        self.network.get_step_timeout() + allowance.unwrap_or_default()
+        self.get_step_timeout(now) + allowance.unwrap_or_default()
     }
 
     /// Extends the timers of every link, because their responses may be waiting for the device's CPU too.
     pub fn record_scheduling_delay(&mut self, delay: Duration) {
-        self.is_device_overloaded = delay >= Timers::OVERLOAD_QUEUEING_DELAY;
+        self.is_device_overloaded = delay >= Timers::LONG_QUEUEING_DELAY;
         self.links.iter_mut().for_each(|link| link.record_scheduling_delay(delay));
     }
 
@@ -274,6 +325,7 @@ impl LinkTable {
     /// Removes link `id`. If `is_expected`, a resumed session has ended after one exchange.
     pub fn handle_close(&mut self, id: LinkId, is_expected: bool, now: Instant) {
         let Some(link) = self.get_link(id) else { return };
+        let set = link.set;
         let has_timed_out = link.opened_at.is_none() && now >= link.started_at + Timers::LINK_TIMEOUT / 2;
         let lifetime = link.opened_at.map_or(Duration::ZERO, |opened_at| now - opened_at);
         if is_expected || link.is_resuming {
@@ -287,6 +339,7 @@ impl LinkTable {
         if has_timed_out {
             self.budget.record_timeout();
         }
-        self.close_matching(|link| link.id == id);
+        // A spare must not overtake the next link to the first guard.
+        self.close_matching(|link| link.id == id || (link.is_spare && link.set == set));
     }
 }

@@ -14,7 +14,6 @@ use tokio::time::Instant;
 
 use crate::budget::Priority;
 use crate::error::RoutingError;
-use crate::guard_link::GuardLink;
 use crate::guard_set::GuardSet;
 use crate::timers::Timers;
 
@@ -61,43 +60,11 @@ impl RefusalRecord {
 #[derive(Default)]
 pub(crate) struct Refusals {
     records: Vec<RefusalRecord>,
-    /// For each direction, the last two distinct guards that reported overload, the newer first.
-    overload_reports: [[Option<(RelayIndex, Instant)>; 2]; 2],
-    /// The same for reports of a long queueing delay, in both directions.
-    delay_reports: [Option<(RelayIndex, Instant)>; 2],
     /// When a guard last refused this client's protocol version.
     mismatch: Option<(VersionMismatch, Instant)>,
 }
 
-fn add_report(reports: &mut [Option<(RelayIndex, Instant)>; 2], guard: RelayIndex, now: Instant) {
-    *reports = [Some((guard, now)), reports.iter().flatten().copied().find(|&(other, _)| other != guard)];
-}
-
 impl Refusals {
-    /// Records that `guard` has refused the client, or has reported a long queueing delay.
-    pub fn record_overload(&mut self, set: GuardSet, guard: RelayIndex, now: Instant) {
-        add_report(&mut self.overload_reports[set.class.direction as usize], guard, now);
-    }
-
-    /// Records the queueing delay in the status that `link` has just received.
-    pub fn record_delay(&mut self, link: &GuardLink, now: Instant) {
-        if link.reports_long_delay() {
-            add_report(&mut self.delay_reports, link.guard, now);
-        }
-    }
-
-    /// Returns whether the guard of `link` reports a long queueing delay, and another has recently done so.
-    pub fn is_delay_confirmed(&self, link: &GuardLink, now: Instant) -> bool {
-        let is_confirmation = |&(guard, time)| guard != link.guard && now < time + Timers::FAILURE_MEMORY;
-        link.reports_long_delay() && self.delay_reports.iter().flatten().any(is_confirmation)
-    }
-
-    /// Returns whether two guards with the direction of `set` have recently reported overload. One alone may be lying.
-    pub fn is_overload_confirmed(&self, set: GuardSet, now: Instant) -> bool {
-        let [_, older_report] = self.overload_reports[set.class.direction as usize];
-        older_report.is_some_and(|(_, time)| now < time + Timers::OVERLOAD_MEMORY)
-    }
-
     /// Returns the record of `set`, unless it is older than [`Timers::FAILURE_MEMORY`].
     pub fn get_record(&self, set: GuardSet, now: Instant) -> Option<&RefusalRecord> {
         self.records
@@ -139,7 +106,6 @@ impl Refusals {
         rng: &mut StdRng,
         now: Instant,
     ) {
-        self.record_overload(set, guard, now);
         if self.get_record(set, now).is_none() {
             self.clear_record(set);
             self.records.push(RefusalRecord {

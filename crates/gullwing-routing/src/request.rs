@@ -85,6 +85,12 @@ impl RequestKind {
         }
     }
 
+    /// Returns the attempts after which it takes another path. A late acknowledgement usually waits for a slow disk,
+    /// and a new channel would cost its relay a key agreement and an authorization.
+    pub fn get_attempts_per_path(self) -> usize {
+        if self == Self::Acknowledgement { 2 } else { 1 }
+    }
+
     /// Returns the share of a cell that one fragment of its page takes.
     pub fn get_fragment_length(self) -> usize {
         if matches!(self, Self::Fetch { form: FragmentForm::Compact, .. }) {

@@ -138,7 +138,7 @@ impl RequestTable {
     }
 
     fn has_capacity(&self, link_id: LinkId, context: &Context) -> bool {
-        context.links.get_link(link_id).is_some_and(|link| link.window.has_capacity(self.reserved_length.get()))
+        context.links.has_capacity(link_id, self.priority, self.reserved_length.get(), context.now)
     }
 
     /// Handles expired timers and sends what is due. The exchange is finished once no request is outstanding, unless

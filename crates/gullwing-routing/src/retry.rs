@@ -6,7 +6,7 @@
 //! | The guard is unresponsive | Nobody | Through the next guard |
 //! | A relay shed the cell, or the cell with the shared prefix may be lost | Nobody | At the timeout |
 //! | The middle responded to other requests, or reported a failure | The destination | One timeout after `Late` |
-//! | The path is silent, or the guard reported a failure | The middle, and the guard after three | At once |
+//! | The path is silent, or the guard reported a failure | The middle, and the guard as [`GuardSuspicion`] says | At once |
 //!
 //! Each attempt takes the best path that the request has used least, and waits for the window.
 
@@ -46,6 +46,18 @@ pub(crate) enum SuspectedHop {
     None,
     Middle,
     Destination,
+}
+
+/// After how many silent paths a circuit leaves a guard that responds to probes. A silent path does not show which of
+/// its two relays has failed, but a middle must not be able to choose the client's guard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GuardSuspicion {
+    /// The exchange has had a response, so the silence is a destination's.
+    None,
+    /// After one, as far as [`crate::context::Context::list_excluded_guards`] allows.
+    Immediate,
+    /// After [`MAX_PATH_FAILURE_COUNT`].
+    Repeated,
 }
 
 /// Returns the first hop of attempt `id` that the guard reports as silent. Fetches ignore reports about storage,
@@ -166,7 +178,10 @@ impl RequestState {
     /// Returns the hop to which the timeout of `attempt` is attributed, given that its guard is responsive.
     fn diagnose_timeout(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink, now: Instant) -> SuspectedHop {
         let has_path_responded = attempt.has_path_responded(circuit);
-        if attempt.state == AttemptState::Shed {
+        let is_path_kept = self.attempts.len() < self.kind.get_attempts_per_path()
+            && attempt.get_new_report(link) == SuspectedHop::None
+            && circuit.get_last_response_time(attempt.id.path_id).is_some();
+        if attempt.state == AttemptState::Shed || is_path_kept {
             SuspectedHop::None
         } else if attempt.get_new_report(link) == SuspectedHop::Destination {
             SuspectedHop::Destination
@@ -180,24 +195,22 @@ impl RequestState {
         }
     }
 
-    /// Schedules a retry after the last attempt's timeout. Unless `can_suspect_guard`, one destination's silence cannot
-    /// move the client to another guard.
+    /// Schedules a retry after the last attempt's timeout.
     pub fn handle_timeout(
         &mut self,
         circuit: &mut Circuit,
         link: &GuardLink,
-        can_suspect_guard: bool,
+        suspicion: GuardSuspicion,
         now: Instant,
     ) -> SuspectedHop {
         self.transmit_time = Some(now);
-        circuit.congestion.record_outcome(true);
         if !link.is_responsive(now) {
             return SuspectedHop::None;
         }
         self.start_deadline(circuit, link.get_request_timeout(), now);
         let lacks_response =
             |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_responded(circuit);
-        if can_suspect_guard && self.count_attempts(lacks_response) >= MAX_PATH_FAILURE_COUNT {
+        if suspicion != GuardSuspicion::None && self.count_attempts(lacks_response) >= MAX_PATH_FAILURE_COUNT {
             circuit.failure_times.insert(Hop::Guard(link.guard), now);
         }
         let attempt_index = self.attempts.len() - 1;
@@ -210,6 +223,9 @@ impl RequestState {
                 // A report is no sign of overload, so it does not stall the request.
                 let state = if is_reported { AttemptState::PathRefused } else { AttemptState::PathTimedOut };
                 self.handle_path_failure(attempt_index, state, circuit, now);
+                if suspicion == GuardSuspicion::Immediate && !is_reported {
+                    circuit.failure_times.insert(Hop::SuspectedGuard(link.guard), now);
+                }
             }
             SuspectedHop::Destination => {
                 // The caller now asks a substitute, which usually makes the retry unnecessary.
@@ -235,11 +251,9 @@ impl RequestState {
     }
 
     /// Shortens the deadline of an acknowledgement that has timed out on `link` to one further attempt, if the link is
-    /// slow and no overload is reported. It is stored, so a later poll repeats it.
+    /// slow. It is stored, so a later poll repeats it.
     pub fn limit_acknowledgement_deadline(&mut self, circuit: &Circuit, link: &GuardLink, now: Instant) {
-        if self.kind == RequestKind::Acknowledgement
-            && self.attempts.iter().all(|attempt| attempt.backoff < *Timers::OVERLOAD_BACKOFF.start())
-        {
+        if self.kind == RequestKind::Acknowledgement {
             let period = Timers::RECEIVE_RETRY_PERIOD.max(link.get_request_timeout() + self.get_relay_timeout(circuit));
             self.deadline = self.deadline.min(Some(now + period));
         }
@@ -279,12 +293,24 @@ impl RequestState {
     ) -> bool {
         let attempt = &mut self.attempts[attempt_index];
         (attempt.state, attempt.timer_started_at) = (AttemptState::DestinationFailed, now);
-        circuit.failure_times.insert(Hop::LastLink(attempt.id.path_id.middle, self.destination), now);
+        if failure != ForwardFailure::Overloaded || self.kind != RequestKind::Acknowledgement {
+            circuit.failure_times.insert(Hop::LastLink(attempt.id.path_id.middle, self.destination), now);
+        }
         circuit.failure_times.insert(Hop::Destination(self.destination), now);
         let is_optional = failure == ForwardFailure::Overloaded && priority == Priority::Background;
         let failure_count = self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
         attempt_index + 1 == MAX_ATTEMPT_COUNT
             || failure_count >= if is_optional { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH }
+    }
+
+    /// Ends the backoff and the deadline that silent paths have caused, once a path has responded.
+    pub fn restart_after_silence(&mut self) {
+        if self.attempts.iter().any(|attempt| attempt.state.is_path_failure()) {
+            self.deadline = None;
+            if let Some(attempt) = self.attempts.last_mut() {
+                attempt.backoff = Duration::ZERO;
+            }
+        }
     }
 
     /// Cancels a retry that is still waiting, if the path that timed out has responded since.
@@ -298,7 +324,7 @@ impl RequestState {
     }
 
     /// Returns whether several paths have timed out, and nothing has arrived on the circuit since the first attempt.
-    /// Overloaded relays look like silent ones, so only one such request is retried at a time.
+    /// Overloaded relays look like silent ones, so only one cell of such requests is sent at a time.
     pub fn is_stalled(&self, circuit: &Circuit) -> bool {
         self.count_attempts(|attempt| attempt.state == AttemptState::PathTimedOut) > 1
             && circuit.paths.iter().all(|path| path.last_response_at <= Some(self.attempts[0].position.sent_at))

@@ -123,17 +123,15 @@ impl State {
                     self.wake_unblocked_exchanges();
                 }
             }
-            Cell::Status { .. } => {
-                self.context.has_changed = true;
-                if let Some(link) = self.context.links.get_link_mut(link_id)
-                    && let Some(status) = link.record_status(cell, received_at)
-                {
-                    self.context.refusals.record_delay(link, self.context.now);
-                    if !link.reports_long_delay() {
-                        self.context.links.budget.refill();
-                    }
+            Cell::Status { time, directory_version, queueing_delay_ms, silent_relays, .. } => {
+                let link = self.context.links.get_link_mut(link_id);
+                if let Some(status) = link.and_then(|link| link.record_status(time, directory_version, received_at)) {
                     self.context.handle_status(status);
                 }
+                self.context.handle_conditions(link_id, queueing_delay_ms, silent_relays.iter().collect());
+            }
+            Cell::StatusUpdate { queueing_delay_ms, silent_relays, .. } => {
+                self.context.handle_conditions(link_id, queueing_delay_ms, silent_relays.iter().collect());
             }
             Cell::DirectoryChunk { .. } | Cell::PageChunk { .. } => {
                 let download = self.downloads.iter().rfind(|(download_link_id, _)| *download_link_id == link_id);

@@ -42,25 +42,30 @@ impl Timers {
     pub const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(2);
     /// For an operation for which a user waits.
     pub const FOREGROUND_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(4));
-    /// A guard that reports this queueing delay, or a device with this scheduling delay, is overloaded.
-    pub const OVERLOAD_QUEUEING_DELAY: Duration = Duration::from_millis(150);
-    /// A link with this round-trip time probably crosses a long queue.
-    pub const CONGESTED_ROUND_TRIP: Duration = Duration::from_secs(1);
-    /// A response that spends this long beyond guards that report a delay has crossed long queues.
-    pub const CONGESTED_RELAY_TIME: Duration = Duration::from_millis(1500);
-    /// The time between the batches of a circuit without a timely response, while its link is congested.
-    pub const CONGESTION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(8), Duration::from_secs(120));
-    /// The time between the probes that find the end of that congestion.
-    pub const CONGESTION_PROBE_INTERVAL: Duration = Duration::from_secs(5);
-    /// For how long a guard's report of overload counts.
-    pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(30);
-    /// The extension of a request's timeout during overload. It is then late because it is queued, and a copy would
-    /// only lengthen the queues.
-    pub const OVERLOAD_BACKOFF: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(8);
     /// For a background operation after mild congestion.
     pub const SHORT_BACKGROUND_RETRY: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(1);
     /// The same after severe congestion. No operation waits this long for a link, so the refused one fails at once.
     pub const LONG_BACKGROUND_RETRY: RangeInclusive<Duration> = Self::LINK_TIMEOUT..=Duration::from_secs(18);
+}
+
+/// Following the queueing delay that guards report.
+impl Timers {
+    /// A guard that reports this queueing delay, or a device with this scheduling delay, is overloaded.
+    pub const LONG_QUEUEING_DELAY: Duration = Duration::from_millis(150);
+    /// Bounds how much one guard can slow its own replacement by reporting a delay.
+    pub const MAX_UNCONFIRMED_DELAY: Duration = Duration::from_millis(200);
+    /// The same for several guards.
+    pub const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+    /// The delay that a refusal counts as.
+    pub const REFUSAL_DELAY: Duration = Duration::from_millis(400);
+    /// For how long the shortest round trip is the reference. The device may have moved to a slower network.
+    pub const MIN_ROUND_TRIP_LIFETIME: Duration = Duration::from_mins(10);
+    /// The time between the probes that find the end of the congestion, while the window is closed.
+    pub const CONGESTION_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+    /// The window opens once after this time, so that guards which only claim a delay cannot stop the device.
+    pub const MAX_CLOSED_WINDOW_DURATION: Duration = Duration::from_secs(60);
+    /// The time in which a reported delay decays to half.
+    pub const DELAY_HALF_LIFE: Duration = Duration::from_secs(20);
 }
 
 /// Waiting for a response.
@@ -77,8 +82,6 @@ impl Timers {
     pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
     /// Bounds how much a middle can slow its own replacement by responding slowly.
     pub const MAX_RELAY_TIMEOUT: Duration = Duration::from_millis(2500);
-    /// Bounds how much a guard can slow its own replacement by reporting a queueing delay.
-    pub const MAX_QUEUEING_ALLOWANCE: Duration = Duration::from_secs(1);
     /// The longest assumed transfer of one cell, which corresponds to 22 kbit/s.
     pub const MAX_CELL_TRANSFER: Duration = Duration::from_millis(500);
     /// The window holds what the link delivers in its round trip plus this, for the relays and for queueing.
@@ -139,12 +142,5 @@ impl Timers {
     /// network also varies more, and one sample cannot show by how much.
     pub fn get_jitter_allowance(round_trip_time: Duration) -> Duration {
         (round_trip_time.saturating_sub(Self::LINK_ROUND_TRIP) * 3 / 2).min(Self::MAX_RELAY_TIMEOUT)
-    }
-}
-
-impl Timers {
-    /// Returns the time after which a spare guard is asked for what a guard with `round_trip_time` should have served.
-    pub fn get_download_hedge_delay(round_trip_time: Duration) -> Duration {
-        Self::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time.min(Self::MAX_STEP_TIMEOUT / 2)
     }
 }

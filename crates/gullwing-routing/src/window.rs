@@ -10,6 +10,7 @@ use std::time::Duration;
 use gullwing_transport::cell::MAX_CELL_LENGTH;
 use tokio::time::Instant;
 
+use crate::budget::Priority;
 use crate::timers::Timers;
 
 /// The puts of four envelopes, and 4 s of a 32 kbit/s link.
@@ -22,6 +23,24 @@ const GUARANTEED_LENGTH: usize = 4_400;
 const CELLS_PER_ENVELOPE: u32 = 3;
 /// The number of window periods after which a lower sample replaces the rate.
 const RATE_LIFETIME_PERIOD_COUNT: u32 = 4;
+
+/// Returns the bytes in flight on all links from which an exchange with `priority` waits during congestion.
+pub(crate) fn get_congested_length(priority: Priority) -> usize {
+    match priority {
+        Priority::Send => 3 * GUARANTEED_LENGTH,
+        Priority::Foreground => 2 * GUARANTEED_LENGTH,
+        Priority::Background => GUARANTEED_LENGTH,
+    }
+}
+
+/// Returns the queueing delay from which an exchange with `priority` sends nothing during congestion.
+pub(crate) fn get_max_queueing_delay(priority: Priority) -> Duration {
+    match priority {
+        Priority::Send => Duration::from_millis(2000),
+        Priority::Foreground => Duration::from_millis(1000),
+        Priority::Background => Duration::from_millis(500),
+    }
+}
 
 /// The sum of the reservations of one link, or of one exchange.
 #[derive(Clone, Default)]
@@ -88,8 +107,16 @@ impl Window {
         self.reserved_length.get() < self.get_length() * if own_length < GUARANTEED_LENGTH { 2 } else { 1 }
     }
 
+    pub fn get_reserved_length(&self) -> usize {
+        self.reserved_length.get()
+    }
+
     pub fn has_rate(&self) -> bool {
         self.rate.is_some()
+    }
+
+    pub fn is_nearly_empty(&self) -> bool {
+        self.reserved_length.get() < 2 * GUARANTEED_LENGTH
     }
 
     pub fn is_empty(&self) -> bool {

@@ -62,11 +62,11 @@ impl Shared {
     async fn hedge_download(&self, link_id: LinkId) -> Option<()> {
         let get_link = |id| {
             self.read_context(|context| {
-                context.links.get_link(id).map(|link| (link.guard, link.set, link.round_trip.smoothed()))
+                context.links.get_link(id).map(|link| (link.guard, link.set, link.get_download_hedge_delay()))
             })
         };
-        let (guard, set, round_trip_time) = get_link(link_id)?;
-        sleep(Timers::get_download_hedge_delay(round_trip_time)).await;
+        let (guard, set, hedge_delay) = get_link(link_id)?;
+        sleep(hedge_delay).await;
         let (mut asked_guards, mut confirmation_count) = (vec![guard], 0);
         for _ in 0..HEDGE_COUNT {
             let status = self.wait_for_other_status(set, 1, &asked_guards, |_, _| true).await.ok()?;
@@ -126,12 +126,16 @@ impl Shared {
         self.update_state(|state| {
             state.downloads.retain(|(_, sender)| !sender.is_closed());
             state.downloads.push((link_id, sender));
+            state.context.links.get_link_mut(link_id).into_iter().for_each(|link| link.is_downloading = true);
         });
         receiver
     }
 
     pub(super) fn unregister_download(&self, link_id: LinkId) {
-        self.update_state(|state| state.downloads.retain(|(other_id, _)| *other_id != link_id));
+        self.update_state(|state| {
+            state.downloads.retain(|(other_id, _)| *other_id != link_id);
+            state.context.links.get_link_mut(link_id).into_iter().for_each(|link| link.is_downloading = false);
+        });
     }
 
     /// Sends `cell`, and returns the time allowed for each chunk, unless the link is closed.

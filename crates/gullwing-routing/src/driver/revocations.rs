@@ -17,7 +17,6 @@ use crate::guard_link::{LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
 use crate::revocations::confirmation::{ConfirmationScope, Offer};
 use crate::revocations::cursor::{Progress, advance_cursor, load_cursor};
-use crate::timers::Timers;
 
 /// The time that a download is allowed for each entry, which is that of 8 kbit/s.
 const ENTRY_TIMEOUT: Duration = Duration::from_millis(16);
@@ -186,7 +185,7 @@ impl Context {
     /// none. Asks the spares that are connected.
     fn prepare_spare_query(&mut self, set: GuardSet, link_id: LinkId) -> Option<(Vec<RelayIndex>, Duration)> {
         let link = self.links.get_link(link_id)?;
-        let (guard, delay, now) = (link.guard, Timers::get_download_hedge_delay(link.round_trip.smoothed()), self.now);
+        let (guard, delay, now) = (link.guard, link.get_download_hedge_delay(), self.now);
         let (spares, others): (Vec<_>, _) =
             self.samples.get_guards(&self.directory, set).into_iter().partition(|&other| {
                 other != guard && set.contains(&self.directory, other) && !self.links.has_recent_failure(other, now)

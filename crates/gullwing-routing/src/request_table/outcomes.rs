@@ -7,8 +7,7 @@ use gullwing_transport::cell::{Destination, ForwardFailure};
 use super::RequestTable;
 use crate::context::Context;
 use crate::path::{AttemptId, PathId};
-use crate::request::{Attempt, AttemptState, EventKind, RequestId, RequestKind, SHORT_RESPONSE_LENGTH};
-use crate::timers::Timers;
+use crate::request::{Attempt, AttemptState, EventKind, RequestId, RequestKind, RequestState, SHORT_RESPONSE_LENGTH};
 
 /// The number of queued events, about 8 MB, from which pushes are dropped. The next fetch returns their fragments.
 const MAX_EVENT_COUNT: usize = 8192;
@@ -121,9 +120,11 @@ impl RequestTable {
             return self.events.extend(request.map(|request| request.build_event(kind)));
         }
         self.confirm_leader(key, context);
+        if !self.has_response {
+            self.requests.values_mut().for_each(RequestState::restart_after_silence);
+        }
         let Some(request) = self.requests.get_mut(&request_id) else { return };
         let is_last_attempt = attempt_index + 1 == request.attempts.len();
-        let has_timed_out = !is_last_attempt || request.transmit_time.is_some();
         let (attempt, set, now) = (&mut request.attempts[attempt_index], self.circuit_id.guard_set, context.now);
         let is_first = std::mem::replace(&mut attempt.state, AttemptState::Responding) != AttemptState::Responding;
         let fragment = attempt.page.add_response(response);
@@ -135,14 +136,9 @@ impl RequestTable {
                 (now, link.confirmed_position.max(Some(attempt.position)));
             if is_first {
                 let relay_time = (now - attempt.position.sent_at).saturating_sub(link.round_trip.smoothed());
-                let circuit = &mut context.circuits[self.circuit_id];
                 if request.kind != RequestKind::Acknowledgement {
-                    circuit.relay_round_trip.add_sample(relay_time);
+                    context.circuits[self.circuit_id].relay_round_trip.add_sample(relay_time);
                 }
-                // Confirmed reports extend the timeouts, so a response within them may still show congestion.
-                let is_late =
-                    relay_time >= Timers::CONGESTED_RELAY_TIME && context.refusals.is_delay_confirmed(link, now);
-                circuit.congestion.record_outcome(has_timed_out || is_late);
                 context.handle_admission(set, attempt.link_id, attempt.position);
             }
         }

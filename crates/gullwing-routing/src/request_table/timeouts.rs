@@ -11,7 +11,10 @@ use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::GuardLink;
 use crate::request::{RequestKind, RequestState};
-use crate::retry::SuspectedHop;
+use crate::retry::{GuardSuspicion, SuspectedHop};
+
+/// The requests of a routine poll, which share a cell.
+const FETCHES_PER_CELL: usize = 3;
 
 impl RequestTable {
     pub(super) fn scan_if_due(&mut self, context: &mut Context) {
@@ -32,7 +35,12 @@ impl RequestTable {
             if let Some(link) = link.filter(|_| request.transmit_time.is_none()) {
                 timeout_time = request.check_timer(circuit, link, now);
                 if timeout_time.is_none() {
-                    let suspect = request.handle_timeout(circuit, link, !self.has_response, now);
+                    let suspicion = match self.has_response {
+                        true => GuardSuspicion::None,
+                        false if !is_silence_ambiguous && link.is_lightly_loaded() => GuardSuspicion::Immediate,
+                        false => GuardSuspicion::Repeated,
+                    };
+                    let suspect = request.handle_timeout(circuit, link, suspicion, now);
                     if self.priority == Priority::Background {
                         request.limit_acknowledgement_deadline(circuit, link, now);
                     }
@@ -82,13 +90,18 @@ impl RequestTable {
     fn list_due_requests(&mut self, context: &Context) {
         let circuit = &context.circuits[self.circuit_id];
         let stalled_requests = self.requests.values().filter(|request| request.is_stalled(circuit));
-        self.stalled_backoff_count = stalled_requests.clone().filter_map(RequestState::count_backoffs).sum();
-        let next_stalled =
-            stalled_requests.min_by_key(|request| (request.transmit_time.is_some(), request.attempts.len()));
+        let group_length = if self.circuit_id.direction() == Direction::Send { 1 } else { FETCHES_PER_CELL };
+        let backoff_count: usize = stalled_requests.clone().filter_map(RequestState::count_backoffs).sum();
+        self.stalled_backoff_count = backoff_count / group_length;
+        let next_stalled: Vec<_> = stalled_requests
+            .k_smallest_by_key(group_length, |request| {
+                (request.transmit_time.is_some(), request.attempts.len(), request.id)
+            })
+            .collect();
         let due_requests = self.requests.values().filter(|request| {
             request.can_retry()
                 && request.is_due(&context.links, context.now)
-                && (!request.is_stalled(circuit) || next_stalled.is_some_and(|other| other.id == request.id))
+                && (!request.is_stalled(circuit) || next_stalled.iter().any(|other| other.id == request.id))
         });
         self.due_requests.clear();
         // The retry of a late request follows its substitute, which usually makes it unnecessary.

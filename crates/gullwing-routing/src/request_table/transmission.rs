@@ -3,7 +3,6 @@
 use gullwing_protocol::directory::Direction;
 use gullwing_transport::cell::{Forward, MAX_CELL_LENGTH};
 use gullwing_transport::onion::{RequestBatch, pack_entries};
-use rand::RngExt as _;
 use tokio::time::Instant;
 
 use super::RequestTable;
@@ -30,38 +29,30 @@ impl RequestTable {
         let started_at = self.link_wait_started_at.take().unwrap_or(context.now);
         self.blocking_link = None;
         self.find_due_request(context)?;
-        let excluded_guards = &context.circuits[self.circuit_id].list_silent_guards(context.now);
+        let excluded_guards = &context.list_excluded_guards(self.circuit_id);
         let (set, priority) = (self.circuit_id.guard_set, self.priority);
         let query = LinkQuery { set, priority, started_at, parallel_count: set.get_dial_count(), excluded_guards };
         match context.select_link(&query) {
-            Ok(LinkSelection::Ready(link_id)) => match self.check_congestion(link_id, context) {
-                None => self.transmit_requests(link_id, context),
-                retry_time => return retry_time,
-            },
+            Ok(LinkSelection::Ready(link_id)) => {
+                match context.links.check_queueing_delay(link_id, priority, context.now) {
+                    None => self.transmit_requests(link_id, context),
+                    retry_time => return retry_time,
+                }
+            }
             Ok(LinkSelection::Waiting(retry_time)) => {
                 self.link_wait_started_at = Some(started_at);
                 return Some(retry_time);
             }
             Err(error) => {
-                context.circuits[self.circuit_id].failure_times.retain(|hop, _| !matches!(hop, Hop::Guard(_)));
+                context.circuits[self.circuit_id]
+                    .failure_times
+                    .retain(|hop, _| !matches!(hop, Hop::Guard(_) | Hop::SuspectedGuard(_)));
                 while let Some(&request_id) = self.requests.keys().next() {
                     self.fail_request(request_id, error.clone());
                 }
             }
         }
         None
-    }
-
-    /// Returns when to check again, if the circuit is backing off from the congested link `link_id`.
-    fn check_congestion(&self, link_id: LinkId, Context { now, links, circuits, .. }: &mut Context) -> Option<Instant> {
-        let link = links.get_link_mut(link_id).filter(|link| link.is_congested())?;
-        let resume_time = circuits[self.circuit_id].congestion.get_resume_time(*now)?;
-        let probe_time = link.status.map(|status| status.received_at.instant + Timers::CONGESTION_PROBE_INTERVAL);
-        let check_time = probe_time.filter(|time| time > now).unwrap_or_else(|| {
-            link.send_probe(*now);
-            *now + Timers::CONGESTION_PROBE_INTERVAL
-        });
-        Some(check_time.min(resume_time))
     }
 
     /// Removes the requests that are no longer due from the front of the queue, and returns the first that is.
@@ -137,20 +128,14 @@ impl RequestTable {
                 attempt.expect("a sealed request has an attempt").position = position;
             }
         }
-        if link.is_congested() {
-            context.circuits[self.circuit_id].congestion.record_batch(&mut context.rng, context.now);
-        }
         Ok(())
     }
 
-    /// Records a report of overload. Sends a probe ahead of the requests if the guard has been silent, if its status is
+    /// Sends a probe ahead of the requests if the guard has been silent, if its status is
     /// out of date, or if the device's clock has jumped since.
     fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
         let is_clock_checked = context.is_clock_checked();
         let Some(link) = context.links.get_link_mut(link_id) else { return };
-        if let Some(status) = link.status.filter(|_| link.reports_long_delay()) {
-            context.refusals.record_overload(link.set, link.guard, status.received_at.instant);
-        }
         let status_age_ms = link.status.map(|status| status.received_at.device_time.0.abs_diff(context.device_time.0));
         let liveness_period = match self.circuit_id.direction() {
             Direction::Send => Timers::SEND_LIVENESS,
@@ -171,7 +156,7 @@ impl RequestTable {
         request_id: RequestId,
         batches: &mut Vec<Batch>,
         link_id: LinkId,
-        &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, ref refusals, .. }: &mut Context,
+        &mut Context { now, ref directory, ref mut links, ref mut circuits, ref mut rng, .. }: &mut Context,
     ) -> Result<(), RoutingError> {
         let request = self.requests.get_mut(&request_id).expect("only outstanding requests are due");
         let (circuit, link) =
@@ -181,16 +166,15 @@ impl RequestTable {
             // The guard withholds a long response until the client has proved its address.
             backoff += link.round_trip.smoothed();
         }
-        let is_overloaded = refusals.is_overload_confirmed(link.set, now) || refusals.is_delay_confirmed(link, now);
-        if is_overloaded {
-            backoff += rng.random_range(Timers::OVERLOAD_BACKOFF);
-        }
         let batch = loop {
             let get_rank = |&(_, &Batch { path_id, .. }): &(usize, &Batch)| {
                 // A first attempt stays with the others of its envelope or poll.
                 let failure_time = circuit.failure_times.get(&Hop::LastLink(path_id.middle, request.destination));
                 let use_count = request.count_attempts(|attempt| attempt.id.path_id == path_id);
-                (use_count, failure_time.filter(|_| !request.attempts.is_empty()))
+                (
+                    use_count / request.kind.get_attempts_per_path(),
+                    failure_time.filter(|_| !request.attempts.is_empty()),
+                )
             };
             let (index, batch) = batches.iter().enumerate().min_by_key(get_rank).ok_or(RoutingError::NoMiddle)?;
             // No channel can be opened to a middle whose onion key has a low order.
@@ -213,7 +197,7 @@ impl RequestTable {
         let leader = batch.forwards.iter().rfind(|(_, other)| !other.is_abbreviated());
         let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
         request.transmit_time = None;
-        let ignores_report = is_overloaded || request.is_report_known(link, id);
+        let ignores_report = request.is_report_known(link, id);
         request.attempts.reserve_exact(1);
         request.attempts.push(Attempt {
             id,

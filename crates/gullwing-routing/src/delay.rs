@@ -1,0 +1,81 @@
+//! The device's estimate of the queueing delay, from which its timeouts and its window follow.
+//!
+//! A response that is late because it is queued must cause no copy, which would lengthen the queue. A guard *reports* a
+//! delay in its status, or by the lateness of that status. It may be lying, so its report extends only the timeouts of
+//! its own link, and only up to a bound. The reports of two guards *confirm* a delay. No middle or storage relay makes
+//! a report, and none is stored.
+
+use std::time::Duration;
+
+use gullwing_protocol::directory::RelayIndex;
+use itertools::Itertools as _;
+use tokio::time::Instant;
+
+use crate::timers::Timers;
+
+/// A request and its response wait in up to six queues. The rest is a margin, since the delay varies.
+pub(crate) const QUEUEING_DELAY_FACTOR: u32 = 16;
+
+struct DelayReport {
+    guard: RelayIndex,
+    delay: Duration,
+    reported_at: Instant,
+}
+
+impl DelayReport {
+    /// The queue of a link that is nearly full empties and returns, so a report decays slowly.
+    fn get_delay(&self, now: Instant) -> Duration {
+        self.delay.mul_f64((-(now - self.reported_at).div_duration_f64(Timers::DELAY_HALF_LIFE)).exp2())
+    }
+}
+
+/// The highest recent report of each guard that has reported a long delay.
+#[derive(Default)]
+pub(crate) struct DelayEstimate {
+    reports: Vec<DelayReport>,
+    /// The shortest recent round trip to any guard, and when it was measured.
+    min_round_trip: Option<(Duration, Instant)>,
+    /// Since when the window has been closed without a transmission.
+    pub closed_at: Option<Instant>,
+}
+
+impl DelayEstimate {
+    pub fn record_report(&mut self, guard: RelayIndex, delay: Duration, now: Instant) {
+        self.reports.retain(|report| report.get_delay(now) >= Duration::from_millis(1));
+        if delay >= Timers::LONG_QUEUEING_DELAY && self.get_reported_delay(guard, now) < Some(delay) {
+            self.reports.retain(|report| report.guard != guard);
+            self.reports.push(DelayReport { guard, delay: delay.min(Timers::MAX_QUEUEING_DELAY), reported_at: now });
+        }
+    }
+
+    /// Returns the queueing delay that a guard's response after `round_trip_time` has had in each direction. Up to twice
+    /// the shortest round trip counts as jitter.
+    pub fn measure_delay(&mut self, round_trip_time: Duration, now: Instant) -> Duration {
+        let is_kept = |&(min_time, time): &(Duration, Instant)| {
+            min_time < round_trip_time && now < time + Timers::MIN_ROUND_TRIP_LIFETIME
+        };
+        let (min_time, _) =
+            *self.min_round_trip.insert(self.min_round_trip.filter(is_kept).unwrap_or((round_trip_time, now)));
+        round_trip_time.saturating_sub(2 * min_time.max(Timers::LINK_ROUND_TRIP)) / 2
+    }
+
+    fn get_reported_delay(&self, guard: RelayIndex, now: Instant) -> Option<Duration> {
+        self.reports.iter().find(|report| report.guard == guard).map(|report| report.get_delay(now))
+    }
+
+    /// Returns the delay that two guards have reported.
+    pub fn get_confirmed_delay(&self, now: Instant) -> Duration {
+        self.reports.iter().map(|report| report.get_delay(now)).k_largest(2).nth(1).unwrap_or_default()
+    }
+
+    /// Returns whether two guards have reported a long delay.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.get_confirmed_delay(now) >= Timers::LONG_QUEUEING_DELAY
+    }
+
+    /// Returns the delay to expect through `guard`, whose latest report is `latest_delay`.
+    pub fn get_guard_delay(&self, guard: RelayIndex, latest_delay: Duration, now: Instant) -> Duration {
+        let delay = latest_delay.max(self.get_reported_delay(guard, now).unwrap_or_default());
+        delay.min(self.get_confirmed_delay(now).max(Timers::MAX_UNCONFIRMED_DELAY))
+    }
+}
