@@ -102,6 +102,7 @@ impl Client {
     }
 
     /// Returns a random time until the next background poll. A fixed period would identify the client across days.
+    /// It is short after a poll that has failed or left work, so call it after each poll.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         self.inner.draw_poll_delay(mean_interval)
     }

@@ -18,6 +18,8 @@ impl Client {
     /// `timeout` has passed without progress. The other modes also allow their sends the whole `timeout`, and extend it
     /// by up to three times its length on a network whose connections are slow.
     ///
+    /// Relays that refuse or do not respond are asked again after random, growing delays, while `timeout` lasts.
+    ///
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
@@ -37,7 +39,8 @@ impl Client {
     /// Returns the time until the next background poll, exponentially distributed with mean `mean_interval`. With a
     /// fixed period, a relay could recognize the client across days by the phase of its polls.
     ///
-    /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes.
+    /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes. After a poll that
+    /// has failed, it is at most about as long as the polls have been failing.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         ClientInbox::new(self).create_receiver().draw_poll_delay(mean_interval)
     }

@@ -33,6 +33,7 @@ mod outbox;
 mod outbox_holds;
 mod overload;
 mod pending_floods;
+mod poll_retries;
 mod poll_revocations;
 mod possible_holders;
 mod privacy;

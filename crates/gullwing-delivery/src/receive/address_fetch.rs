@@ -5,6 +5,7 @@ mod commit;
 mod compact;
 mod cursor;
 mod deferred_work;
+mod failure;
 mod paging;
 mod revocations;
 mod selection;
@@ -24,7 +25,7 @@ use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::request::{Response, ServedFragment};
 use gullwing_protocol::time::{Phase, Timestamp};
-use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, Overlap, Priority, RoutingError};
+use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, Overlap, RoutingError};
 use gullwing_runtime::store::StoreError;
 use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -90,6 +91,8 @@ pub(crate) struct AddressFetch<'a> {
     last_response_at: Option<Instant>,
     /// Whether any request has failed or been late.
     has_failure: bool,
+    /// Whether no guard has accepted or refused a connection for one of its requests.
+    pub is_offline: bool,
     /// Whether a first choice has reported that other relays may have fragments.
     has_new_hint: bool,
     /// Whether there were more pending envelopes than can be stored.
@@ -109,16 +112,11 @@ impl<'a> AddressFetch<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
-        let priority = if plan.is_explicit || plan.is_near_expiry() {
-            Priority::Foreground
-        } else {
-            plan.progress.starvation.get_priority(plan.now)
-        };
         let mut exchange = match forwarding_phase {
             Some(phase) => receiver.router().open_exchange_in_phase(circuit_key, phase),
             None => receiver.router().open_exchange(circuit_key),
         };
-        exchange.set_priority(priority);
+        exchange.set_priority(plan.get_priority());
         Self {
             receiver,
             sink: receiver.inbox.open_sink(plan.address.mailbox_id),
@@ -139,6 +137,7 @@ impl<'a> AddressFetch<'a> {
             needs_newer_directory: false,
             last_response_at: None,
             has_failure: false,
+            is_offline: false,
             has_new_hint: false,
             has_unreported_envelopes: false,
         }
@@ -150,7 +149,7 @@ impl<'a> AddressFetch<'a> {
     }
 
     /// Fetches, commits and acknowledges what the relays hold now.
-    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<FetchReport, StoreError> {
+    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<(), StoreError> {
         self.sink.start_listing();
         self.load_pending_fragments();
         let cursor = self.receiver.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
@@ -159,10 +158,13 @@ impl<'a> AddressFetch<'a> {
         self.assign_cover()?;
         let entries = mem::take(&mut self.plan.acknowledgements);
         self.queue_stored_acknowledgements(entries);
-        self.run_until_idle(limit).await?;
+        self.run_until_idle(limit).await
+    }
+
+    pub(super) fn build_report(&self) -> FetchReport {
         let is_complete = self.is_complete() && !self.has_departed_holders();
         let answer_count = self.count_sources(|source| source.has_responded);
-        Ok(FetchReport { is_complete, answer_count, ..FetchReport::default() })
+        FetchReport { is_complete, answer_count, ..FetchReport::default() }
     }
 
     /// Returns whether a fetch with the current directory and progress may find more than this one did.
@@ -304,6 +306,7 @@ impl<'a> AddressFetch<'a> {
             self.active_relays.insert(destination);
         }
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
+        self.is_offline |= matches!(kind, EventKind::Failed(RoutingError::NoGuard | RoutingError::Version(_)));
         self.needs_newer_directory |= matches!(kind, EventKind::Failed(RoutingError::NoMiddle));
         if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
             // A request to a substitute would dial the same guards again.
@@ -359,7 +362,7 @@ impl<'a> AddressFetch<'a> {
         self.assembler.discard_cover(|assembly| {
             let cover_sources = self.sources.iter().take(self.plan.coding().fragment_count.into());
             let expected_count = cover_sources
-                .filter(|source| !source.has_responded && !assembly.relays.contains(&source.relay))
+                .filter(|source| source.page_count == 0 && !assembly.relays.contains(&source.relay))
                 .count();
             assembly.search_start <= Some(now)
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
@@ -490,7 +493,6 @@ impl<'a> AddressFetch<'a> {
 
     /// Returns whether k holders of an envelope have not confirmed its deletion. Cover counts, or a guard could drop the
     /// acknowledgements and recognize a message by the retry.
-    #[expect(dead_code, reason = "the retry of an address does not use it yet")]
     pub(super) fn has_failed_acknowledgements(&self) -> bool {
         self.acknowledgements.has_unerased_envelope(&self.plan, true)
     }

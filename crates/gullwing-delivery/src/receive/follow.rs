@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt as _, TryFutureExt as _};
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_runtime::backoff::Backoff;
+use gullwing_routing::Priority;
 use gullwing_runtime::store::StoreError;
 use parking_lot::Mutex;
 use rand::RngExt as _;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::absence::replace_brief_follow_flag;
 use super::deferral::get_max_delay;
 use super::deferred_fetches::{DeferredFetch, wait_for_start};
+use super::failures::FailurePeriod;
 use super::plan::Purpose;
 use super::receiver::Receiver;
 use super::report::PollMode;
@@ -34,9 +35,6 @@ const RENEWAL_INTERVAL: Range<Duration> = Duration::from_secs(80)..Duration::fro
 
 /// The time between two rounds of a published mailbox.
 const POLL_INTERVAL: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(51);
-
-/// The delays before a round is repeated after a failure.
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(4));
 
 /// The longest delay of a mailbox after a connection or reconnection.
 const MAX_START_DELAY: Duration = Duration::from_secs(20);
@@ -110,7 +108,7 @@ impl<'a> Follower<'a> {
     /// and repairs a subscription that a relay on the path has lost.
     async fn run_mailbox_task(&self, id: MailboxId, is_oldest: bool) -> Result<(), StoreError> {
         let (receiver, calendar) = (self.receiver, self.receiver.parameters().calendar);
-        let (mut rng, mut backoff) = (receiver.router().fork_rng(), RETRY_BACKOFF);
+        let (mut rng, mut failure_period) = (receiver.router().fork_rng(), None);
         // After an event that all mailboxes share, only one starts at once.
         let sample_start_delay = || if is_oldest { Duration::ZERO } else { self.sample_start_delay() };
         let (mut start_time, mut subscribed_epoch) = (Instant::now() + sample_start_delay(), None);
@@ -123,14 +121,21 @@ impl<'a> Follower<'a> {
                 rng.random_range(if mailbox.is_published { POLL_INTERVAL } else { RENEWAL_INTERVAL }).min(max_interval);
             let purpose = Purpose::Follow { interval, is_renewal: subscribed_epoch == Some(newest_epoch) };
             let mut round = FetchRound::open(receiver, purpose, |address| address.mailbox_id == mailbox.id)?;
+            let round_time = receiver.router().now();
             let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
             subscribed_epoch = (!needs_retry).then_some(newest_epoch);
-            if !needs_retry {
-                backoff.reset();
-            }
-            // A newer directory may be all that the round lacked.
-            let max_retry_delay = if round.has_old_directory() { interval.min(CHECK_INTERVAL) } else { interval };
-            let retry_time = started_at + backoff.next_delay(&mut rng).min(max_retry_delay);
+            failure_period = needs_retry.then(|| FailurePeriod::add_failure(failure_period, round_time));
+            let retry_delay = match failure_period {
+                // A newer directory may be all that the round lacked.
+                Some(_) if round.has_old_directory() => CHECK_INTERVAL,
+                // An outage or a pending envelope can last, and must become no more costly than the usual rounds.
+                Some(period) if round.is_offline() || !round.has_failed() => period.draw_wake_delay(receiver.router()),
+                _ => {
+                    let failure_count = failure_period.map_or(1, |period| period.recent_count);
+                    receiver.router().draw_retry_delay(Priority::Background, failure_count)
+                }
+            };
+            let retry_time = started_at + retry_delay.min(interval);
             let end_time = if needs_retry { retry_time } else { started_at + interval };
             let wait_for_change = async {
                 tokio::select! {

@@ -8,6 +8,7 @@ use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::placement::{Placement, REPAIR_DURATION, compute_placement_group};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
+use gullwing_routing::Priority;
 use gullwing_runtime::store::{StoreError, Transaction};
 use rand::RngExt as _;
 
@@ -15,6 +16,7 @@ use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
 use super::departures::{Departures, find_departures, has_returned_holders};
+use super::failures::{FAILURES, FailurePeriod};
 use super::progress::{FetchState, PROGRESS, Query, QueryResult};
 use super::receiver::Receiver;
 use super::report::PollMode;
@@ -126,6 +128,8 @@ pub(crate) struct Plan {
     pub now: Timestamp,
     pub progress: FetchState,
     pub(super) departures: Departures,
+    /// Present if the last fetch has failed.
+    pub(super) failure_period: Option<FailurePeriod>,
     /// The queued acknowledgements that are due.
     pub acknowledgements: Vec<Acknowledgement>,
     pub scope: Scope,
@@ -156,7 +160,8 @@ impl Plan {
         }
         let is_retry_due = self.is_explicit || self.progress.pending_retry.is_due(self.now);
         self.is_exhaustive = self.needs_retry() && is_retry_due;
-        self.acknowledgements.retain(|entry| self.is_explicit || entry.retry.is_due(self.now));
+        let repeats_all = self.is_explicit || self.failure_period.is_some();
+        self.acknowledgements.retain(|entry| repeats_all || entry.retry.is_due(self.now));
         self.scope = self.select_scope(full_poll_interval);
         if is_deferral_due && !self.is_idle() {
             self.end_deferral();
@@ -240,6 +245,14 @@ impl Plan {
         find_departures(&self.directory, &self.placement, is_listed, is_silent, put_opening, repair_time)
     }
 
+    /// Returns the priority of its requests after a refusal.
+    pub(super) fn get_priority(&self) -> Priority {
+        if self.is_explicit || self.is_near_expiry() {
+            return Priority::Foreground;
+        }
+        self.failure_period.map_or(Priority::Background, |period| period.get_priority(self.now))
+    }
+
     /// Returns whether there is nothing to send.
     pub(super) fn is_idle(&self) -> bool {
         self.scope == Scope::Top(0) && self.acknowledgements.is_empty()
@@ -302,6 +315,7 @@ impl Plan {
         let mut plan = Self {
             placement,
             departures: Departures::default(),
+            failure_period: FAILURES.get(transaction, &address)?,
             is_exhaustive: false,
             push_duration: None,
             is_renewal: false,

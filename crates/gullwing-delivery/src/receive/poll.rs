@@ -5,12 +5,14 @@ use std::time::Duration;
 use futures::future::try_join;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Transaction};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::cover::sample_exponential_delay;
 use super::deferral::resample_due_times;
 use super::deferred_fetches::FetchSchedule;
+use super::failures::FAILURES;
 use super::plan::{Plan, Purpose, list_addresses, load_plans};
+use super::poll_gate::PollPermit;
 use super::progress::PROGRESS;
 use super::receiver::Receiver;
 use super::report::{FetchReport, PollMode, PollOutcome};
@@ -22,6 +24,9 @@ use crate::inbox::{PendingMessage, ReceiveEvent};
 
 /// The timeout of a poll that only makes a search.
 const SEARCH_POLL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The time that a poll must have left at the start of a retry.
+const MIN_RETRY_DURATION: Duration = Duration::from_secs(1);
 
 /// The rounds of a poll that share their deferred fetches.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,13 +47,16 @@ impl PollAttempt {
 }
 
 impl Receiver<'_> {
-    /// Returns an exponentially distributed delay with mean `mean_interval`, or the time until a deferred relay is due
-    /// if that is shorter.
+    /// Returns an exponentially distributed delay with mean `mean_interval`, or the time until a deferred relay or the
+    /// retry of a failed fetch is due if that is shorter.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
-        let mut rng = self.router().fork_rng();
         // The next poll reports a failure of the store.
         let fetch_delays = self.list_deferred_fetches().unwrap_or_default().into_iter().map(|fetch| fetch.delay);
-        fetch_delays.fold(sample_exponential_delay(&mut rng, mean_interval), Duration::min)
+        let failures = self.store().read(|transaction| FAILURES.list(transaction)).unwrap_or_default();
+        // One draw serves all addresses, or the delay would show a guard their number.
+        let period = failures.into_iter().map(|(_, period)| period).max_by_key(|period| period.start);
+        let delays = fetch_delays.chain(period.map(|period| period.draw_wake_delay(self.router())));
+        delays.fold(sample_exponential_delay(&mut self.router().fork_rng(), mean_interval), Duration::min)
     }
 
     /// Asks the relays that `mode` selects about every address, and commits their envelopes to the inbox. An explicit
@@ -134,29 +142,40 @@ impl Receiver<'_> {
         let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
         let (mut report, mut is_narrow) = (FetchReport::default(), false);
         // A second round follows if the clock or the directory proves to be stale.
-        for needs_synchronization in [!is_routine, true] {
+        for is_last in [false, true] {
             let is_synchronized =
-                !needs_synchronization || self.synchronize_router(limit.get_remaining_time() / 2).await;
+                (is_routine && !is_last) || self.synchronize_router(limit.get_remaining_time() / 2).await;
             if is_synchronized && !is_routine && self.may_have_unknown_holders(started_at)? {
                 self.update_from_spare_guard(started_at, limit.get_remaining_time() / 4).await?;
             }
             limit.record_download_progress(self.router());
-            report.is_complete = is_synchronized || is_routine;
-            report.is_directory_overdue = self.may_have_unknown_holders(started_at)?;
+            let mut is_directory_overdue = self.may_have_unknown_holders(started_at)?;
             let stored_fetches = self.list_deferred_fetches()?;
             let mut round = FetchRound::open(self, Purpose::Poll(mode), |_| true)?;
             schedule.start_round(&round, stored_fetches);
-            report = report.merge(round.fetch_messages(limit).await?);
-            if report.answer_count > 0 {
-                limit.record_progress();
-            } else {
-                Box::pin(limit.wait_for_download(self.router())).await;
-            }
-            is_narrow = round.is_narrow();
-            schedule.record_round(&round);
-            if !round.check_staleness(limit.deadline).await? && (is_synchronized || report.answer_count == 0) {
-                // A directory that arrived during the round has added no relay to ask.
-                report.is_directory_overdue &= self.may_have_unknown_holders(started_at)?;
+            let mut round_report = round.fetch_messages(limit).await?;
+            let first_limit = limit;
+            let is_stale = loop {
+                let answer_count = report.answer_count + round_report.answer_count;
+                if answer_count > 0 {
+                    limit.record_progress();
+                } else {
+                    Box::pin(limit.wait_for_download(self.router())).await;
+                }
+                schedule.record_round(&round);
+                let is_stale = round.check_staleness(limit.deadline).await? || (!is_synchronized && answer_count > 0);
+                // The router has repeated the dials of an explicit poll, whose user would rather hear of an outage.
+                let may_retry = (is_last || !is_stale) && (is_routine || answer_count > 0);
+                if !may_retry || !self.wait_for_retry(&round, first_limit, &permit).await {
+                    break is_stale;
+                }
+                round_report = Box::pin(round.retry_missed_relays(limit)).await?;
+            };
+            // A directory that arrived during the round has added no relay to ask, unless the round is stale.
+            is_directory_overdue &= is_stale || self.may_have_unknown_holders(started_at)?;
+            report = FetchReport { is_complete: is_synchronized || is_routine, is_directory_overdue, ..report };
+            (report, is_narrow) = (report.merge(round_report), round.is_narrow());
+            if !is_stale {
                 break;
             }
         }
@@ -172,6 +191,14 @@ impl Receiver<'_> {
             permit.record_completion();
         }
         Ok((report, is_narrow))
+    }
+
+    /// Waits until the relays that `round` has missed may be asked again. Returns false if there are none, if `limit`
+    /// leaves no time for them, or if a newer poll replaces that of `permit`.
+    async fn wait_for_retry(&self, round: &FetchRound<'_>, limit: TimeLimit, permit: &PollPermit<'_>) -> bool {
+        let delay = round.draw_retry_delay().filter(|&delay| delay + MIN_RETRY_DURATION <= limit.get_remaining_time());
+        let Some(delay) = delay else { return false };
+        timeout(delay, permit.wait_for_successor()).await.is_err()
     }
 
     /// Returns whether an address that was never fully polled has expired by the clock, but is retained by the

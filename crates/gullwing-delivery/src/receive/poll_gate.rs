@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, watch};
 
 use super::report::PollMode;
 
@@ -21,7 +21,7 @@ pub(crate) struct PollGate {
     backlogs: Arc<()>,
     /// Has one more reference for each poll that waits because both slots are taken.
     blocked_polls: Arc<()>,
-    request_count: AtomicU64,
+    request_count: watch::Sender<u64>,
     /// By [`PollMode`], the `request_count` at the start of the newest complete poll of at least that mode.
     served_counts: [AtomicU64; 3],
 }
@@ -29,7 +29,8 @@ pub(crate) struct PollGate {
 /// The permission to run one poll.
 pub(crate) struct PollPermit<'a> {
     _slot: MutexGuard<'a, ()>,
-    served_counts: &'a [AtomicU64],
+    gate: &'a PollGate,
+    mode: PollMode,
     request_count: u64,
 }
 
@@ -46,7 +47,8 @@ impl PollGate {
 
     /// Waits for a slot. Returns `None` if another poll has served this request meanwhile.
     pub(crate) async fn acquire_permit(&self, mode: PollMode) -> Option<PollPermit<'_>> {
-        let request_index = self.request_count.fetch_add(1, Ordering::SeqCst);
+        let mut request_index = 0;
+        self.request_count.send_modify(|count| request_index = std::mem::replace(count, *count + 1));
         let secondary_slot = async {
             tokio::time::sleep(MAX_SERIAL_WAIT).await;
             while Arc::strong_count(&self.backlogs) > 1 {
@@ -62,16 +64,24 @@ impl PollGate {
         };
         (self.served_counts[mode as usize].load(Ordering::SeqCst) <= request_index).then(|| PollPermit {
             _slot: slot,
-            served_counts: &self.served_counts[..=mode as usize],
-            request_count: self.request_count.load(Ordering::SeqCst),
+            gate: self,
+            mode,
+            request_count: *self.request_count.borrow(),
         })
     }
 }
 
 impl PollPermit<'_> {
+    /// Returns once a poll has been requested that takes over the retries of this one. That of an explicit poll needs
+    /// its own result.
+    pub(crate) async fn wait_for_successor(&self) {
+        let is_replaced = |count: &u64| self.mode == PollMode::Routine && *count > self.request_count;
+        self.gate.request_count.subscribe().wait_for(is_replaced).await.map(drop).expect("the gate has the sender");
+    }
+
     /// Serves the requests that were made before this permit was granted.
     pub(crate) fn record_completion(self) {
-        for served_count in self.served_counts {
+        for served_count in &self.gate.served_counts[..=self.mode as usize] {
             served_count.fetch_max(self.request_count, Ordering::SeqCst);
         }
     }

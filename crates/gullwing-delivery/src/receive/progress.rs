@@ -13,7 +13,6 @@ use gullwing_runtime::store::{StoreError, Table, Transaction};
 
 use super::address::AddressId;
 use super::retry_schedule::RetrySchedule;
-use super::starvation::StarvationTimer;
 use crate::inbox::PendingMessage;
 
 /// A record is always replaced whole. Merging two concurrent polls' records could keep a relay's final response
@@ -58,7 +57,8 @@ pub(crate) struct FetchState {
     pub pending_retry: RetrySchedule,
     /// The start of the last fetch that saw every envelope saved before it.
     pub last_full_poll: Option<Timestamp>,
-    pub starvation: StarvationTimer,
+    /// Unused. Stored records have a value at this position.
+    pub reserved: Option<Timestamp>,
     /// The relays that listed their fragments in the last full poll.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub listed_relays: BTreeSet<RelayIndex>,
@@ -157,8 +157,8 @@ mod tests {
     #[test]
     fn reads_records_with_and_without_listed_relays() {
         let mut progress = FetchState { last_full_poll: Some(Timestamp(1)), ..FetchState::default() };
-        let FetchState { is_closed, final_relays, pending, pending_retry, last_full_poll, starvation, .. } = &progress;
-        let old_record = borsh::to_vec(&(is_closed, final_relays, pending, pending_retry, last_full_poll, starvation));
+        let FetchState { is_closed, final_relays, pending, pending_retry, last_full_poll, reserved, .. } = &progress;
+        let old_record = borsh::to_vec(&(is_closed, final_relays, pending, pending_retry, last_full_poll, reserved));
         assert!(borsh::from_slice::<FetchState>(&old_record.unwrap()).unwrap() == progress);
         progress.listed_relays.insert(RelayIndex(2));
         assert!(borsh::from_slice::<FetchState>(&borsh::to_vec(&progress).unwrap()).unwrap() == progress);

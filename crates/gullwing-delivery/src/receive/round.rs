@@ -1,10 +1,12 @@
 //! Fetches that start together. Polls, subscriptions and deferred fetches all run as a [`FetchRound`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::time::Timestamp;
+use gullwing_routing::Priority;
 use gullwing_runtime::store::StoreError;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -123,24 +125,49 @@ impl<'a> FetchRound<'a> {
     /// Fetches, commits and acknowledges what the relays hold now. A subscription receives pushes while other fetches
     /// are still fetching.
     pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<FetchReport, StoreError> {
-        let is_fetched = |address| self.fetches.iter().any(|fetch| fetch.plan.address == address);
-        let is_complete = self.departed_addresses.iter().copied().all(is_fetched);
         // Each fetch holds a receiver until it has fetched.
         let active_fetches = &watch::Sender::new(());
+        let start_time = self.planned_at;
         let fetches = self.fetches.iter_mut().map(|fetch| {
             let registration = active_fetches.subscribe();
             async move {
-                let report = fetch.fetch_messages(limit).await?;
+                fetch.fetch_messages(limit).await?;
+                fetch.record_outcome(start_time)?;
                 drop(registration);
-                fetch.receive_pushes(active_fetches.closed()).await.map(|()| report)
+                fetch.receive_pushes(active_fetches.closed()).await
             }
         });
-        let report = FetchReport { is_complete, ..FetchReport::default() };
-        let report = try_join_all(fetches).await?.into_iter().fold(report, FetchReport::merge);
+        try_join_all(fetches).await?;
+        Ok(self.end_attempt())
+    }
+
+    /// Returns the time until the relays that a fetch has missed may be asked again, if there are any.
+    pub(super) fn draw_retry_delay(&self) -> Option<Duration> {
+        let plans = self.fetches.iter().filter(|fetch| fetch.has_missed_relays()).map(|fetch| &fetch.plan);
+        let retries = plans.filter_map(|plan| Some((plan.failure_period?.recent_count, plan.is_explicit)));
+        let (failure_count, is_explicit) = retries.min()?;
+        let priority = if is_explicit { Priority::Foreground } else { Priority::Background };
+        Some(self.receiver.router().draw_retry_delay(priority, failure_count))
+    }
+
+    /// Asks the relays that a fetch has missed again, and returns the result of the whole round.
+    pub(super) async fn retry_missed_relays(&mut self, limit: TimeLimit) -> Result<FetchReport, StoreError> {
+        let start_time = self.receiver.router().now();
+        let fetches = self.fetches.iter_mut().filter(|fetch| fetch.has_missed_relays()).map(|fetch| async move {
+            fetch.retry_missed_relays(limit).await?;
+            fetch.record_outcome(start_time)
+        });
+        try_join_all(fetches).await?;
+        Ok(self.end_attempt())
+    }
+
+    fn end_attempt(&self) -> FetchReport {
         if let Err(error) = self.receiver.router().save_polled_operators() {
             tracing::warn!(%error, "the polled operators were not saved");
         }
-        Ok(report)
+        let is_complete = self.departed_addresses.iter().all(|&address| self.has_address(address));
+        let report = FetchReport { is_complete, ..FetchReport::default() };
+        self.fetches.iter().map(AddressFetch::build_report).fold(report, FetchReport::merge)
     }
 
     /// Receives pushes until `end` completes, or a subscription needs a new fetch.
@@ -158,9 +185,19 @@ impl<'a> FetchRound<'a> {
         tokio::join!(try_join_all(subscriptions), stop_at_end).0.map(drop)
     }
 
+    /// Returns whether relays that refused or did not respond have left a fetch unfinished.
+    pub(super) fn has_failed(&self) -> bool {
+        self.fetches.iter().any(AddressFetch::has_failed)
+    }
+
+    pub(super) fn is_offline(&self) -> bool {
+        self.fetches.iter().any(|fetch| fetch.is_offline)
+    }
+
     /// Returns whether too few relays responded, or an envelope is pending.
     pub(super) fn needs_retry(&self) -> bool {
-        self.fetches.iter().any(|fetch| !fetch.is_complete() || !fetch.plan.progress.pending.is_empty())
+        self.has_failed()
+            || self.fetches.iter().any(|fetch| !fetch.is_complete() || !fetch.plan.progress.pending.is_empty())
     }
 
     /// Returns whether the round has relied on hints for an address, or omitted one that accepts puts.

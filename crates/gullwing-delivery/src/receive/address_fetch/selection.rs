@@ -28,8 +28,13 @@ impl AddressFetch<'_> {
         match self.plan.scope {
             Scope::All => self.query_all_candidates(),
             Scope::Top(relay_count) => {
+                // Only a retry replaces overloaded relays, and no more than may be lying, so the added load is bounded.
+                let coding = self.plan.coding();
+                let replaced_count =
+                    self.plan.failure_period.map_or(0, |_| coding.fragment_count - coding.required_count);
+                let overloaded_count = self.count_sources(|source| source.state == SourceState::Overloaded);
                 let asked_count =
-                    self.count_sources(|source| source.is_usable() || source.state == SourceState::Overloaded);
+                    self.count_sources(FetchSource::is_usable) + overloaded_count.saturating_sub(replaced_count.into());
                 let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
                 self.query_sources(missing_count, |source| source.is_candidate);
             }

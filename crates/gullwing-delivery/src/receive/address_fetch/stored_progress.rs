@@ -57,7 +57,6 @@ impl AddressFetch<'_> {
         } else if plan.is_exhaustive {
             progress.pending_retry.record_attempt(plan.now);
         }
-        progress.starvation.record_poll(self.has_enough_responses(), plan.now);
         if plan.scope == Scope::All
             && self.has_enough_responses()
             && !self.may_have_hidden_messages()

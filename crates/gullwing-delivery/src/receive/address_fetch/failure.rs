@@ -1,0 +1,61 @@
+//! Whether repeating a fetch soon could achieve more.
+
+use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::store::StoreError;
+
+use super::AddressFetch;
+use super::source::{FetchSource, SourceState};
+use crate::receive::assembler::Assembly;
+use crate::receive::failures::{FAILURES, FailurePeriod};
+use crate::receive::time_limit::TimeLimit;
+
+fn is_missed(source: &FetchSource) -> bool {
+    source.is_candidate
+        && (matches!(source.state, SourceState::Overloaded | SourceState::Failed) || !source.ranges.is_empty())
+}
+
+impl AddressFetch<'_> {
+    /// Returns whether relays that refused or did not respond have left the listing or an envelope unfinished. Cover
+    /// counts too, or a guard could recognize a message by the retry.
+    pub(crate) fn has_missed_relays(&self) -> bool {
+        let can_be_completed = |assembly: &Assembly| {
+            let missed_count =
+                self.count_sources(|source| is_missed(source) && !assembly.relays.contains(&source.relay));
+            assembly.search_start.is_some()
+                && !assembly.is_opened()
+                && missed_count > 0
+                && assembly.count_indexes() + missed_count >= self.plan.coding().required_count.into()
+        };
+        (!self.has_enough_responses() && self.sources.iter().any(is_missed) && !self.has_departed_holders())
+            || self.assembler.iter().any(can_be_completed)
+    }
+
+    /// Returns whether it has missed relays, or an envelope is delivered and not erased.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_missed_relays() || self.has_failed_acknowledgements()
+    }
+
+    /// Continues the fetch with the relays that it has missed. The others are not asked again.
+    pub(crate) async fn retry_missed_relays(&mut self, limit: TimeLimit) -> Result<(), StoreError> {
+        for source in self.sources.iter_mut().filter(|source| is_missed(source) && source.ranges.is_empty()) {
+            source.state = SourceState::Unqueried;
+        }
+        self.sink.start_listing();
+        self.run_until_idle(limit).await
+    }
+
+    /// Starts, continues or ends the stored failure period of the address, after an attempt from `start_time`.
+    pub(crate) fn record_outcome(&mut self, start_time: Timestamp) -> Result<(), StoreError> {
+        let (address, has_failed) = (&self.plan.address, self.has_failed());
+        if has_failed || self.plan.failure_period.is_some() {
+            self.plan.failure_period = self.receiver.store().write(|transaction| {
+                if !has_failed {
+                    return FAILURES.delete(transaction, address).map(|_| None);
+                }
+                let period = FailurePeriod::add_failure(FAILURES.get(transaction, address)?, start_time);
+                FAILURES.put(transaction, address, &period).map(|()| Some(period))
+            })?;
+        }
+        Ok(())
+    }
+}
