@@ -29,7 +29,8 @@ async fn poll_during_overload(user: &User) {
     let started_at = Instant::now();
     while started_at.elapsed() < OVERLOAD_DURATION {
         sleep(POLL_INTERVAL).await;
-        assert!(user.run_poll(PollMode::Routine).await.retry_deadline.is_some());
+        let timeout = OVERLOAD_DURATION.saturating_sub(started_at.elapsed()).max(POLL_INTERVAL);
+        assert!(user.poll(PollMode::Routine, timeout).await.unwrap().retry_deadline.is_some());
     }
 }
 
@@ -107,7 +108,7 @@ async fn a_full_poll_does_not_wait_for_the_backoff_of_routine_polls() {
     alice.save_text("bob", "text").await;
     network.lock().faults.guards_refusing_connections = list_all_relays(&network);
     let started_at = Instant::now();
-    assert!(bob.run_poll(PollMode::Routine).await.retry_deadline.is_some());
+    assert!(bob.poll(PollMode::Routine, POLL_INTERVAL).await.unwrap().retry_deadline.is_some());
     network.lock().faults.guards_refusing_connections.clear();
     assert_eq!(bob.receive_texts(PollMode::Full).await, ["text"]);
     assert!(started_at.elapsed() < Duration::from_secs(8));
@@ -181,7 +182,7 @@ async fn a_guard_cannot_starve_a_client_that_restarts_between_polls() {
         for expected_count in expected_counts {
             bob = User::open(&network, bob.store.clone(), 3);
             sleep(Duration::from_secs(900)).await;
-            assert_eq!(bob.receive_texts(PollMode::Routine).await.len(), expected_count);
+            assert_eq!(bob.poll(PollMode::Routine, POLL_INTERVAL).await.unwrap().delivered.len(), expected_count);
         }
     }
 }

@@ -55,7 +55,8 @@ async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
 async fn asks_no_substitutes_for_overloaded_relays() {
     let (network, alice, bob) = create_conversation();
     network.set_storage_fault(&alice.save_text("bob", "hello").await, StorageFault::RefusesFetches);
-    assert!(bob.run_poll(Routine).await.retry_deadline.is_some());
+    // This timeout leaves no time for a retry.
+    assert!(bob.poll(Routine, Duration::from_millis(1500)).await.unwrap().retry_deadline.is_some());
     assert_eq!(network.lock().nodes.storage.fetch_count, 3);
 }
 
