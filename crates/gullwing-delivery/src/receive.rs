@@ -20,6 +20,7 @@ mod deferral;
 mod departures;
 mod failures;
 mod key_cache;
+mod old_epochs;
 mod poll_gate;
 mod progress;
 mod receiver;

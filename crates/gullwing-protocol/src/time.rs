@@ -122,6 +122,10 @@ impl Phase {
 /// validators'. The rest covers slow links, and relays whose clocks the validators have not corrected.
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_mins(2);
 
+/// For how long after the end of an epoch a send that has begun in it may finish. It covers the longest message on a
+/// link of 32 kbit/s.
+const LATE_SAVE_PERIOD: Duration = Duration::from_mins(2);
+
 /// The mapping between time and epochs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -175,7 +179,14 @@ impl Calendar {
         self.get_epoch(time + self.get_max_clock_difference())
     }
 
-    fn get_max_clock_difference(&self) -> Duration {
+    /// Returns the time by its corrected clock from which a sender reports no save under `epoch`, and seals again.
+    /// Routine polls rely on that, although relays accept puts until the cutoff.
+    pub fn get_save_deadline(&self, epoch: Epoch) -> Timestamp {
+        self.get_start(epoch + 1) + LATE_SAVE_PERIOD
+    }
+
+    /// Returns by how much two corrected clocks may differ.
+    pub fn get_max_clock_difference(&self) -> Duration {
         MAX_CLOCK_DIFFERENCE.min(self.grace())
     }
 

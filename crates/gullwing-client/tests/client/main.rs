@@ -28,6 +28,7 @@ mod move_backlogs;
 mod moves;
 mod network;
 mod nodes;
+mod old_epochs;
 mod open_epochs;
 mod outbox;
 mod outbox_holds;

@@ -4,7 +4,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_runtime::store::{StoreError, Table};
 
 use super::receiver::Receiver;
-use super::{acknowledgement, cover, deferral, envelopes, failures, progress, replacement_holders};
+use super::{acknowledgement, cover, deferral, envelopes, failures, old_epochs, progress, replacement_holders};
 
 /// The epoch before which all receive state and keys have been erased.
 const OLDEST_EPOCH: Table<(), Epoch> = Table::local("oldest_epoch");
@@ -25,6 +25,7 @@ impl Receiver<'_> {
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             deferral::DEFERRALS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             failures::FAILURES.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
+            old_epochs::PAUSE_ENDS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             progress::PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             acknowledgement::ACKNOWLEDGEMENTS
                 .delete_matching(transaction, |_, entry| entry.address.epoch < oldest_epoch)?;

@@ -172,6 +172,8 @@ impl<'a> Follower<'a> {
         let is_stale = round.check_staleness(Instant::now() + interval).await?;
         if is_stale {
             receiver.synchronize_router(interval / 2).await;
+        } else {
+            round.pause_old_addresses()?;
         }
         if report.answer_count > 0 {
             receiver.inbox.handle_event(ReceiveEvent::ClockCorrected)?;

@@ -17,6 +17,7 @@ use super::address::AddressId;
 use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
 use super::departures::{Departures, find_departures, has_returned_holders};
 use super::failures::{FAILURES, FailurePeriod};
+use super::old_epochs::is_paused;
 use super::progress::{FetchState, PROGRESS, Query, QueryResult};
 use super::receiver::Receiver;
 use super::report::PollMode;
@@ -130,6 +131,8 @@ pub(crate) struct Plan {
     pub(super) departures: Departures,
     /// Present if the last fetch has failed.
     pub(super) failure_period: Option<FailurePeriod>,
+    /// Whether its epoch has ended, and it needs no listing now.
+    pub(super) is_paused: bool,
     /// The queued acknowledgements that are due.
     pub acknowledgements: Vec<Acknowledgement>,
     pub scope: Scope,
@@ -162,10 +165,20 @@ impl Plan {
         self.is_exhaustive = self.needs_retry() && is_retry_due;
         let repeats_all = self.is_explicit || self.failure_period.is_some();
         self.acknowledgements.retain(|entry| repeats_all || entry.retry.is_due(self.now));
+        self.is_paused &= !(self.is_explicit || full_poll_interval == 0.0 || self.has_unfinished_listing());
         self.scope = self.select_scope(full_poll_interval);
         if is_deferral_due && !self.is_idle() {
             self.end_deferral();
         }
+    }
+
+    /// Returns whether the stored state or the directory shows that the last listing may have missed an envelope.
+    fn has_unfinished_listing(&self) -> bool {
+        !self.progress.pending.is_empty()
+            || self.departures.may_hide_messages
+            || self.failure_period.is_some()
+            || self.needs_deferred_fetch()
+            || self.has_unlisted_holders()
     }
 
     /// Returns whether an envelope is pending, or inactive members may hide one and are not all postponed.
@@ -316,6 +329,7 @@ impl Plan {
             placement,
             departures: Departures::default(),
             failure_period: FAILURES.get(transaction, &address)?,
+            is_paused: is_paused(transaction, directory.parameters().calendar, address, now)?,
             is_exhaustive: false,
             push_duration: None,
             is_renewal: false,
@@ -359,7 +373,7 @@ impl Plan {
 
     fn select_scope(&self, full_poll_interval: f64) -> Scope {
         let Coding { required_count, fragment_count } = self.coding();
-        if self.progress.is_closed {
+        if self.progress.is_closed || self.is_paused {
             Scope::Top(0)
         } else if self.is_past_cutoff() {
             let is_open = self.is_explicit

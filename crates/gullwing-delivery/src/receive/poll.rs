@@ -176,6 +176,7 @@ impl Receiver<'_> {
             report = FetchReport { is_complete: is_synchronized || is_routine, is_directory_overdue, ..report };
             (report, is_narrow) = (report.merge(round_report), round.is_narrow());
             if !is_stale {
+                round.pause_old_addresses()?;
                 break;
             }
         }

@@ -16,6 +16,7 @@ use super::address::AddressId;
 use super::address_fetch::AddressFetch;
 use super::assignment::{RecentRelayRoles, Schedule, assign_relays, list_destinations, schedule_plans};
 use super::deferral::{DEFERRALS, Deferral, sample_delay};
+use super::old_epochs::{PAUSE_ENDS, draw_pause_end};
 use super::plan::{Plan, Purpose, Scope, load_plans};
 use super::receiver::Receiver;
 use super::replacement_holders::redirect_acknowledgements;
@@ -32,6 +33,9 @@ pub(super) struct FetchRound<'a> {
     /// The directory and the time of the plans.
     directory: Arc<DirectoryView>,
     planned_at: Timestamp,
+    opened_at: Instant,
+    /// Whether it omits the listing of an open address.
+    has_paused_address: bool,
     fetches: Vec<AddressFetch<'a>>,
     /// The addresses, fetched or not, at which inactive relays may hide a message.
     departed_addresses: Vec<AddressId>,
@@ -102,6 +106,7 @@ impl<'a> FetchRound<'a> {
         let mut plans = load_plans(receiver, purpose, is_selected)?;
         let departed_plans = plans.iter().filter(|plan| plan.departures.may_hide_messages);
         let departed_addresses = departed_plans.map(|plan| plan.address).collect();
+        let has_paused_address = plans.iter().any(|plan| plan.is_paused && !plan.progress.is_closed);
         for mut plan in plans.extract_if(.., |plan| plan.is_idle()) {
             if plan.deferral.take().is_some() {
                 receiver.store().write(|transaction| DEFERRALS.delete(transaction, &plan.address))?;
@@ -115,6 +120,8 @@ impl<'a> FetchRound<'a> {
                 purpose,
                 directory,
                 planned_at,
+                opened_at: Instant::now(),
+                has_paused_address,
                 fetches: Vec::with_capacity(plans.len()),
                 departed_addresses,
             },
@@ -205,11 +212,31 @@ impl<'a> FetchRound<'a> {
         let calendar = self.receiver.parameters().calendar;
         let omits_epoch =
             self.purpose.get_newest_epoch(calendar, self.planned_at) < calendar.get_newest_open_epoch(self.planned_at);
-        omits_epoch || self.fetches.iter().any(|fetch| matches!(fetch.plan.scope, Scope::Top(1..)))
+        omits_epoch
+            || self.has_paused_address
+            || self.fetches.iter().any(|fetch| matches!(fetch.plan.scope, Scope::Top(1..)))
     }
 
     pub(super) fn has_address(&self, address: AddressId) -> bool {
         self.fetches.iter().any(|fetch| fetch.plan.address == address)
+    }
+
+    /// Pauses the addresses whose last messages it has listed. Call it only if [`Self::check_staleness`] has returned false.
+    pub(super) fn pause_old_addresses(&self) -> Result<(), StoreError> {
+        let (router, calendar) = (self.receiver.router(), self.receiver.parameters().calendar);
+        // A guard may have set the clock back since the plans.
+        let listing_time = self.planned_at.min(router.now() - self.opened_at.elapsed());
+        for fetch in &self.fetches {
+            let Plan { address, scope, .. } = fetch.plan;
+            if let Some(time) = draw_pause_end(calendar, address.epoch, listing_time, || router.fork_rng())
+                && scope != Scope::Top(0)
+                && fetch.is_complete()
+                && !(router.is_correcting_clock() || self.receiver.was_directory_overdue(self.opened_at))
+            {
+                self.receiver.store().write(|transaction| PAUSE_ENDS.put(transaction, &address, &time))?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the deferrals that need a fetch.

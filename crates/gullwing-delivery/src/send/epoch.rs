@@ -1,24 +1,25 @@
 //! The epochs under which a message may be saved.
 //!
-//! Relays accept an epoch a whole grace period before it starts, but routine polls ask it only shortly before. So a seal
-//! is made, repeated and reported only if its epoch has started by the corrected clock.
+//! Relays accept an epoch a whole grace period before it starts, but routine polls ask it only shortly before. They
+//! also leave it a few minutes after its end. So a seal is made, repeated and reported only from the start of its epoch to
+//! its save deadline, by the corrected clock.
 
 use gullwing_protocol::time::Epoch;
 use gullwing_routing::Router;
 
-/// Returns whether `epoch` has started, and relays accept it with half of the grace as a margin for their clocks.
+/// Returns whether a save under `epoch` could be reported, and relays accept it with half of the grace as a margin for
+/// their clocks.
 pub(super) fn is_epoch_usable(router: &Router, epoch: Epoch) -> bool {
     let (calendar, now) = (&router.genesis().parameters.calendar, router.now());
-    epoch <= calendar.get_epoch(now) && now < calendar.get_put_cutoff(epoch) - calendar.grace() / 2
+    epoch <= calendar.get_epoch(now)
+        && now < calendar.get_save_deadline(epoch).min(calendar.get_put_cutoff(epoch) - calendar.grace() / 2)
 }
 
 /// Returns whether polls ask `epoch`, under which the relays have just acknowledged a seal. A stored seal, or one on a
 /// resumed link, is put before any guard has checked the clock.
 pub(super) async fn confirm_epoch(router: &Router, epoch: Epoch) -> bool {
     let calendar = &router.genesis().parameters.calendar;
-    if epoch <= calendar.get_newest_saveable_epoch(router.get_directory().timestamp()) {
-        return true;
-    }
     router.wait_for_clock_check().await;
-    epoch <= calendar.get_epoch(router.now())
+    let certified_epoch = calendar.get_newest_saveable_epoch(router.get_directory().timestamp());
+    epoch <= certified_epoch.max(calendar.get_epoch(router.now())) && router.now() < calendar.get_save_deadline(epoch)
 }
