@@ -154,6 +154,7 @@ impl Survey {
             }
             Response::Manifest(manifest) => manifest.private.address.0[0] ^= 1,
             Response::Term(term) => term[0] ^= 1,
+            Response::Hints(mailboxes) => *mailboxes = Some(Vec::new()),
             Response::Refused | Response::Accepted => {}
         }
         response

@@ -3,15 +3,19 @@
 //! Routine polls and subscriptions ask only relays among the first n. A holder outside them therefore tells each which
 //! mailboxes it has new fragments of. A fetch returns the age of the mailbox's newest hint, and a client that has made
 //! no full poll since then makes one. A subscriber also gets each new hint as a push.
+//!
+//! A restart loses the hints, so it counts as a hint for every mailbox until all active members have repeated theirs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::placement::Placement;
 use gullwing_protocol::time::Epoch;
 use tokio::time::{Instant, sleep_until};
 
+use super::group_view::{GroupView, Member};
 use super::hint_table::AddressTag;
 use super::node::Node;
 use super::wire::{Request, Response};
@@ -75,6 +79,40 @@ async fn update_peers(
     join_all(updates).await.into_iter().flatten().collect()
 }
 
+/// Asks the members that have not done so since this relay's start to repeat their hints.
+pub(super) async fn recover_hints(group_view: &GroupView<'_>) {
+    let GroupView { node, group, .. } = *group_view;
+    let is_first_choice = group_view
+        .members
+        .iter()
+        .any(|member| member.is_local && list_first_choices(node, &group_view.placement).contains(&member.index));
+    let query_member = async |member: &Member| {
+        if member.summary.fragments.count == 0 {
+            node.hints.restore_hints(group, member.index, Some(&[]));
+        } else if is_first_choice
+            && let Some(Response::Hints(mailboxes)) = group_view.query_member(member, Request::ListHints).await
+        {
+            node.hints.restore_hints(group, member.index, mailboxes.as_deref());
+        }
+    };
+    join_all(group_view.list_peers().filter(|peer| node.hints.is_awaited(group, peer.index)).map(query_member)).await;
+}
+
+/// Answers [`Request::ListHints`], unless `requester` is not among the relays that get hints.
+pub(super) fn repeat_hints(node: &Node, requester: RelayIndex, group: GroupId) -> Option<Response> {
+    let directory = node.get_directory();
+    let placement = directory.get_placement(group.epoch, group.group);
+    let first_choices = list_first_choices(node, &placement);
+    let is_displaced = !first_choices.contains(&directory.find_relay(&node.id)?.index);
+    first_choices.contains(&requester).then(|| {
+        Response::Hints(if is_displaced { list_mailboxes(node, group, Duration::MAX) } else { Some(Vec::new()) })
+    })
+}
+
+fn list_first_choices<'a>(node: &Node, placement: &'a Placement) -> &'a [RelayIndex] {
+    &placement.preference_list[..placement.preference_list.len().min(node.fragment_count().into())]
+}
+
 fn compute_digest(node: &Node, group: GroupId) -> Digest {
     node.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL)
 }
@@ -85,9 +123,8 @@ fn list_targets(node: &Node, min_rank: u8) -> Vec<Target> {
     let Some(entry) = directory.find_relay(&node.id) else { return targets };
     for group in node.replica().list_groups() {
         let placement = directory.get_placement(group.epoch, group.group);
-        let first_choices = placement.preference_list.iter().take(node.fragment_count().into());
         if placement.preference_list.iter().take(min_rank.into()).all(|&relay| relay != entry.index) {
-            targets.extend(first_choices.map(|&relay| (group, relay)));
+            targets.extend(list_first_choices(node, &placement).iter().map(|&relay| (group, relay)));
         }
     }
     targets

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::audit::{audit_envelope, list_suspected_peers};
 use super::gaps::report_gaps;
 use super::group_view::{GroupView, has_departed};
+use super::hints::recover_hints;
 use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_envelope;
@@ -98,6 +99,7 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
         is_retiring.then(|| (node.replica().may_have_unreadable_fragments(group.epoch), count_damaged_records()));
     let mut group_view = GroupView::collect(node, group).await;
     inherit_repair_time(&group_view);
+    recover_hints(&group_view).await;
     if history.has_newly_silent_holder(&group_view) {
         notify_candidates(&group_view).await;
     }

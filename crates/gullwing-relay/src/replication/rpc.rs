@@ -56,7 +56,7 @@ impl Request {
             Self::GetSummary | Self::StartRound { .. } | Self::ProbeEnvelope(_) => 100,
             Self::SplitRange(..) => 250,
             Self::GetTerm(_) => 500,
-            Self::GetManifest(_) => 850,
+            Self::GetManifest(_) | Self::ListHints => 850,
             Self::ListFragments(_) | Self::ListTombstones(_) | Self::FindTombstones(_) | Self::AddHint(_) => 1300,
         }
     }

@@ -147,12 +147,16 @@ impl<'a> Scheduler<'a> {
             return;
         }
         let is_new = std::mem::replace(&mut schedule.active_members, members).is_empty();
-        if is_new && !self.catch_up.is_complete() {
+        let is_catching_up = is_new && !self.catch_up.is_complete();
+        if is_catching_up {
             self.catch_up.add_group(group);
-        } else if (is_new || !needs_round) && !self.can_confirm_repairs(directory, group) {
-            return;
         }
-        self.schedule_round(group, Duration::ZERO);
+        let local_index = directory.find_relay(&self.node.id).map(|entry| entry.index);
+        let peers = schedule.active_members.iter().copied().filter(|&index| Some(index) != local_index);
+        let lacks_hints = self.node.hints.set_active_peers(group, peers, is_catching_up);
+        if is_catching_up || lacks_hints || (needs_round && !is_new) || self.can_confirm_repairs(directory, group) {
+            self.schedule_round(group, Duration::ZERO);
+        }
     }
 
     fn list_stored_groups(&self) -> BTreeSet<GroupId> {

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::helper::{compute_term, read_granted_manifest};
+use super::hints::repeat_hints;
 use super::node::Node;
 use super::rpc::TrafficClass;
 use super::wire::{MAX_LISTED_FRAGMENTS, MAX_LISTED_TOMBSTONES, Message, Request, Response, decode_packet};
@@ -109,6 +110,7 @@ impl Server<'_> {
                 let response = match request {
                     _ if !is_member => None,
                     Request::GetManifest(key) => read_granted_manifest(node, peer, group, key).map(Response::Manifest),
+                    Request::ListHints => repeat_hints(node, peer, group),
                     _ => answer_query(node, group, &request).ok(),
                 };
                 let response = response.unwrap_or(Response::Refused);
@@ -123,13 +125,14 @@ impl Server<'_> {
 
 fn estimate_cost(request: &Request) -> u32 {
     match request {
+        Request::ListHints => 200,
         Request::GetTerm(_) => 50,
         Request::ListTombstones(_) | Request::FindTombstones(_) => 10,
         _ => 3,
     }
 }
 
-/// Answers a request from the store alone. A manifest or term depends on the requester, and is refused.
+/// Answers a request from the store alone. One whose answer depends on the requester is refused.
 pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Result<Response, StoreError> {
     let replica = node.replica();
     Ok(match *request {
@@ -161,7 +164,7 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             node.round_requested.notify_one();
             Response::Accepted
         }
-        Request::GetManifest(_) | Request::GetTerm(_) => Response::Refused,
+        Request::GetManifest(_) | Request::GetTerm(_) | Request::ListHints => Response::Refused,
     })
 }
 

@@ -79,6 +79,9 @@ pub enum Request {
     /// Reports that the sender, which is not among the first n relays, has new fragments of these mailboxes, or of
     /// unspecified ones. Answered by [`Response::Accepted`].
     AddHint(Option<Vec<AddressTag>>),
+    /// Asks for the hints that the sender, which is among the first n relays, may have lost in a restart. Answered by
+    /// [`Response::Hints`].
+    ListHints,
 }
 
 /// The request for one helper's masked term.
@@ -160,6 +163,8 @@ pub enum Response {
     Manifest(Box<Manifest>),
     /// A masked term, as long as a shard.
     Term(Vec<u8>),
+    /// The mailboxes of all the relay's displaced fragments, or `None` for unspecified ones.
+    Hints(Option<Vec<AddressTag>>),
 }
 
 /// Packs encoded messages, in order, into packets of at most [`MAX_CHUNK_LENGTH`] bytes.
