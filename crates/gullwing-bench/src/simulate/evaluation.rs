@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::execution::Execution;
 use super::fault::Fault;
-use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Scenario};
+use super::scenario::{LOAD_S, OPERATION_TIMEOUT, Scenario};
 use super::scenario_extensions::RECOVERY_S;
 use super::settlement::settle_credit;
 use super::storage_checks::check_stored_messages;
@@ -80,7 +80,7 @@ pub(super) fn run_scenario(
         extend_scenario(&mut scenario)?;
         tracing::debug!("{:?}", scenario.plan);
         let mut execution = Execution::start(&scenario, defect, alter_world)?;
-        execution.run_steps(&scenario).await?;
+        execution.run_steps(&mut scenario).await?;
         let Verdict { counts, descriptions: mut violations, .. } = check_messages(&scenario, &execution)?;
         violations.extend(list_unsaved_messages(&execution));
         violations.extend(check_stored_messages(
@@ -128,7 +128,7 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         coding: genesis.parameters.coding,
         warmup_end: Time::ZERO,
         load_end: Time::from_seconds(LOAD_S),
-        drain_end: Time::from_seconds(LOAD_S + DRAIN_S),
+        drain_end: scenario.drain_end,
         qualification_window: OPERATION_TIMEOUT,
         retention: calendar.epoch_duration() * calendar.retention_epochs,
         deletion_deadline: DELETION_DEADLINE,

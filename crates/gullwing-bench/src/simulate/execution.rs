@@ -23,8 +23,10 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
 use super::logging::log_packet;
 use super::recorder::{Recorder, RecordingStore};
-use super::scenario::{DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
-use super::storage_checks::{StorageRelay, check_acknowledgements, check_repairs, list_unrepairable_envelopes};
+use super::scenario::{ABSENT_DEVICE, DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
+use super::storage_checks::{
+    StorageRelay, check_acknowledgements, check_repairs, list_unread_ids, list_unrepairable_envelopes,
+};
 use super::world::{Backup, SYNC_LATENCY, World};
 use crate::history::{CompletePoll, Digest, SentMessage};
 use crate::node::dishonest_replication::run_dishonest_replication;
@@ -162,14 +164,30 @@ impl Execution {
         self.trace.lock().finish()
     }
 
-    /// Runs the load and the drain.
-    pub(super) async fn run_steps(&mut self, scenario: &Scenario) -> anyhow::Result<()> {
-        let mut deadlines = BTreeMap::new();
-        for (time, step) in list_steps(scenario) {
+    /// Runs the load and the drain. [`ABSENT_DEVICE`] returns only after the last repair deadline of its messages, since
+    /// a delivered envelope is not checked.
+    pub(super) async fn run_steps(&mut self, scenario: &mut Scenario) -> anyhow::Result<()> {
+        let (mut deadlines, return_time) = (BTreeMap::new(), Time::from_seconds(LOAD_S + REPAIR_DEADLINE_S));
+        self.run_period(scenario, |time| time <= return_time, &mut deadlines).await?;
+        let unread_ids = list_unread_ids(&self.recorder.lock().history, ABSENT_DEVICE);
+        let last_deadline = unread_ids.iter().filter_map(|id| *deadlines.get(id)?).fold(return_time, Time::max);
+        scenario.postpone_return(return_time, last_deadline - return_time);
+        self.run_period(scenario, |time| time > return_time, &mut deadlines).await?;
+        self.wait_until(scenario.drain_end).await;
+        Ok(())
+    }
+
+    async fn run_period(
+        &mut self,
+        scenario: &Scenario,
+        is_in_period: impl Fn(Time) -> bool,
+        deadlines: &mut BTreeMap<Digest, Option<Time>>,
+    ) -> anyhow::Result<()> {
+        for (time, step) in list_steps(scenario).into_iter().filter(|&(time, _)| is_in_period(time)) {
             self.wait_until(time).await;
             match step {
                 Step::Operate { device, operation } => self.start_operation(device, operation)?,
-                Step::CheckRepairs => self.check_due_repairs(time, &mut deadlines).await?,
+                Step::CheckRepairs => self.check_due_repairs(time, deadlines).await?,
                 Step::TakeBackups { fault_index } => {
                     let machines = scenario.faults[fault_index].targets.list_machines();
                     machines.for_each(|machine| self.take_backup(machine, fault_index));
@@ -188,7 +206,6 @@ impl Execution {
                 }
             }
         }
-        self.wait_until(Time::from_seconds(LOAD_S + DRAIN_S)).await;
         Ok(())
     }
 

@@ -30,6 +30,8 @@ pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(25);
 const DRAIN_POLL_OFFSETS_S: [f64; 4] = [10.0, 50.0, 95.0, 145.0];
 /// The time after the load at which each unread envelope must have n fragments again.
 pub(super) const REPAIR_DEADLINE_S: f64 = 90.0;
+/// The device that, in half of the runs, receives nothing until the repairs of its messages are due.
+pub(super) const ABSENT_DEVICE: u32 = 0;
 const CLIENT_COUNT: u32 = 3;
 /// The seeds whose machines have UDP.
 const DATAGRAM_SEED_FRACTION: f64 = 0.8;
@@ -54,6 +56,7 @@ pub(super) struct Scenario {
     pub(super) datagram_faults: Option<Vec<Fault>>,
     /// The devices that follow their mailbox whenever they run.
     pub(super) followers: Vec<u32>,
+    pub(super) drain_end: Time,
 }
 
 pub(super) fn choose_item<T: Copy>(items: &[T], rng: &mut ScheduleRng) -> T {
@@ -93,6 +96,7 @@ impl Scenario {
             faults: Vec::new(),
             datagram_faults: None,
             followers: Vec::new(),
+            drain_end: Time::from_seconds(LOAD_S + DRAIN_S),
         };
         // Each seed uses a few kinds many times, which reaches deeper states than an even mixture does.
         let kinds: Vec<_> = (0..rng.random_range(1..=6)).map(|_| draw_fault_kind(rng)).collect();
@@ -104,6 +108,16 @@ impl Scenario {
             .random_bool(DATAGRAM_SEED_FRACTION)
             .then(|| (0..rng.random_range(0..=4)).map(|_| scenario.draw_datagram_fault(rng)).collect());
         scenario
+    }
+
+    /// Delays the operations of [`ABSENT_DEVICE`] that follow `time`, and the end of the drain, by `delay`.
+    pub(super) fn postpone_return(&mut self, time: Time, delay: Duration) {
+        let later_operations = self.operations.iter_mut().filter(|(other_time, ..)| *other_time > time);
+        for (other_time, ..) in later_operations.filter(|(_, device, _)| *device == ABSENT_DEVICE) {
+            *other_time = *other_time + delay;
+        }
+        self.operations.sort_by_key(|(time, ..)| *time);
+        self.drain_end = self.drain_end + delay;
     }
 
     fn draw_datagram_fault(&self, rng: &mut ScheduleRng) -> Fault {
@@ -222,7 +236,7 @@ fn draw_operations(rng: &mut ScheduleRng) -> Vec<(Time, u32, Operation)> {
     if rng.random() {
         let return_time = Time::from_seconds(LOAD_S + REPAIR_DEADLINE_S);
         operations.retain(|(time, device, operation)| {
-            *device > 0 || *time > return_time || matches!(operation, Operation::Send { .. })
+            *device != ABSENT_DEVICE || *time > return_time || matches!(operation, Operation::Send { .. })
         });
     }
     operations.sort_by_key(|(time, ..)| *time);

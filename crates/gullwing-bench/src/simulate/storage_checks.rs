@@ -30,6 +30,14 @@ fn list_unread_envelopes(history: &History) -> impl Iterator<Item = (&Save, &Sav
         .map(|save| (save, &save.envelopes[0]))
 }
 
+/// Returns the ids of those envelopes that were sent to `recipient`.
+pub(super) fn list_unread_ids(history: &History, recipient: u32) -> Vec<Digest> {
+    let is_for_recipient = |save: &Save| {
+        history.messages.iter().any(|message| message.recipient == recipient && message.save.as_ref() == Some(save))
+    };
+    list_unread_envelopes(history).filter(|(save, _)| is_for_recipient(save)).map(|(_, envelope)| envelope.id).collect()
+}
+
 /// Describes each honest relay that acknowledged a message saved just now, but could lose it to a power loss.
 pub(super) fn check_acknowledgements(recorder: &Recorder, schedule: &FaultSchedule, disks: &Disks) -> Vec<String> {
     let (now, mut descriptions) = (schedule.now(), Vec::new());
