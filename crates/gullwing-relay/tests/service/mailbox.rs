@@ -196,12 +196,13 @@ async fn refuses_an_invalid_tombstone_on_the_owner_channel() {
 }
 
 #[tokio::test]
-async fn erases_an_envelope_but_refuses_its_receipt_for_another_relay() {
+async fn erases_an_envelope_but_refuses_its_receipt_with_a_wrong_preimage() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
     let mailbox = target.create_mailbox();
     let envelope = target.store_envelope(&mailbox).await;
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    let receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &circuit.middle.node.id));
+    let mut receipt = Box::new(envelope.receipt_signer.sign_receipt(0, &mailbox.storage.node.id));
+    receipt.preimage.0[0] ^= 1;
     circuit.fetch_fragments(&mailbox.key).await;
     let request = Request::AcknowledgeCompact(mailbox.key.sign_tombstone(envelope.target), receipt);
     assert_refused(&mut circuit, request, Refusal::Invalid).await;
@@ -373,10 +374,10 @@ async fn gives_the_claim_worker_no_receipt_with_an_invalid_signature() {
         let envelope = network.target.store_envelope(&mailbox).await;
         let receipt = envelope.receipt_signer.sign_receipt(0, &payee);
         receipts.push(receipt.clone());
-        owner.acknowledge_envelope(&mailbox.key, envelope.target, None).await;
-        // Version 0.2.0 stored receipts without checking their signatures.
-        let manifest = envelope.fragments[0].manifest.public.clone();
-        assert!(store.add_receipt(&gullwing_protocol::receipt::ReceiptRecord { manifest, receipt }).unwrap());
+        owner.fetch_fragments(&mailbox.key).await;
+        let request = Request::AcknowledgeCompact(mailbox.key.sign_tombstone(envelope.target), Box::new(receipt));
+        assert_eq!(owner.exchange_request(&request).await, Ok(Response::Saved));
+        assert_eq!(owner.fetch_fragments(&mailbox.key).await, []);
     }
     assert_eq!(store.flush_receipts(&key_id).await.unwrap(), 2);
     let records = store.read_receipts(&key_id, 0..2).unwrap();
