@@ -54,9 +54,13 @@ pub(crate) fn build_tombstone_statement(target: TombstoneTarget) -> (&'static st
     ("gullwing/v1/tombstone", target)
 }
 
-/// Verifies a tombstone. `address` must come from the manifest of the fragment that it would delete.
-pub fn verify_tombstone(tombstone: Tombstone, address: &MailboxAddress) -> Result<VerifiedTombstone, VerifyError> {
+/// The batchable form of [`verify_tombstone`].
+pub fn prepare_tombstone(tombstone: Tombstone, address: &MailboxAddress) -> Prepared<VerifiedTombstone> {
     let (statement, signature) = (build_tombstone_statement(tombstone.target), tombstone.signature);
     Prepared::new(VerifiedTombstone(tombstone), address.0, statement, signature, VerifyError::TombstoneSignature)
-        .finish()
+}
+
+/// Verifies a tombstone. `address` must come from the manifest of the fragment that it would delete.
+pub fn verify_tombstone(tombstone: Tombstone, address: &MailboxAddress) -> Result<VerifiedTombstone, VerifyError> {
+    prepare_tombstone(tombstone, address).finish()
 }

@@ -94,7 +94,7 @@ impl MailboxService {
         }
     }
 
-    /// Opens `requests`, verifies their authorizations together, and applies them. Puts are only queued, so a call to
+    /// Opens `requests`, verifies their authorizations and tombstones together, and applies them. Puts are only queued, so a call to
     /// [`Self::send_delayed_responses`] must follow.
     pub(crate) fn serve_batch(&mut self, context: &mut RelayContext, requests: &[SealedRequest]) {
         if requests.is_empty() {
@@ -112,7 +112,7 @@ impl MailboxService {
         for (_, operation) in &mut operations {
             match operation {
                 Operation::Put(fragment) => puts.push(fragment),
-                _ => operation.get_new_authorization().into_iter().for_each(|authorization| batch.add(authorization)),
+                _ => operation.add_mailbox_signatures(&mut batch),
             }
         }
         if !batch.is_empty() && puts.len() <= MAX_SHARING_PUT_COUNT {

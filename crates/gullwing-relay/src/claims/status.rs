@@ -14,7 +14,7 @@ pub struct PendingReceipts {
     pub key_id: IssuerKeyId,
     /// Its epoch.
     pub epoch: Epoch,
-    /// The number of distinct receipts.
+    /// The number of distinct receipts. Until they are claimed, it includes any with an invalid signature.
     pub receipt_count: u64,
     /// The time from which they can be claimed.
     pub claimable_at: Timestamp,

@@ -1,4 +1,4 @@
-//! The verification of receipt signatures before a claim. Version 0.2.0 stored them unverified.
+//! The verification of receipt signatures before a claim. The mailbox service stores them unverified.
 
 use std::ops::Range;
 use std::sync::Arc;

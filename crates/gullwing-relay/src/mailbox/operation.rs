@@ -9,15 +9,15 @@ use gullwing_protocol::fragment::{Fragment, PublicManifest, VerifiedPut, prepare
 use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::mailbox::{VerifiedAuthorization, prepare_authorization};
 use gullwing_protocol::placement::Placement;
-use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt, verify_stored_receipt};
+use gullwing_protocol::receipt::{Receipt, ReceiptRecord, VerifiedReceipt, prepare_receipt};
 use gullwing_protocol::request::{
     ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, MailboxAuthorization, Refusal, Request,
 };
 use gullwing_protocol::revocation_log::RevocationPayment;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenVerifier;
-use gullwing_protocol::tombstone::Tombstone;
-use gullwing_protocol::verification::Prepared;
+use gullwing_protocol::tombstone::{Tombstone, VerifiedTombstone, prepare_tombstone};
+use gullwing_protocol::verification::{Prepared, SignatureBatch};
 
 use crate::context::RelayContext;
 
@@ -46,7 +46,7 @@ pub(super) enum Operation {
     },
     Acknowledge {
         authorization: Authorization,
-        envelopes: Vec<(Tombstone, Option<Receipt>)>,
+        envelopes: Vec<(Prepared<VerifiedTombstone>, Option<Receipt>)>,
     },
     SubmitReceipt(Prepared<VerifiedReceipt>),
     AcknowledgeCover(Authorization),
@@ -56,13 +56,18 @@ pub(super) enum Operation {
 }
 
 impl Operation {
-    /// Returns the authorization, if its signature has yet to be verified.
-    pub(super) fn get_new_authorization(&mut self) -> Option<&mut Prepared<VerifiedAuthorization>> {
-        match self {
-            Self::Fetch { authorization: Authorization::New(authorization), .. }
-            | Self::Acknowledge { authorization: Authorization::New(authorization), .. }
-            | Self::AcknowledgeCover(Authorization::New(authorization)) => Some(authorization),
-            _ => None,
+    /// Adds the signatures of a mailbox's key to `batch`: those of a new authorization and of tombstones.
+    pub(super) fn add_mailbox_signatures<'a>(&'a mut self, batch: &mut SignatureBatch<'a>) {
+        let authorization = match self {
+            Self::Fetch { authorization, .. } | Self::AcknowledgeCover(authorization) => authorization,
+            Self::Acknowledge { authorization, envelopes } => {
+                envelopes.iter_mut().for_each(|(tombstone, _)| batch.add(tombstone));
+                authorization
+            }
+            _ => return,
+        };
+        if let Authorization::New(authorization) = authorization {
+            batch.add(authorization);
         }
     }
 }
@@ -83,7 +88,7 @@ impl RequestChecker<'_> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
             Request::RenewLease { lease_s, cover } => Ok(Operation::Fetch {
-                authorization: self.reuse_authorization()?,
+                authorization: self.prepare_authorization(self.get_cached_authorization()?)?,
                 bounds: PageBounds { start: TokenPrefix::MIN, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH },
                 lease_s,
                 cover,
@@ -96,22 +101,20 @@ impl RequestChecker<'_> {
                 cover,
                 form,
             }),
-            Request::Acknowledge { authorization, tombstone, receipt } => Ok(Operation::Acknowledge {
-                authorization: self.prepare_authorization(&authorization)?,
-                envelopes: vec![(tombstone, receipt.map(|receipt| *receipt))],
-            }),
+            Request::Acknowledge { authorization, tombstone, receipt } => {
+                self.prepare_deletions(&authorization, [(tombstone, receipt.map(|receipt| *receipt))])
+            }
             Request::AcknowledgeCover(authorization, _) => {
                 let authorization = authorization.as_ref().or(self.cached_authorization.map(|cached| &**cached));
                 self.prepare_authorization(authorization.ok_or(Refusal::Unauthorized)?).map(Operation::AcknowledgeCover)
             }
-            Request::AcknowledgeCompact(tombstone, receipt) => Ok(Operation::Acknowledge {
-                authorization: self.reuse_authorization()?,
-                envelopes: vec![(tombstone, Some(*receipt))],
-            }),
-            Request::AcknowledgeBatch(batch) => Ok(Operation::Acknowledge {
-                authorization: self.reuse_authorization()?,
-                envelopes: batch.map(|(tombstone, receipt)| (tombstone, Some(receipt))).into(),
-            }),
+            Request::AcknowledgeCompact(tombstone, receipt) => {
+                self.prepare_deletions(self.get_cached_authorization()?, [(tombstone, Some(*receipt))])
+            }
+            Request::AcknowledgeBatch(batch) => self.prepare_deletions(
+                self.get_cached_authorization()?,
+                batch.map(|(tombstone, receipt)| (tombstone, Some(receipt))),
+            ),
             Request::SubmitReceipt(record) => {
                 self.check_receive_epoch(record.manifest.epoch)?;
                 let verifier = check_eligibility(self.directory, self.own_entry, &record.manifest)?;
@@ -158,8 +161,20 @@ impl RequestChecker<'_> {
         Ok(prepare_put(fragment, &key.verifier, parameters)?)
     }
 
-    fn reuse_authorization(&self) -> Result<Authorization, Refusal> {
-        self.prepare_authorization(self.cached_authorization.ok_or(Refusal::Unauthorized)?)
+    fn prepare_deletions(
+        &self,
+        authorization: &MailboxAuthorization,
+        envelopes: impl IntoIterator<Item = (Tombstone, Option<Receipt>)>,
+    ) -> Result<Operation, Refusal> {
+        let prepare_envelope = |(tombstone, receipt)| (prepare_tombstone(tombstone, &authorization.address), receipt);
+        Ok(Operation::Acknowledge {
+            authorization: self.prepare_authorization(authorization)?,
+            envelopes: envelopes.into_iter().map(prepare_envelope).collect(),
+        })
+    }
+
+    fn get_cached_authorization(&self) -> Result<&MailboxAuthorization, Refusal> {
+        self.cached_authorization.map(|cached| &**cached).ok_or(Refusal::Unauthorized)
     }
 
     fn prepare_authorization(&self, authorization: &MailboxAuthorization) -> Result<Authorization, Refusal> {
@@ -194,10 +209,10 @@ fn check_eligibility<'a>(
     Ok(&get_issuer_key(directory, manifest)?.verifier)
 }
 
-/// Checks an acknowledgement's receipt, whose manifest is that of the fragment that it erased.
+/// Checks an acknowledgement's receipt, whose manifest is that of the fragment that it erased. Its signature is verified
+/// once, before the claim.
 pub(super) fn check_acknowledged_receipt(context: &RelayContext, record: &ReceiptRecord) -> Result<(), Refusal> {
     let own_entry = context.get_own_entry().ok_or(Refusal::NotCandidate)?;
     check_eligibility(&context.directory, own_entry, &record.manifest)?;
-    verify_stored_receipt(record.clone(), &own_entry.node.id)?;
-    Ok(())
+    Ok(record.verify_preimage()?)
 }

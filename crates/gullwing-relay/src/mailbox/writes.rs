@@ -4,8 +4,8 @@ use gullwing_protocol::fragment::VerifiedPut;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord};
 use gullwing_protocol::request::{Refusal, Response};
-use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
-use gullwing_protocol::verification::SignatureBatch;
+use gullwing_protocol::tombstone::VerifiedTombstone;
+use gullwing_protocol::verification::{Prepared, SignatureBatch, VerifyError};
 
 use super::commit::WriteKind;
 use super::operation::check_acknowledged_receipt;
@@ -50,12 +50,11 @@ impl MailboxService {
         context: &RelayContext,
         id: RequestId,
         mailbox: &VerifiedAuthorization,
-        envelopes: Vec<(Tombstone, Option<Receipt>)>,
+        envelopes: Vec<(Prepared<VerifiedTombstone>, Option<Receipt>)>,
     ) -> Result<(), Refusal> {
         let (group, source) = (compute_group(context, mailbox), TombstoneSource::Owner(mailbox.address));
-        for (tombstone, _) in &envelopes {
-            verify_tombstone(tombstone.clone(), &mailbox.address).map_err(|_| Refusal::Unauthorized)?;
-        }
+        let envelopes = envelopes.into_iter().map(|(tombstone, receipt)| Ok((tombstone.finish()?, receipt)));
+        let envelopes: Vec<_> = envelopes.collect::<Result<_, VerifyError>>().map_err(|_| Refusal::Unauthorized)?;
         let mut result = Ok(());
         for (ref tombstone, receipt) in envelopes {
             let manifest = self

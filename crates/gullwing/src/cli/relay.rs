@@ -156,7 +156,7 @@ fn format_claims(status: &ClaimsStatus) -> Vec<String> {
     let unclaimed = status.receipts.iter().filter(|item| status.claims.iter().all(|claim| claim.key_id != item.key_id));
     lines.extend(unclaimed.map(|item| {
         let time = format_time(item.claimable_at);
-        format!("Claim:         epoch {}, {} receipts, opens at {time}", item.epoch, item.receipt_count)
+        format!("Claim:         epoch {}, {} unverified receipts, opens at {time}", item.epoch, item.receipt_count)
     }));
     lines.extend(status.last_error.iter().map(|error| format!("Claim error:   {error}")));
     lines
