@@ -13,6 +13,7 @@ use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIn
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::median_filter::MedianFilter;
+use gullwing_runtime::traffic_budget::{SampleSource, TrafficBudget};
 use gullwing_transport::cell::Congestion;
 use parking_lot::Mutex;
 use rand::RngExt as _;
@@ -28,10 +29,16 @@ use crate::rate_limit::TokenBucket;
 /// refused first.
 const RECEIVE_TARGET_DELAY: Duration = Duration::from_millis(45);
 const SEND_TARGET_DELAY: Duration = Duration::from_millis(200);
-/// The sessions that are admitted at any delay, for about 0.2% of a core. A relay with so few is slow for another
-/// reason, and refusing them would not shorten its delay.
+/// The sessions that are admitted at any delay of a CPU or disk, for about 0.2% of a core. A relay with so few is slow
+/// for another reason, and refusing them would not shorten its delay.
 const MIN_SESSIONS_PER_SECOND: u64 = 5;
 const MIN_BURST_SESSION_COUNT: u64 = 10;
+/// So few can fill a slow link, so their rate halves with each multiple of the target in the network's delay of one hop.
+/// This is the most halvings.
+const MAX_HALVING_COUNT: f64 = 7.0;
+const HALVING_DELAY_RATIO: f64 = 2.5;
+/// The tokens of a guaranteed session without a network delay.
+const SESSION_COST: u64 = 16;
 /// Bounds the time in which the probability returns to 1 after an overload.
 const MIN_ADMISSION_PROBABILITY: f64 = 0.02;
 /// The relative change of the base probability per second, at a delay of zero or of twice the target.
@@ -122,6 +129,9 @@ impl Controller {
 struct AdmissionState {
     controller: Controller,
     storage_monitor: StorageMonitor,
+    budget: TrafficBudget,
+    /// The network's queueing delay of one hop at the last tick, while the relay is a guard.
+    network_delay: Duration,
     /// Has a token while fewer than [`MIN_SESSIONS_PER_SECOND`] are admitted.
     guaranteed_sessions: TokenBucket,
     next_sample_time: Instant,
@@ -156,11 +166,16 @@ pub(crate) struct AdmissionControl {
 }
 
 impl AdmissionControl {
-    pub(crate) fn new(rng: StdRng, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(rng: StdRng, budget: TrafficBudget, metrics: Arc<Metrics>) -> Self {
         let state = AdmissionState {
             controller: Controller::new(),
             storage_monitor: StorageMonitor::default(),
-            guaranteed_sessions: TokenBucket::new(MIN_SESSIONS_PER_SECOND, MIN_BURST_SESSION_COUNT),
+            budget,
+            network_delay: Duration::ZERO,
+            guaranteed_sessions: TokenBucket::new(
+                SESSION_COST * MIN_SESSIONS_PER_SECOND,
+                SESSION_COST * MIN_BURST_SESSION_COUNT,
+            ),
             next_sample_time: Instant::now(),
             last_refusal_time: None,
             direction: Direction::Receive,
@@ -178,10 +193,12 @@ impl AdmissionControl {
     pub(crate) fn admit_session(&self) -> Result<(), Congestion> {
         let mut state = self.state.lock();
         state.record_event();
+        let ratio = state.network_delay.div_duration_f64(state.controller.target_delay);
+        let cost = SESSION_COST as f64 * MAX_HALVING_COUNT.min(ratio / HALVING_DELAY_RATIO).exp2();
         let (AdmissionState { controller, guaranteed_sessions, next_sample_time, last_refusal_time, rng, .. }, now) =
             (&mut *state, Instant::now());
         let probability = controller.record_arrival(now - *next_sample_time);
-        if guaranteed_sessions.try_spend_tokens(1, now) || rng.random_bool(probability) {
+        if guaranteed_sessions.try_spend_tokens(cost as usize, now) || rng.random_bool(probability) {
             return Ok(());
         }
         *last_refusal_time = Some(now);
@@ -208,8 +225,9 @@ impl AdmissionControl {
     /// around the target, and it admits most when they are lowest.
     pub(crate) fn get_queueing_delay_ms(&self) -> u16 {
         let is_refusing = self.is_refusing_connections(Instant::now());
-        let controller = &self.state.lock().controller;
-        let delay = controller.get_queueing_delay().max(controller.target_delay * is_refusing.into());
+        let AdmissionState { controller, network_delay, .. } = &*self.state.lock();
+        let delay =
+            controller.get_queueing_delay().max(controller.target_delay * is_refusing.into()).max(*network_delay);
         delay.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
@@ -233,23 +251,29 @@ impl AdmissionControl {
         self.state.lock().commit_delay = delay;
     }
 
-    /// Returns the storage relay whose status `relay` must request at this tick, if it is a guard at `time`.
+    /// Returns the storage relay whose status `relay` must request at this tick, if it is a guard at `time`. A
+    /// `link_delay` makes the probes more frequent.
     pub(crate) fn start_storage_probe<'a>(
         &self,
         relay: &RelayEntry,
         directory: &'a DirectoryView,
         time: Timestamp,
+        link_delay: Duration,
     ) -> Option<&'a RelayEntry> {
-        let AdmissionState { storage_monitor, rng, .. } = &mut *self.state.lock();
+        let AdmissionState { storage_monitor, budget, network_delay, rng, .. } = &mut *self.state.lock();
         let calendar = &directory.parameters().calendar;
         if relay.class.phase != calendar.get_forwarding_phase(time) {
             // A storage relay reports only its own delay, so that no report returns to its source.
-            *storage_monitor = StorageMonitor::default();
+            (*storage_monitor, *network_delay) = (StorageMonitor::default(), Duration::ZERO);
             return None;
         }
+        // Clients can steer `link_delay`, and unanswered probes can mean failures. Only a queue causes both.
+        let growing_delay = link_delay.min(storage_monitor.get_waiting_time(Instant::now()));
+        *network_delay = budget.get_queueing_delay().max(growing_delay) / 2;
         directory.get_relay(storage_monitor.start_probe(
             directory,
             calendar.get_epoch(time).phase(),
+            link_delay,
             rng,
             Instant::now(),
         )?)
@@ -257,7 +281,10 @@ impl AdmissionControl {
 
     /// Records the queueing delay in a status from `relay`.
     pub(crate) fn record_peer_delay(&self, relay: RelayIndex, queueing_delay_ms: u16, now: Instant) {
-        self.state.lock().storage_monitor.record_status(relay, Duration::from_millis(queueing_delay_ms.into()), now);
+        let AdmissionState { storage_monitor, budget, .. } = &mut *self.state.lock();
+        if let Some(time) = storage_monitor.record_status(relay, Duration::from_millis(queueing_delay_ms.into()), now) {
+            budget.record_round_trip(SampleSource::Probe, relay, time);
+        }
     }
 
     /// Waits until the next sample is due, and returns that time.
@@ -287,13 +314,21 @@ impl AdmissionControl {
         loop {
             let sample_time = self.wait_for_sample().await;
             let listed_direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
-            let AdmissionState { controller, storage_monitor, direction, request_delay, commit_delay, .. } =
-                &mut *self.state.lock();
+            let AdmissionState {
+                controller,
+                storage_monitor,
+                network_delay,
+                direction,
+                request_delay,
+                commit_delay,
+                ..
+            } = &mut *self.state.lock();
             *direction = listed_direction.unwrap_or(*direction);
             let target_delay = if *direction == Direction::Send { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
             let cpu_delay = sample_time.elapsed() + request_delay.take().unwrap_or_default();
             let own_delay = cpu_delay.max(commit_delay.saturating_sub(USUAL_COMMIT_DURATION) / COMMIT_DELAY_DIVISOR);
-            controller.add_sample(own_delay.max(storage_monitor.get_delay(Instant::now())), target_delay);
+            controller
+                .add_sample(own_delay.max(storage_monitor.get_delay(Instant::now())).max(*network_delay), target_delay);
             self.metrics.queueing_delay_ms.set(controller.get_queueing_delay().as_millis() as i64);
             let probability = controller.get_admission_probability(Duration::ZERO);
             self.metrics.refused_client_percent.set((100.0 * (1.0 - probability)) as i64);
@@ -327,7 +362,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn remembers_a_refused_connection_briefly() {
         let metrics = Arc::new(Metrics::register(&mut Default::default()));
-        let (admission, now) = (AdmissionControl::new(rand::make_rng(), metrics), Instant::now());
+        let (admission, now) =
+            (AdmissionControl::new(rand::make_rng(), TrafficBudget::default(), metrics), Instant::now());
         assert!(admission.admit_connection().is_ok() && !admission.is_refusing_connections(now));
         admission.state.lock().controller.base_probability = MIN_ADMISSION_PROBABILITY;
         while admission.admit_connection().is_ok() {}
@@ -336,7 +372,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_guard_with_few_clients_refuses_none() {
-        let admission = AdmissionControl::new(rand::make_rng(), Arc::new(Metrics::register(&mut Default::default())));
+        let admission = AdmissionControl::new(
+            rand::make_rng(),
+            TrafficBudget::default(),
+            Arc::new(Metrics::register(&mut Default::default())),
+        );
         admission.state.lock().controller.base_probability = MIN_ADMISSION_PROBABILITY;
         for _ in 0..20 {
             tokio::time::advance(Duration::from_secs(1)).await;
@@ -362,7 +402,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn samples_rarely_without_input_or_delay() {
         let metrics = Arc::new(Metrics::register(&mut Default::default()));
-        let admission = AdmissionControl::new(rand::make_rng(), metrics);
+        let admission = AdmissionControl::new(rand::make_rng(), TrafficBudget::default(), metrics);
         let measure_interval = async |session_count| {
             let admit_sessions = async { (0..session_count).for_each(|_| admission.admit_session().unwrap()) };
             let start = Instant::now();

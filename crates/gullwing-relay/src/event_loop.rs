@@ -229,7 +229,8 @@ impl EventLoop {
             links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());
             links.monitor_next_hops(entry, directory, clock.now());
-            if let Some(relay) = admission.start_storage_probe(entry, directory, clock.now()) {
+            if let Some(relay) = admission.start_storage_probe(entry, directory, clock.now(), links.get_network_delay())
+            {
                 // A refusal means that the relay is known to be unreachable, so the probe times out.
                 links.send_request(&relay.node, Cell::StatusRequest).ok();
             }

@@ -1,16 +1,42 @@
 //! The status with which a relay greets clients and answers probes.
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_runtime::clock::Clock;
-use gullwing_transport::cell::{Cell, MAX_GREETING_LENGTH, RelaySet};
+use gullwing_transport::cell::{Cell, MAX_GREETING_LENGTH, RelaySet, STATUS_LIFETIME};
 use gullwing_transport::link::Greeting;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::admission::AdmissionControl;
 use crate::revocations::RevocationService;
+
+/// The least time between the statuses of one connection that a change causes.
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay has changed if it has grown or shrunk by half, and by this.
+const MIN_DELAY_CHANGE_MS: u16 = 30;
+
+/// What a connection's last status has told its client.
+#[derive(Clone, Copy)]
+pub(crate) struct StatusSummary {
+    sent_at: Instant,
+    queueing_delay_ms: u16,
+    addition_count: u32,
+}
+
+impl StatusSummary {
+    /// Returns whether a client that has this status needs the `current` one.
+    pub(crate) fn is_outdated(&self, current: &Self) -> bool {
+        let (age, delays_ms) = (current.sent_at - self.sent_at, [self.queueing_delay_ms, current.queueing_delay_ms]);
+        let has_changed = self.addition_count != current.addition_count
+            || delays_ms[0].abs_diff(delays_ms[1]) >= MIN_DELAY_CHANGE_MS.max(delays_ms[0] / 2);
+        age >= if has_changed { MIN_UPDATE_INTERVAL } else { STATUS_LIFETIME }
+    }
+}
 
 /// Builds [`Cell::Status`]. The listener uses it outside the event loop, during handshakes.
 #[derive(Clone)]
@@ -18,7 +44,8 @@ pub(crate) struct StatusSource {
     clock: Arc<dyn Clock>,
     directory: watch::Receiver<Arc<DirectoryView>>,
     admission: AdmissionControl,
-    silent_relays: Arc<Mutex<RelaySet>>,
+    /// With the number of times that the set has gained a relay.
+    silent_relays: Arc<Mutex<(RelaySet, u32)>>,
 }
 
 impl StatusSource {
@@ -31,11 +58,31 @@ impl StatusSource {
     }
 
     pub(crate) fn set_silent_relays(&self, relays: impl Iterator<Item = RelayIndex>) {
-        *self.silent_relays.lock() = relays.collect();
+        let (new_set, (set, addition_count)) = (RelaySet::from_iter(relays), &mut *self.silent_relays.lock());
+        if new_set != *set {
+            let previous_relays: HashSet<_> = set.iter().collect();
+            *addition_count =
+                addition_count.wrapping_add(new_set.iter().any(|relay| !previous_relays.contains(&relay)).into());
+            *set = new_set;
+        }
+    }
+
+    /// Returns what a status that is sent at `now` tells a client.
+    pub(crate) fn summarize_status(&self, now: Instant) -> StatusSummary {
+        let addition_count = self.silent_relays.lock().1;
+        StatusSummary { sent_at: now, queueing_delay_ms: self.admission.get_queueing_delay_ms(), addition_count }
+    }
+
+    pub(crate) fn build_update(&self) -> Cell {
+        let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays, .. } = self.build_status() else {
+            unreachable!("build_status returns a status")
+        };
+        Cell::StatusUpdate { time, directory_version, queueing_delay_ms, silent_relays }
     }
 
     pub(crate) fn build_status(&self) -> Cell {
-        let (directory_version, silent_relays) = (self.directory.borrow().version(), self.silent_relays.lock().clone());
+        let (directory_version, silent_relays) =
+            (self.directory.borrow().version(), self.silent_relays.lock().0.clone());
         let queueing_delay_ms = self.admission.get_queueing_delay_ms();
         Cell::Status { time: self.clock.now(), directory_version, queueing_delay_ms, silent_relays, revocations: None }
     }

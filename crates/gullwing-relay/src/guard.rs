@@ -10,6 +10,7 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use crate::context::RelayContext;
+use crate::greeting::StatusSummary;
 use crate::links::LinkId;
 
 /// Circuits per client connection. Another one replaces the least recently used, whose responses are then dropped.
@@ -25,6 +26,8 @@ const REFUSAL_DURATION: Duration = Duration::from_millis(80);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than the layer of an empty routine poll's responses, and shorter than one with a compact fragment.
 const MIN_DELIVERY_LENGTH: usize = MAX_CELL_LENGTH / 3;
+/// A request and its response cross three links.
+const ROUND_TRIPS_PER_REQUEST: u32 = 3;
 
 /// The admission decision for a connection's recent cells.
 #[derive(Clone, Copy)]
@@ -49,6 +52,7 @@ pub(crate) struct Guard {
     /// The inverse of `clients`.
     routes: HashMap<CircuitTag, (LinkId, ClientCircuit)>,
     sessions: HashMap<LinkId, ClientSession>,
+    statuses: HashMap<LinkId, StatusSummary>,
 }
 
 impl Guard {
@@ -61,7 +65,9 @@ impl Guard {
         middle: RelayIndex,
         layer: Bytes,
     ) -> Result<(), ForwardFailure> {
-        self.admit_cell(link, context.now, || context.admission.admit_session())
+        self.update_status(context, link);
+        let idle_timeout = SESSION_IDLE_TIMEOUT + context.links.get_network_delay() * ROUND_TRIPS_PER_REQUEST;
+        self.admit_cell(link, context.now, idle_timeout, || context.admission.admit_session())
             .map_err(ForwardFailure::NotAdmitted)?;
         let relay = context.directory.get_relay(middle).filter(|relay| context.can_share_circuit(relay));
         let node = &relay.ok_or(ForwardFailure::Unreachable)?.node;
@@ -72,12 +78,28 @@ impl Guard {
         context.links.send_request(node, Cell::ToMiddle { tag, layer })
     }
 
+    /// Records that the client on `link` has been sent a status.
+    pub(crate) fn record_status(&mut self, context: &RelayContext, link: LinkId) {
+        self.statuses.insert(link, context.status_source.summarize_status(context.now));
+    }
+
+    /// Sends the client on `link` a status if its last one is outdated. The greeting counts as current.
+    fn update_status(&mut self, context: &mut RelayContext, link: LinkId) {
+        let current = context.status_source.summarize_status(context.now);
+        let last = self.statuses.entry(link).or_insert(current);
+        if last.is_outdated(&current) {
+            *last = current;
+            context.links.send_with_response(link, context.status_source.build_update());
+        }
+    }
+
     /// Returns whether the session of a cell on `link` is admitted. `admit_session` decides for a new one, unless it is
     /// the connection's first, which was admitted with the handshake.
     fn admit_cell(
         &mut self,
         link: LinkId,
         now: Instant,
+        idle_timeout: Duration,
         admit_session: impl FnOnce() -> Result<(), Congestion>,
     ) -> Result<(), Congestion> {
         let session = self.sessions.entry(link).or_insert(ClientSession { admission: Ok(()), expires_at: now });
@@ -85,7 +107,7 @@ impl Guard {
             *session = ClientSession { admission: admit_session(), expires_at: now + REFUSAL_DURATION };
         }
         if session.admission.is_ok() {
-            session.expires_at = session.expires_at.max(now + SESSION_IDLE_TIMEOUT);
+            session.expires_at = session.expires_at.max(now + idle_timeout);
         }
         session.admission
     }
@@ -123,6 +145,7 @@ impl Guard {
         if let Some((link, circuit)) = self.routes.get(&tag).filter(|(_, circuit)| circuit.middle == middle) {
             if let (Ok(layer), Some(session)) = (&layer, self.sessions.get_mut(link)) {
                 let timeout = if layer.len() >= MIN_DELIVERY_LENGTH { DELIVERY_TIMEOUT } else { SESSION_IDLE_TIMEOUT };
+                let timeout = timeout + context.links.get_network_delay();
                 *session =
                     ClientSession { admission: Ok(()), expires_at: session.expires_at.max(context.now + timeout) };
             }
@@ -133,6 +156,7 @@ impl Guard {
     /// Forgets the circuits of a closed connection.
     pub(crate) fn remove_client(&mut self, link: LinkId) {
         self.sessions.remove(&link);
+        self.statuses.remove(&link);
         for (_, tag) in self.clients.remove(&link).unwrap_or_default() {
             self.routes.remove(&tag);
         }

@@ -3,7 +3,6 @@
 //! Retries are end to end, so either may drop cells.
 
 mod connection;
-mod dial_budget;
 mod monitor;
 mod next_hops;
 mod peer;
@@ -22,6 +21,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::traffic_budget::{Retry, TrafficBudget};
 use gullwing_transport::cell::FrameArena;
 use gullwing_transport::datagram::{ClientId, DatagramEndpoint, Delivery};
 use gullwing_transport::link::{Link, LinkProtocol, Network};
@@ -32,12 +32,10 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::{Connection, ConnectionState};
-use self::dial_budget::{DialBudget, DialReason};
 use self::monitor::Monitor;
 use self::next_hops::WarmUp;
 use self::peer::Peer;
 use self::peer_table::PeerTable;
-use self::probing::ProbeBudget;
 use self::ready_queue::ReadyQueue;
 pub(crate) use self::receive::LinkEvent;
 use self::receive::accept_links;
@@ -60,6 +58,8 @@ const CLIENT_BANDWIDTH_DIVISOR: u64 = 4;
 const REFUSAL_BANDWIDTH_DIVISOR: u64 = 16;
 /// A client's probes beyond this rate and burst yield to those of other clients.
 const CLIENT_PROBES_PER_SECOND: u64 = 4;
+/// A link whose two round trips take longer has crossed a queue.
+const MAX_TIMELY_DIAL_DURATION: Duration = Duration::from_millis(1500);
 
 /// Names one link for the life of the process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,9 +115,12 @@ pub(crate) struct Links {
     closed_links: Vec<LinkId>,
     warm_up: WarmUp,
     monitor: Monitor,
-    dial_budget: DialBudget,
-    probe_budget: ProbeBudget,
-    /// The relay's own, at the last tick.
+    budget: TrafficBudget,
+    /// The cells since the last tick on links that were opened without a delay.
+    response_count: usize,
+    /// By how much the network's queues lengthened a round trip at the last tick.
+    network_delay: Duration,
+    /// The same with the queues inside relays.
     queueing_delay: Duration,
     /// The time of the last tick, and by how much it advanced the peers' timeouts.
     last_tick: (Instant, Duration),
@@ -178,8 +181,9 @@ impl Links {
             own_id,
             direction: Direction::Receive,
             monitor: Monitor::default(),
-            dial_budget: DialBudget::new(),
-            probe_budget: ProbeBudget::new(),
+            budget: TrafficBudget::default(),
+            response_count: 0,
+            network_delay: Duration::ZERO,
             queueing_delay: Duration::ZERO,
             last_tick: (Instant::now(), Duration::ZERO),
             rng,
@@ -194,14 +198,22 @@ impl Links {
         }
     }
 
-    /// Opens a link, unless it would replace datagrams beyond the [`DialBudget`].
-    fn open_link(&mut self, node: &NodeDescriptor, reason: DialReason) -> Option<LinkId> {
-        let is_fallback = self.datagrams.as_ref().is_some_and(|endpoint| endpoint.has_peer(&node.id));
-        let dial_cost = if is_fallback { self.dial_budget.admit_dial(reason, Instant::now())? } else { 0 };
+    /// Shares `budget` with replication and admission control.
+    pub(crate) fn with_budget(mut self, budget: TrafficBudget) -> Self {
+        self.datagrams.iter_mut().for_each(|endpoint| endpoint.set_budget(budget.clone()));
+        Self { budget, ..self }
+    }
+
+    /// Opens a link. One that replaces datagrams is a retry, and needs the budget.
+    fn open_link(&mut self, node: &NodeDescriptor, retry: Retry) -> Option<LinkId> {
+        let is_retry = self.datagrams.as_ref().is_some_and(|endpoint| endpoint.has_peer(&node.id));
+        if is_retry && !self.budget.admit_retry(retry) {
+            return None;
+        }
         let (network, peer, address) = (Arc::clone(&self.network), node.id, node.address.clone());
         let handshake = Box::pin(async move { network.connect(peer, &address, LinkProtocol::Cells).await });
         let id = self.insert_link(Some(peer), ConnectionState::Connecting(handshake));
-        self.update_connection(id, |connection| connection.dial_cost = dial_cost);
+        self.update_connection(id, |connection| connection.charged_retry = is_retry.then_some(retry));
         self.peers.update_peer(peer, |peer| peer.link = Some(id));
         Some(id)
     }
@@ -253,10 +265,9 @@ impl Links {
         if let Some(entry) = self.entries.remove(&id) {
             self.shared_cell_count -= entry.connection.count_shared_cells();
             self.closed_links.push(id);
-            if entry.connection.is_refused {
-                self.dial_budget.refund_dial(entry.connection.dial_cost);
-            } else if matches!(entry.connection.state, ConnectionState::Connecting(_)) {
-                self.dial_budget.abandoned_dial_count += 1;
+            if let Some(retry) = entry.connection.charged_retry.filter(|_| entry.connection.is_refused) {
+                // It had no handshake. The redials of one stopped relay would otherwise use the whole budget.
+                self.budget.refund_retry(retry);
             }
         }
         if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
@@ -274,24 +285,33 @@ impl Links {
     /// Records a handshake or cell on link `id`. Returns its peer, unless that is a client or an unlisted node.
     pub(crate) fn record_activity(&mut self, id: LinkId, directory: &DirectoryView, now: Instant) -> Option<NodeId> {
         let entry = self.entries.to_back(&id)?;
-        entry.received_at = now;
+        let silence = now - std::mem::replace(&mut entry.received_at, now);
         let node = entry.peer.filter(|node| find_node(directory, node).is_some())?;
         self.peers.update_peer(node, |peer| peer.record_activity(Some(id)));
-        if std::mem::take(&mut entry.connection.dial_cost) > 0 {
-            self.dial_budget.abandoned_dial_count = 0;
+        if let Some(retry) = entry.connection.charged_retry.take()
+            && silence < MAX_TIMELY_DIAL_DURATION
+            && self.queueing_delay.is_zero()
+        {
+            self.budget.refund_retry(retry);
+            entry.connection.is_timely = true;
         }
+        self.response_count += usize::from(entry.connection.is_timely);
         Some(node)
     }
 
     /// Records a cell in a datagram from `node`.
     pub(crate) fn record_datagram(&mut self, node: NodeId) {
-        self.dial_budget.record_datagram(self.last_tick.0);
         self.peers.record_datagram(node);
     }
 
     /// Records a replication message from `node`.
     pub(crate) fn record_replication(&mut self, node: NodeId) {
         self.replicating_peers.insert(node);
+    }
+
+    /// Returns by how much the network's queues lengthened a round trip at the last tick.
+    pub(crate) fn get_network_delay(&self) -> Duration {
+        self.network_delay
     }
 
     /// Returns the typical round-trip time to other relays, or zero if it is unknown.
@@ -344,18 +364,22 @@ impl Links {
         self.bandwidth.limit_overdraft();
     }
 
-    /// Closes idle and stalled links, and probes or replaces silent ones.
+    /// Closes idle and stalled links, and probes or replaces silent ones. `queueing_delay` is that of one hop.
     pub(crate) fn handle_tick(&mut self, directory: &DirectoryView, queueing_delay: Duration, now: Instant) {
-        self.queueing_delay = queueing_delay;
+        self.datagrams.iter_mut().for_each(|endpoint| endpoint.handle_tick(now));
+        self.network_delay = self
+            .datagrams
+            .as_ref()
+            .map_or_else(|| self.budget.get_queueing_delay(), DatagramEndpoint::get_queueing_delay);
+        self.queueing_delay = self.network_delay.max(2 * queueing_delay);
+        let response_count = std::mem::take(&mut self.response_count)
+            + self.datagrams.as_mut().map_or(0, DatagramEndpoint::take_timely_response_count);
+        self.budget.record_responses(if self.queueing_delay.is_zero() { response_count } else { 0 });
         while let Some((&id, _)) = self.entries.front().filter(|(_, entry)| now - entry.received_at >= IDLE_TIMEOUT) {
             self.close_link(id);
         }
         self.close_stalled_link();
         self.replicating_peers.clear();
-        if let Some(endpoint) = &mut self.datagrams {
-            endpoint.handle_tick(now);
-            self.dial_budget.is_congested = endpoint.get_congestion_delay(now).is_some();
-        }
         self.last_tick = (now, TICK_INTERVAL.min(now - self.last_tick.0));
         self.check_silent_peers(directory);
         self.metrics.open_links.set(self.entries.len() as i64);
@@ -375,7 +399,7 @@ mod tests {
     use crate::test_fixture::build_test_genesis;
 
     #[tokio::test(start_paused = true)]
-    async fn refused_connections_do_not_use_up_the_dial_budget() {
+    async fn refused_connections_do_not_use_up_the_retry_budget() {
         let (hosts, mut rng) = (Arc::new(SimulatedNetwork::default()), StdRng::seed_from_u64(0));
         let [(network, local), (_, peer)] = [0, 1].map(Machine::Relay).map(|machine| {
             let identity = SigningKey::generate(&mut rng);
@@ -389,7 +413,7 @@ mod tests {
         let mut links = Links::new(local.id, network, incoming, Some(endpoint), &config, metrics, rng);
         let directory = DirectoryView::from_genesis(&build_test_genesis());
         for _ in 0..100 {
-            let (id, mut events) = (links.open_link(&peer, DialReason::Probe).unwrap(), Vec::new());
+            let (id, mut events) = (links.open_link(&peer, Retry::ProbeDial).unwrap(), Vec::new());
             while events.is_empty() {
                 std::future::poll_fn(|context| links.poll_events(context, &directory, &mut events)).await;
             }

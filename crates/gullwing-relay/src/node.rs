@@ -14,6 +14,7 @@ use gullwing_runtime::disk::Disk;
 use gullwing_runtime::files::DirectoryLock;
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_runtime::revocation_file::RevocationFile;
+use gullwing_runtime::traffic_budget::TrafficBudget;
 use gullwing_transport::corrected_clock::CorrectedClock;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
@@ -191,7 +192,8 @@ impl Node {
     async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
         let metrics = Arc::new(Metrics::register(&mut self.registry));
-        let admission = AdmissionControl::new(self.derive_rng(), Arc::clone(&metrics));
+        let budget = TrafficBudget::default();
+        let admission = AdmissionControl::new(self.derive_rng(), budget.clone(), Arc::clone(&metrics));
         self.tasks.spawn(admission.clone().run_controller(self.get_id(), self.directory.subscribe()));
         let status_source =
             StatusSource::new(Arc::clone(&self.inputs.clock), self.directory.subscribe(), admission.clone());
@@ -209,10 +211,11 @@ impl Node {
         let receive_capacity = datagrams.as_ref().map_or(usize::MAX, |endpoint| endpoint.get_receive_capacity());
         let rng = self.derive_rng();
         let links =
-            Links::new(self.get_id(), network, incoming, datagrams, &self.inputs.config, Arc::clone(&metrics), rng);
+            Links::new(self.get_id(), network, incoming, datagrams, &self.inputs.config, Arc::clone(&metrics), rng)
+                .with_budget(budget.clone());
         let (to_replication, inbound) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
         let (outbound, from_replication) = mpsc::channel(REPLICATION_QUEUE_LENGTH);
-        self.spawn_replication(inbound, outbound, shutdown.clone());
+        self.spawn_replication(inbound, outbound, budget, shutdown.clone());
         let mut context = RelayContext {
             id: self.get_id(),
             onion_secret: OnionSecret::derive(&self.inputs.identity),
@@ -252,6 +255,7 @@ impl Node {
         &mut self,
         inbound: mpsc::Receiver<(NodeId, Bytes)>,
         outbound: mpsc::Sender<(RelayIndex, Bytes)>,
+        budget: TrafficBudget,
         shutdown: CancellationToken,
     ) {
         let context = ReplicationContext {
@@ -263,6 +267,7 @@ impl Node {
             directory: self.directory.subscribe(),
             inbound,
             outbound,
+            budget,
             catch_up: self.catch_up.clone(),
             metrics: ReplicationMetrics::register(&mut self.registry),
             retirement: self.inputs.retirement.clone(),

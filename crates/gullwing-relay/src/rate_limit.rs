@@ -34,10 +34,6 @@ impl TokenBucket {
         self.balance -= token_count as f64;
     }
 
-    pub(crate) fn refund_tokens(&mut self, token_count: usize) {
-        self.balance = self.capacity.min(self.balance + token_count as f64);
-    }
-
     /// Forgives any overdraft beyond the capacity.
     pub(crate) fn limit_overdraft(&mut self) {
         self.balance = self.balance.max(-self.capacity);

@@ -34,6 +34,7 @@ use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
+use gullwing_runtime::traffic_budget::TrafficBudget;
 use rand::rngs::StdRng;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
@@ -62,6 +63,8 @@ pub struct ReplicationContext {
     pub inbound: mpsc::Receiver<(NodeId, Bytes)>,
     /// The content of the peer cells to send. They may be dropped.
     pub outbound: mpsc::Sender<(RelayIndex, Bytes)>,
+    /// Shared with the relay's links. Requests wait for its repair window.
+    pub budget: TrafficBudget,
     /// Tells the mailbox service which fetches it may answer.
     pub catch_up: CatchUpStatus,
     /// Traffic and repair counters.

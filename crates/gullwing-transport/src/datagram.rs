@@ -15,7 +15,6 @@ pub(crate) mod client_handshake;
 mod client_listener;
 mod client_session;
 mod clients;
-mod congestion;
 mod counters;
 mod handshake;
 pub(crate) mod noise;
@@ -40,14 +39,13 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
-use gullwing_runtime::retry_pacer::RetryPacer;
+use gullwing_runtime::traffic_budget::{DelayEstimator, Retry, TrafficBudget};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use self::client_listener::ClientListener;
 pub use self::client_listener::{ClientEvent, ClientId};
-use self::congestion::CongestionMonitor;
 use self::counters::CountingSocket;
 pub use self::counters::{DatagramCount, DatagramCounters, count_circuits};
 use self::handshake::{Dial, Handshakes};
@@ -93,8 +91,14 @@ pub struct DatagramEndpoint {
     timed_sessions: BTreeSet<SessionId>,
     deadline: Option<Instant>,
     loss_rate: LossRate,
-    congestion: CongestionMonitor,
-    probe_pacer: RetryPacer,
+    budget: TrafficBudget,
+    /// Follows a growing queue at once, since every acknowledgement is a sample. Clients choose the peers, so it only
+    /// postpones retries and copies.
+    link_delays: DelayEstimator<NodeId, 7>,
+    /// Its samples without a delay since the last tick.
+    timely_response_count: usize,
+    /// The larger of that estimate and the budget's, at the last tick.
+    queueing_delay: Duration,
     responsive_peers: Vec<NodeId>,
     handshakes: Handshakes,
     lookups: FuturesUnordered<BoxFuture<'static, (SessionId, io::Result<SocketAddr>)>>,
@@ -120,8 +124,10 @@ impl DatagramEndpoint {
             timed_sessions: BTreeSet::new(),
             deadline: None,
             loss_rate: LossRate::default(),
-            congestion: CongestionMonitor::default(),
-            probe_pacer: RetryPacer::default(),
+            budget: TrafficBudget::default(),
+            link_delays: DelayEstimator::default(),
+            timely_response_count: 0,
+            queueing_delay: Duration::ZERO,
             responsive_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
             lookups: FuturesUnordered::new(),
@@ -142,6 +148,11 @@ impl DatagramEndpoint {
     /// Returns the counts of the datagrams that this endpoint sends.
     pub fn counters(&self) -> &Arc<DatagramCounters> {
         &self.counters
+    }
+
+    /// Charges repeated hellos to `budget`, and follows its queueing delay.
+    pub fn set_budget(&mut self, budget: TrafficBudget) {
+        self.budget = budget;
     }
 
     /// Sends the encoded cells `frames` to `relay`, or keeps them for its handshake. Returns false if the caller must
@@ -173,19 +184,12 @@ impl DatagramEndpoint {
     }
 
     /// Asks `relay` for an acknowledgement in each of its sessions, and returns whether one of them carries cells.
-    /// [`Self::drain_responsive_peers`] reports the response. During congestion a session has one probe per round trip,
-    /// and all sessions share a [`RetryPacer`].
+    /// [`Self::drain_responsive_peers`] reports the response.
     pub fn send_probe(&mut self, relay: &NodeId, now: Instant) -> bool {
-        let sessions: Vec<_> = self.list_sessions(relay).map(|(id, session)| (id, session.is_usable(now))).collect();
-        let min_interval = self.get_congestion_delay(now).unwrap_or_default();
-        for &(id, _) in &sessions {
-            let session = &self.sessions[&id];
-            if !session.has_recent_probe(min_interval, now) && self.probe_pacer.admit_retry(session.last_probe_at, now)
-            {
-                self.update_session(id, now, Session::send_probe);
-            }
+        for id in self.list_sessions(relay).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.update_session(id, now, Session::send_probe);
         }
-        sessions.iter().any(|&(_, is_usable)| is_usable)
+        self.list_sessions(relay).any(|(_, session)| session.is_usable(now))
     }
 
     /// Returns the relays from which a datagram without new cells has arrived since the last call.
@@ -204,7 +208,8 @@ impl DatagramEndpoint {
     }
 
     fn send_due_packets(&mut self, now: Instant) {
-        let output = &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, now };
+        let is_congested = !self.queueing_delay.is_zero();
+        let output = &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, is_congested, now };
         self.timed_sessions.retain(|id| {
             let Some(session) = self.sessions.get_mut(id) else { return false };
             session.send_due_packets(output);
@@ -231,7 +236,8 @@ impl DatagramEndpoint {
         let is_protected = delivery > Delivery::BestEffort
             && self.loss_rate.is_significant()
             && self.get_round_trip_time() < FALLBACK_DELAY
-            && self.get_congestion_delay(now).is_none();
+            && self.queueing_delay.is_zero()
+            && self.sessions.get(&id).is_some_and(|session| !session.is_congested(now));
         let delivery = if is_protected { delivery } else { Delivery::BestEffort };
         self.update_session(id, now, |session, output| {
             group_frames(frames).for_each(|group| session.send_packet(group, delivery, output));
@@ -241,7 +247,11 @@ impl DatagramEndpoint {
 
     fn update_session(&mut self, id: SessionId, now: Instant, update: impl FnOnce(&mut Session, &mut Output<'_>)) {
         if let Some(session) = self.sessions.get_mut(&id) {
-            update(session, &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, now });
+            let is_congested = !self.queueing_delay.is_zero();
+            update(
+                session,
+                &mut Output { socket: &mut *self.socket, buffer: &mut self.send_buffer, is_congested, now },
+            );
         }
     }
 
@@ -260,12 +270,11 @@ impl DatagramEndpoint {
     }
 
     fn dial_if_due(&mut self, relay: &NodeDescriptor, has_open_link: bool, now: Instant) {
-        let is_paced = self.handshakes.pacer.get_next_dial_time(now).is_some();
+        let is_waiting = |peer: &Peer| {
+            !peer.is_dial_due(has_open_link, now) || (peer.has_failed && !self.budget.admit_retry(Retry::Hello))
+        };
         if self.list_sessions(&relay.id).any(|(_, session)| !session.needs_replacement(now))
-            || self
-                .peers
-                .get(&relay.id)
-                .is_some_and(|peer| !peer.is_dial_due(has_open_link, now) || (peer.has_failed && is_paced))
+            || self.peers.get(&relay.id).is_some_and(is_waiting)
         {
             return;
         }
@@ -308,9 +317,19 @@ impl DatagramEndpoint {
         self.handshakes.durations.compute_median()
     }
 
-    /// Returns the round-trip time of recent probes, if that to most peers indicates congestion.
-    pub fn get_congestion_delay(&self, now: Instant) -> Option<Duration> {
-        self.congestion.get_delay(now)
+    /// Returns the number of packets that were acknowledged without a queueing delay since the last call.
+    pub fn take_timely_response_count(&mut self) -> usize {
+        std::mem::take(&mut self.timely_response_count)
+    }
+
+    /// Returns by how much queues lengthened the round trip to most relays at the last tick.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.queueing_delay
+    }
+
+    /// Returns by how much queues have lengthened the last round trip to `relay`.
+    pub fn get_link_delay(&self, relay: &NodeId, now: Instant) -> Duration {
+        self.list_sessions(relay).map(|(_, session)| session.get_queueing_delay(now)).max().unwrap_or_default()
     }
 
     /// Returns the round-trip time of a session with `relay`, if there is one.
@@ -341,21 +360,22 @@ impl DatagramEndpoint {
 
     /// Applies the timeouts. Call it every few seconds, and several times a second while [`Self::is_dialing`].
     pub fn handle_tick(&mut self, now: Instant) {
-        let fallback_delay = FALLBACK_DELAY + self.get_timeout_extension();
+        self.queueing_delay = self.budget.get_queueing_delay().max(self.link_delays.get_delay(now).unwrap_or_default());
+        let fallback_delay = FALLBACK_DELAY + self.get_timeout_extension().max(4 * self.queueing_delay);
         for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + fallback_delay) {
             self.peers.entry(dial.peer.id).and_modify(Peer::record_failure);
             self.returned_frames.push((dial.peer.id, std::mem::take(&mut dial.frames)));
         }
-        let round_trip_time = self.get_congestion_delay(now).unwrap_or_default().max(self.get_round_trip_time());
+        let round_trip_time = self.get_round_trip_time() + self.queueing_delay;
         for (&id, dial) in self.handshakes.dials.iter_mut().filter(|(_, dial)| now < dial.started_at + fallback_delay) {
             // A hello is as long as the longest packet, so a retry in the background sends only one.
             if self.peers.get(&dial.peer.id).is_some_and(|peer| peer.awaited_dial == Some(id))
-                && let Some((flight, address)) = dial.repeat_hello(round_trip_time, now)
+                && let Some((flight, address)) = dial.repeat_hello(round_trip_time, &self.budget, now)
             {
                 self.socket.send_to(&ControlMessage::Hello(flight).encode(id), address);
             }
         }
-        self.handshakes.remove_expired(now);
+        self.handshakes.remove_expired(4 * self.queueing_delay, now);
         self.clients.iter_mut().for_each(|clients| clients.remove_expired(&mut *self.socket, now));
         if now >= self.swept_at + SWEEP_INTERVAL {
             self.remove_expired_sessions(now);

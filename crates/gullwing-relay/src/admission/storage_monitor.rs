@@ -1,4 +1,4 @@
-//! A guard's estimate of the queueing delay beyond it: at the storage relays, and on the network between relays.
+//! A guard's estimate of the queueing delay beyond it at the storage relays, and its samples of the network's.
 //!
 //! It is the median over probes of random storage relays of distinct operators. While all respond, fewer than three
 //! cannot raise it, and a larger minority only at times. The probes say nothing about any request.
@@ -17,14 +17,11 @@ use tokio::time::Instant;
 const SAMPLE_COUNT: usize = 5;
 /// Bounds the effect of false reports while they are the median.
 const MAX_SAMPLE_DELAY: Duration = Duration::from_secs(1);
-/// The time between probes while no recent sample has a delay. Otherwise each tick sends one.
+/// The time between probes while no recent sample has a delay, and otherwise the least. Half of a network delay adds to that.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// An unanswered probe yields no sample, because its relay may be down, or a full queue may have dropped it.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// By how much distance and batching may make a round trip exceed the baseline.
-const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(150);
-/// The growth of the baseline with each sample, so that it follows a change of route within minutes.
-const BASELINE_GROWTH: Duration = Duration::from_micros(200);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 
 struct Probe {
     relay: RelayIndex,
@@ -34,22 +31,24 @@ struct Probe {
 
 #[derive(Default)]
 pub(super) struct StorageMonitor {
-    /// The unanswered probes.
+    /// The unanswered probes, oldest first.
     probes: Vec<Probe>,
     /// The operators of the samples that remain after the next one, newest first.
     sampled_operators: VecDeque<AccountId>,
     last_probe_time: Option<Instant>,
-    round_trip_times: MedianFilter<SAMPLE_COUNT>,
-    /// The lowest recent median of `round_trip_times`.
-    baseline: Option<Duration>,
     delays: MedianFilter<SAMPLE_COUNT>,
 }
 
 impl StorageMonitor {
     /// Returns zero without a recent probe, because a guard without clients ticks too rarely to follow the delay.
     pub(super) fn get_delay(&self, now: Instant) -> Duration {
-        let is_current = self.last_probe_time.is_none_or(|time| now < time + IDLE_PROBE_INTERVAL);
+        let is_current = self.last_probe_time.is_none_or(|time| now < time + 2 * IDLE_PROBE_INTERVAL);
         self.delays.compute_median() * is_current.into()
+    }
+
+    /// Returns for how long most of the last [`SAMPLE_COUNT`] probes have been unanswered.
+    pub(super) fn get_waiting_time(&self, now: Instant) -> Duration {
+        self.probes.get(SAMPLE_COUNT / 2).map_or(Duration::ZERO, |probe| now - probe.sent_at)
     }
 
     /// Returns the relay of `storage_phase` whose status must be requested at `now`, if a probe is due.
@@ -57,6 +56,7 @@ impl StorageMonitor {
         &mut self,
         directory: &DirectoryView,
         storage_phase: Phase,
+        network_delay: Duration,
         rng: &mut impl Rng,
         now: Instant,
     ) -> Option<RelayIndex> {
@@ -67,8 +67,13 @@ impl StorageMonitor {
         if self.last_probe_time.is_some_and(|time| now >= time + 2 * IDLE_PROBE_INTERVAL) {
             self.delays = MedianFilter::default();
         }
-        let is_idle = self.delays.samples().iter().all(Duration::is_zero);
-        if is_idle && self.last_probe_time.is_some_and(|time| now < time + IDLE_PROBE_INTERVAL) {
+        let is_idle = network_delay.is_zero() && self.delays.samples().iter().all(Duration::is_zero);
+        let interval = if is_idle {
+            IDLE_PROBE_INTERVAL
+        } else {
+            IDLE_PROBE_INTERVAL.min(BUSY_PROBE_INTERVAL + network_delay / 2)
+        };
+        if self.last_probe_time.is_some_and(|time| now < time + interval) {
             return None;
         }
         self.last_probe_time = Some(now);
@@ -87,21 +92,18 @@ impl StorageMonitor {
         Some(relay.index)
     }
 
-    /// Records a status in which `relay` reports `queueing_delay`, if a probe has requested it.
-    pub(super) fn record_status(&mut self, relay: RelayIndex, queueing_delay: Duration, now: Instant) {
-        let Some(Probe { operator, sent_at, .. }) = self.probes.extract_if(.., |probe| probe.relay == relay).next()
-        else {
-            return;
-        };
+    /// Records a status in which `relay` reports `queueing_delay`. Returns the round-trip time if a probe has requested it.
+    pub(super) fn record_status(
+        &mut self,
+        relay: RelayIndex,
+        queueing_delay: Duration,
+        now: Instant,
+    ) -> Option<Duration> {
+        let Probe { operator, sent_at, .. } = self.probes.extract_if(.., |probe| probe.relay == relay).next()?;
         self.sampled_operators.push_front(operator);
         self.sampled_operators.truncate(SAMPLE_COUNT - 1);
-        self.round_trip_times.add_sample(now - sent_at);
-        if !self.round_trip_times.samples().contains(&Duration::ZERO) {
-            let median = self.round_trip_times.compute_median();
-            self.baseline = Some(self.baseline.map_or(median, |baseline| median.min(baseline + BASELINE_GROWTH)));
-        }
-        let excess = self.baseline.map(|baseline| (now - sent_at).saturating_sub(baseline + ROUND_TRIP_TOLERANCE));
-        self.delays.add_sample(queueing_delay.max(excess.unwrap_or_default() / 2).min(MAX_SAMPLE_DELAY));
+        self.delays.add_sample(queueing_delay.min(MAX_SAMPLE_DELAY));
+        Some(now - sent_at)
     }
 }
 
@@ -125,7 +127,7 @@ mod tests {
     fn ignores_the_delay_of_a_minority_and_unrequested_statuses() {
         let monitor = &mut StorageMonitor::default();
         assert_eq!(measure_delay_ms(monitor, &[(50, 0), (50, 9000), (50, 0), (4000, 0), (50, 0)].repeat(3)), 0);
-        (0..9).for_each(|_| monitor.record_status(RelayIndex(0), Duration::from_secs(9), Instant::now()));
+        (0..9).for_each(|_| _ = monitor.record_status(RelayIndex(0), Duration::from_secs(9), Instant::now()));
         assert_eq!(measure_delay_ms(monitor, &[]), 0);
         assert_eq!(measure_delay_ms(monitor, &[(50, 300); 3]), 300);
         assert_eq!(measure_delay_ms(monitor, &[(50, 9000); 3]), MAX_SAMPLE_DELAY.as_millis());
@@ -138,7 +140,7 @@ mod tests {
         assert_eq!(measure_delay_ms(monitor, &[(50, 300); SAMPLE_COUNT]), 300);
         for _ in 0..100 {
             now += IDLE_PROBE_INTERVAL / 4;
-            monitor.start_probe(&directory, phase, &mut rand::rng(), now);
+            monitor.start_probe(&directory, phase, Duration::ZERO, &mut rand::rng(), now);
         }
         assert_eq!(monitor.get_delay(now), Duration::from_millis(300));
     }
@@ -162,18 +164,10 @@ mod tests {
         let dishonest_relays = relays.iter().filter(|relay| relay.class.phase == phase).take(operator_count);
         for _ in 0..1000 {
             now += IDLE_PROBE_INTERVAL;
-            let index = monitor.start_probe(&directory, phase, &mut rand::rng(), now).unwrap();
+            let index = monitor.start_probe(&directory, phase, Duration::ZERO, &mut rand::rng(), now).unwrap();
             let is_dishonest = dishonest_relays.clone().any(|relay| relay.index == index);
             monitor.record_status(index, Duration::from_secs(60) * is_dishonest.into(), now);
             assert_eq!(monitor.get_delay(now), Duration::ZERO, "false reports throttle the guard");
         }
-    }
-
-    #[test]
-    fn counts_the_growth_of_the_round_trip_time_until_it_becomes_the_baseline() {
-        let monitor = &mut StorageMonitor::default();
-        assert_eq!(measure_delay_ms(monitor, &[(700, 0); 9]), 0);
-        assert_eq!(measure_delay_ms(monitor, &[(1250, 0); 3]), 199);
-        assert_eq!(measure_delay_ms(monitor, &[(1250, 0); 2010]), 0);
     }
 }

@@ -117,6 +117,7 @@ impl EventLoop {
         let RelayContext { status_source, links, now, .. } = &mut self.context;
         if links.admit_client_cells(link, 1, *now) {
             links.send_status(link, status_source.build_status(), is_node, *now);
+            self.guard.record_status(&self.context, link);
         }
     }
 

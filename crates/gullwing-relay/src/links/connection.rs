@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
 use futures::{FutureExt as _, SinkExt as _, StreamExt as _};
+use gullwing_runtime::traffic_budget::Retry;
 use gullwing_transport::link::{Handshake, Link};
 
 use super::{LinkEvent, LinkId};
@@ -27,8 +28,10 @@ pub(super) enum ConnectionState {
 pub(super) struct Connection {
     pub(super) state: ConnectionState,
     pub(super) queue: VecDeque<Bytes>,
-    /// What opening it has cost of the dial budget.
-    pub(super) dial_cost: usize,
+    /// What its dial was charged to the retry budget, until that is refunded.
+    pub(super) charged_retry: Option<Retry>,
+    /// Whether that dial succeeded without a queueing delay.
+    pub(super) is_timely: bool,
     /// Whether the peer's host has refused the connection.
     pub(super) is_refused: bool,
     /// Whether the sink may hold bytes that are not written.
@@ -40,7 +43,15 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(state: ConnectionState, waker: Waker) -> Self {
         waker.wake_by_ref();
-        Self { state, queue: VecDeque::new(), dial_cost: 0, is_refused: false, needs_flush: false, waker }
+        Self {
+            state,
+            queue: VecDeque::new(),
+            charged_retry: None,
+            is_timely: false,
+            is_refused: false,
+            needs_flush: false,
+            waker,
+        }
     }
 
     pub(super) fn has_unsent_cells(&self) -> bool {

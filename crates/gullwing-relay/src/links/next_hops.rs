@@ -12,8 +12,8 @@ use super::Links;
 const RECENT_INTERVAL_COUNT: u32 = 30;
 /// How long before its next hops change a relay starts to probe them.
 const WARM_UP_PERIOD: Duration = Duration::from_secs(40);
-/// Covers 2,500 next hops within [`WARM_UP_PERIOD`].
-const PROBES_PER_SECOND: f32 = 64.0;
+/// The share of that period over which the probes are spread. The rest is for their responses.
+const PROBING_SHARE: f32 = 0.75;
 /// A warm-up probes at most this many relays per current peer, so an idle relay of a large network opens few links.
 const PROBES_PER_PEER: usize = 4;
 
@@ -35,6 +35,8 @@ impl PhaseRoles {
 pub(super) struct WarmUp {
     roles: Option<PhaseRoles>,
     relays: Vec<RelayIndex>,
+    probes_per_second: f32,
+    due_probe_count: f32,
 }
 
 /// Returns whether `other` can follow `relay` on a circuit, as its middle or as storage in one of `storage_phases`.
@@ -43,10 +45,14 @@ fn is_next_hop(relay: &RelayEntry, other: &RelayEntry, storage_phases: &[Phase])
     is_middle || (other.class.phase != relay.class.phase && storage_phases.contains(&other.class.phase))
 }
 
+fn get_warm_up_period(calendar: &Calendar) -> Duration {
+    WARM_UP_PERIOD.min(calendar.epoch_duration() / 4)
+}
+
 /// Returns the roles at `time`, and those at the end of a warm-up that starts at `time`.
 fn list_current_and_next_roles(directory: &DirectoryView, time: Timestamp) -> [PhaseRoles; 2] {
     let calendar = &directory.parameters().calendar;
-    [time, time + WARM_UP_PERIOD.min(calendar.epoch_duration() / 4)].map(|time| PhaseRoles::new(calendar, time))
+    [time, time + get_warm_up_period(calendar)].map(|time| PhaseRoles::new(calendar, time))
 }
 
 impl Links {
@@ -92,14 +98,17 @@ impl Links {
                 .filter(|other| other.is_active() && is_next_hop(relay, other, &[next.storage]));
             self.warm_up.relays =
                 next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
+            let period = get_warm_up_period(&directory.parameters().calendar);
+            self.warm_up.probes_per_second = self.warm_up.relays.len() as f32 / (PROBING_SHARE * period.as_secs_f32());
         }
-        if self.dial_budget.is_congested {
-            // Requests open the sessions that they need.
-            self.warm_up.relays.clear();
-        }
-        let probe_count = (PROBES_PER_SECOND * self.last_tick.1.as_secs_f32()).ceil() as usize;
+        let due_count = self.warm_up.due_probe_count + self.warm_up.probes_per_second * self.last_tick.1.as_secs_f32();
+        self.warm_up.due_probe_count = due_count.fract();
+        let probe_count = due_count as usize;
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(probe_count)) {
-            directory.get_relay(index).into_iter().for_each(|other| self.check_peer(&other.node));
+            // During congestion, requests open the sessions that they need.
+            if let Some(other) = directory.get_relay(index).filter(|_| self.network_delay.is_zero()) {
+                self.check_peer(&other.node);
+            }
         }
     }
 }

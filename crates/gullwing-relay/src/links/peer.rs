@@ -1,7 +1,8 @@
 //! The failure detector's state for one relay or issuer.
 //!
 //! Its times advance with the event loop's ticks, by at most [`super::TICK_INTERVAL`] each, so a relay that was itself
-//! paused does not blame its peers.
+//! paused does not blame its peers. A silence also grows more slowly while packets are queued, so that every timeout
+//! follows the delay.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use super::LinkId;
 const DATAGRAM_TIMEOUT: Duration = Duration::from_millis(1100);
 /// The silence after which requests are refused, so that clients use another path at once.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The least time between the probes of a peer. Without a queueing delay, each tick sends one.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(90);
 /// The least time between the probes of a peer that is reported as silent.
 const SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// In a long silence that time grows to this much for each relay of the network, up to [`MAX_SILENT_PROBE_INTERVAL`].
@@ -36,10 +39,15 @@ const DEMAND_DURATION: Duration = Duration::from_secs(120);
 /// guard draws its own, so the peer's load returns gradually.
 const MAX_PROBATION: Duration = Duration::from_secs(10);
 
+/// The queueing delay of a round trip that doubles every timeout.
+const DOUBLING_DELAY: Duration = Duration::from_millis(100);
+/// The most by which a delay multiplies them. It bounds for how long late responses can hide a failure.
+const MAX_TIMEOUT_FACTOR: f32 = 30.0;
+
 /// The timeouts that depend on the round-trip time.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Timeouts {
-    /// The silence from which a peer is probed at every tick.
+    /// The silence from which a peer is probed repeatedly.
     pub(super) probe: Duration,
     /// The silence from which it is reported to clients.
     pub(super) report: Duration,
@@ -47,6 +55,8 @@ pub(super) struct Timeouts {
     extension: Duration,
     /// The size of the network, with which the retries of a long silence back off.
     relay_count: u32,
+    /// Multiplies all timeouts.
+    factor: f32,
 }
 
 impl Timeouts {
@@ -54,7 +64,17 @@ impl Timeouts {
     pub(super) fn new(round_trip_time: Duration, forwards_sends: bool, extension: Duration) -> Self {
         let probe = (3 * round_trip_time).max(Duration::from_millis(if forwards_sends { 200 } else { 700 }));
         let report = probe + round_trip_time + Duration::from_millis(250);
-        Self { probe: probe.min(DATAGRAM_TIMEOUT), report: report.min(UNREACHABLE_TIMEOUT), extension, relay_count: 0 }
+        Self {
+            probe: probe.min(DATAGRAM_TIMEOUT),
+            report: report.min(UNREACHABLE_TIMEOUT),
+            extension,
+            relay_count: 0,
+            factor: 1.0,
+        }
+    }
+
+    pub(super) fn with_queueing_delay(self, delay: Duration) -> Self {
+        Self { factor: MAX_TIMEOUT_FACTOR.min(1.0 + delay.div_duration_f32(DOUBLING_DELAY)), ..self }
     }
 
     pub(super) fn with_relay_count(self, relay_count: u32) -> Self {
@@ -142,6 +162,11 @@ impl Peer {
         self.silence.as_ref().map(|silence| silence.duration)
     }
 
+    /// Returns whether the failure detector is already probing the peer.
+    pub(super) fn is_probed(&self) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.next_probe.is_some())
+    }
+
     /// Returns whether clients should avoid the peer: its probes are unanswered, it has refused a new connection, or it
     /// has only just returned.
     pub(super) fn is_silent(&self) -> bool {
@@ -201,8 +226,9 @@ impl Peer {
             }
             return (self.link.is_none() && self.is_idle()).then_some(PeerAction::Remove);
         };
-        silence.duration += elapsed.min(now - silence.started_at);
-        let (duration, timeouts) = (silence.duration, get_timeouts());
+        let (timeouts, elapsed) = (get_timeouts(), elapsed.min(now - silence.started_at));
+        silence.duration += if timeouts.factor > 1.0 { elapsed.div_f32(timeouts.factor) } else { elapsed };
+        let duration = silence.duration;
         silence.is_reported |= duration >= timeouts.report;
         let backoff = silence.get_probe_backoff(timeouts.relay_count);
         if duration >= silence.next_link.unwrap_or(DATAGRAM_TIMEOUT + timeouts.extension) {
@@ -217,7 +243,8 @@ impl Peer {
         if duration < silence.next_probe.unwrap_or(timeouts.probe) {
             return None;
         }
-        let next_probe = duration + SILENT_PROBE_INTERVAL * silence.is_reported.into() + backoff;
+        let interval = if silence.is_reported { SILENT_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
+        let next_probe = duration + interval + backoff;
         Some(if silence.next_probe.replace(next_probe).is_none() { PeerAction::Probe } else { PeerAction::RepeatProbe })
     }
 }
@@ -262,6 +289,19 @@ pub(super) mod tests {
             peer.admit_request();
             let tick = (1..).find(|_| run_tick(&mut peer, Duration::from_secs(extension_s)) == Some(Reconnect));
             assert!(expected_ticks.contains(&tick.unwrap()), "tick={tick:?}");
+        }
+    }
+
+    #[test]
+    fn a_queueing_delay_postpones_every_action_and_adds_none() {
+        for (delay_ms, expected_ticks) in [(0, 11..=11), (300, 44..=45), (60_000, 330..=331)] {
+            let mut peer = Peer::default();
+            let timeouts = build_timeouts().with_queueing_delay(Duration::from_millis(delay_ms));
+            peer.admit_request();
+            let ticks = (0..).map(|_| peer.handle_tick((Instant::now() + TICK, TICK), || timeouts, &mut rand::rng()));
+            let actions: Vec<_> = ticks.take_while(|action| *action != Some(FallBack)).collect();
+            assert!(expected_ticks.contains(&(actions.len() + 1)), "delay_ms={delay_ms}: {actions:?}");
+            assert!((4..=5).contains(&actions.iter().flatten().count()), "delay_ms={delay_ms}: {actions:?}");
         }
     }
 

@@ -4,39 +4,22 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::traffic_budget::Retry;
 use gullwing_transport::cell::Cell;
 use gullwing_transport::datagram::{DatagramEndpoint, Delivery};
+use rand::seq::SliceRandom as _;
 use tokio::time::Instant;
 
 use super::connection::ConnectionState;
-use super::dial_budget::DialReason;
 use super::monitor::ROUND_INTERVAL;
 use super::peer::{Peer, PeerAction, Timeouts};
 use super::{LinkEntry, LinkId, Links, TICK_INTERVAL, find_node};
-use crate::rate_limit::TokenBucket;
 
 /// The time between the ticks of a relay that forwards sends, while it awaits a peer.
 const SEND_TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// The queueing delay, and the median duration of handshakes, from which a relay counts as overloaded.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+/// The queueing delay of a round trip, and the median duration of handshakes, from which a relay counts as overloaded.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
-/// Divided by the number of relays, this is the rate at which one relay may repeat probes: 16 a second among 3,000.
-const REPEATED_PROBES_PER_SECOND: u64 = 48_000;
-const PROBE_BURST_S: u64 = 16;
-
-/// Limits repeated probes. Late packets end each silence of a congested peer, so every request to it starts a new
-/// series.
-pub(super) struct ProbeBudget(TokenBucket);
-
-impl ProbeBudget {
-    pub(super) fn new() -> Self {
-        Self(TokenBucket::new(REPEATED_PROBES_PER_SECOND, REPEATED_PROBES_PER_SECOND * PROBE_BURST_S))
-    }
-
-    fn admit_probe(&mut self, relay_count: usize, now: Instant) -> bool {
-        self.0.try_spend_tokens(relay_count, now)
-    }
-}
 
 fn compute_timeouts(
     endpoint: Option<&DatagramEndpoint>,
@@ -44,15 +27,14 @@ fn compute_timeouts(
     forwards_sends: bool,
     queueing_delay: Duration,
 ) -> Timeouts {
-    let Some(endpoint) = endpoint else { return Timeouts::new(Duration::ZERO, false, Duration::ZERO) };
+    let Some(endpoint) = endpoint else {
+        return Timeouts::new(Duration::ZERO, false, Duration::ZERO).with_queueing_delay(queueing_delay);
+    };
     // Without a session, a handshake precedes the request.
     let round_trip_time =
         endpoint.get_session_round_trip_time(node).unwrap_or_else(|| 2 * endpoint.get_round_trip_time());
-    Timeouts::new(
-        round_trip_time + 2 * queueing_delay,
-        forwards_sends,
-        endpoint.get_timeout_extension() + 8 * queueing_delay,
-    )
+    Timeouts::new(round_trip_time, forwards_sends, endpoint.get_timeout_extension())
+        .with_queueing_delay(queueing_delay.max(endpoint.get_link_delay(node, Instant::now())))
 }
 
 impl Links {
@@ -74,7 +56,7 @@ impl Links {
 
     /// Asks `node` for a response, so that it becomes silent without one.
     pub(super) fn check_peer(&mut self, node: &NodeDescriptor) {
-        if self.probe_sessions(&node.id) {
+        if self.peers.get_peer(&node.id).is_some_and(Peer::is_probed) || self.probe_sessions(&node.id) {
             self.peers.update_peer(node.id, Peer::admit_request);
         } else {
             // A refusal means that the node is already known to be unreachable.
@@ -89,7 +71,10 @@ impl Links {
             compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), self.queueing_delay)
                 .with_relay_count(relay_count as u32)
         };
-        for (node, link, action) in self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng) {
+        let mut actions = self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng);
+        // Every peer has the same chance of the remaining retry budget.
+        actions.shuffle(&mut self.rng);
+        for (node, link, action) in actions {
             match (action, find_node(directory, &node)) {
                 (PeerAction::Remove, _) | (_, None) => {
                     link.inspect(|&id| self.remove_entry(id));
@@ -101,7 +86,7 @@ impl Links {
                     }
                 }
                 (PeerAction::RepeatProbe, _) => {
-                    if self.probe_budget.admit_probe(relay_count, self.last_tick.0) {
+                    if self.budget.admit_retry(Retry::Probe) {
                         self.probe_sessions(&node);
                     }
                 }
@@ -112,9 +97,6 @@ impl Links {
                     if let Some(id) = link.filter(|id| self.entries.get(id).is_some_and(is_connecting)) {
                         self.abandon_link(node, id);
                     }
-                }
-                (PeerAction::FallBack | PeerAction::Reconnect, _) if self.is_session_congested(&node) => {
-                    self.probe_sessions(&node);
                 }
                 (PeerAction::FallBack, Some(descriptor)) => match link {
                     Some(id) => self.probe_link(&node, id),
@@ -136,28 +118,18 @@ impl Links {
 
     /// Probes `node` on a new link, or else starts a session if it has none.
     fn redial_peer(&mut self, node: &NodeDescriptor) {
-        if let Some(id) = self.open_link(node, DialReason::Probe) {
+        if let Some(id) = self.open_link(node, Retry::ProbeDial) {
             self.probe_link(&node.id, id);
         } else if let Some(endpoint) = &mut self.datagrams {
             endpoint.try_send(node, &[], Delivery::BestEffort, false, self.last_tick.0);
         }
     }
 
-    /// Returns whether `node` has a session whose silence congestion explains, so that a link would not help.
-    fn is_session_congested(&self, node: &NodeId) -> bool {
-        self.datagrams.as_ref().is_some_and(|endpoint| {
-            endpoint.get_congestion_delay(self.last_tick.0).is_some()
-                && endpoint.get_session_round_trip_time(node).is_some()
-        })
-    }
-
     /// Returns whether this relay or most of its peers are short of CPU time or bandwidth, so that silence says little.
     pub(super) fn is_overloaded(&self) -> bool {
         self.queueing_delay >= OVERLOAD_DELAY
-            || self.datagrams.as_ref().is_some_and(|endpoint| {
-                endpoint.get_round_trip_time() >= OVERLOAD_ROUND_TRIP_TIME
-                    || endpoint.get_congestion_delay(self.last_tick.0).is_some()
-            })
+            || !self.network_delay.is_zero()
+            || self.get_round_trip_time() >= OVERLOAD_ROUND_TRIP_TIME
     }
 
     /// Returns whether one of the probed sessions carries cells.
@@ -175,19 +147,5 @@ impl Links {
     pub(crate) fn suspend_sessions(&mut self, node: &NodeId) {
         self.datagrams.iter_mut().for_each(|endpoint| endpoint.suspend_sessions(node));
         self.probe_sessions(node);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn repeats_fewer_probes_in_a_larger_network() {
-        for (relay_count, expected) in [(240, [3200, 200]), (3000, [256, 16])] {
-            let (mut budget, start) = (ProbeBudget::new(), Instant::now());
-            let count_probes = |time| (0..10_000).filter(|_| budget.admit_probe(relay_count, time)).count();
-            assert_eq!([start, start + Duration::from_secs(1)].map(count_probes), expected);
-        }
     }
 }

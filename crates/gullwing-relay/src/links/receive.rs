@@ -89,7 +89,6 @@ impl Links {
             .count();
         self.has_unread_datagrams = datagram_count == MAX_DATAGRAM_COUNT;
         for node in endpoint.drain_responsive_peers() {
-            self.dial_budget.record_datagram(self.last_tick.0);
             self.peers.record_datagram(node);
         }
         for (session, event) in endpoint.drain_client_events().collect::<Vec<_>>() {

@@ -9,13 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::traffic_budget::Retry;
 use gullwing_transport::cell::{Cell, ForwardFailure, MAX_CELL_LENGTH};
 use gullwing_transport::datagram::{DatagramEndpoint, Delivery, MAX_WINDOW_PACKET_COUNT};
 use gullwing_transport::onion::COMPACT_FRAGMENT_RESPONSE_LENGTH;
 use tokio::time::Instant;
 
 use super::connection::{Connection, ConnectionState, RESERVED_CELL_COUNT};
-use super::dial_budget::DialReason;
 use super::peer::Peer;
 use super::{LinkId, Links, find_node};
 
@@ -88,6 +88,14 @@ impl Links {
         match self.enqueue_frame(id, frame) {
             Ok(()) => self.record_sent_bytes(length),
             Err(_) => _ = self.metrics.dropped_cells.inc(),
+        }
+    }
+
+    /// Like [`Self::send_on_link`], but in a session `cell` waits for the next cell or acknowledgement.
+    pub(crate) fn send_with_response(&mut self, id: LinkId, cell: Cell) {
+        self.send_on_link(id, cell);
+        if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
+            endpoint.cork_client(session);
         }
     }
 
@@ -183,7 +191,7 @@ impl Links {
             return Ok(id);
         }
         let is_admitted = self.peers.update_peer(node.id, Peer::admit_request);
-        is_admitted.then(|| self.open_link(node, DialReason::Cells)).flatten().ok_or(ForwardFailure::Unreachable)
+        is_admitted.then(|| self.open_link(node, Retry::CellDial)).flatten().ok_or(ForwardFailure::Unreachable)
     }
 
     fn move_to_link(&mut self, node: &NodeDescriptor, frames: &[Bytes]) {

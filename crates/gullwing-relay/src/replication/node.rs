@@ -98,7 +98,7 @@ impl Node {
             parameters,
             store: Arc::clone(&context.store),
             clock: Arc::clone(&context.clock),
-            rpc: Rpc::new(&mut context.rng, timers.round_interval / 2, context.metrics.clone()),
+            rpc: Rpc::new(&mut context.rng, timers.round_interval / 2, context.budget.clone(), context.metrics.clone()),
             rng: Mutex::new(StdRng::from_rng(&mut context.rng)),
             metrics: context.metrics.clone(),
             retirement: context.retirement.clone(),

@@ -1,15 +1,14 @@
 //! Requests to peers over lossy links: batching per peer, flow control, retransmission and failure detection.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::backoff::Backoff;
-use gullwing_runtime::retry_pacer::RetryPacer;
+use gullwing_runtime::traffic_budget::{Retry, SampleSource, TrafficBudget};
 use parking_lot::Mutex;
 use rand::Rng as _;
 use rand::rngs::StdRng;
@@ -23,14 +22,10 @@ use crate::store::GroupId;
 /// How long a message waits for others to the same peer.
 const BATCH_DELAY: Duration = Duration::from_millis(3);
 const TRANSMISSION_COUNT: u32 = 3;
-/// The bounds of the retransmission interval, which is otherwise three times the median round-trip time.
+/// The bounds of the retransmission interval, which is otherwise three times the median round-trip time. The queueing
+/// delay extends it.
 const MIN_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(3);
-/// The number of peers whose round-trip times form the median. Missing ones count as zero.
-const SAMPLED_PEER_COUNT: usize = 15;
-/// The median round-trip time from which only [`CONGESTED_PEER_COUNT`] peers are asked in each round trip.
-const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(600);
-const CONGESTED_PEER_COUNT: u32 = 4;
 /// For how long after a timeout requests to a silent peer fail without being sent.
 const SILENCE_BACKOFF: Duration = Duration::from_secs(2);
 /// The expected length of the responses that one peer may have outstanding, in bytes: about 48 cells.
@@ -102,24 +97,18 @@ struct Peer {
     /// Terms have their own window: a helper answers only after its own probes, which would otherwise wait behind
     /// its own requests for terms.
     term_window: Arc<Semaphore>,
-    /// When its requests last had their turn during congestion.
-    last_turn: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 impl Default for Peer {
     fn default() -> Self {
         let [window, term_window] = [(); 2].map(|()| Arc::new(Semaphore::new(WINDOW_LENGTH)));
-        Self { status: PeerStatus::default(), timeouts: None, window, term_window, last_turn: Arc::default() }
+        Self { status: PeerStatus::default(), timeouts: None, window, term_window }
     }
 }
 
 #[derive(Default)]
 struct RpcState {
     next_id: u32,
-    /// Limits the requests to peers whose last one timed out, and all retransmissions to them.
-    retry_pacer: RetryPacer,
-    /// The latest sample of each of the peers that answered last, newest first.
-    round_trip_times: VecDeque<(RelayIndex, Duration)>,
     peers: BTreeMap<RelayIndex, Peer>,
     pending_requests: HashMap<(RelayIndex, u32), oneshot::Sender<Response>>,
     outbox: BTreeMap<RelayIndex, Vec<Vec<u8>>>,
@@ -130,18 +119,21 @@ pub(super) struct Rpc {
     message_queued: Notify,
     /// For how long requests to a congested peer fail without being sent, from its second timeout on.
     congestion_backoff: Backoff,
-    /// Held by the peer whose turn is next during congestion.
-    congestion_queue: tokio::sync::Mutex<()>,
+    budget: TrafficBudget,
     metrics: ReplicationMetrics,
 }
 
 impl Rpc {
-    pub(crate) fn new(rng: &mut StdRng, max_backoff: Duration, metrics: ReplicationMetrics) -> Self {
+    pub(crate) fn new(
+        rng: &mut StdRng,
+        max_backoff: Duration,
+        budget: TrafficBudget,
+        metrics: ReplicationMetrics,
+    ) -> Self {
         // A random first id keeps a late response to the previous process from matching a request of this one.
         let state = RpcState { next_id: rng.next_u32(), ..RpcState::default() };
         let congestion_backoff = Backoff::new(max_backoff / 4, max_backoff);
-        let (message_queued, congestion_queue) = Default::default();
-        Self { state: Mutex::new(state), message_queued, congestion_backoff, congestion_queue, metrics }
+        Self { state: Mutex::new(state), message_queued: Notify::new(), congestion_backoff, budget, metrics }
     }
 
     pub(crate) fn get_peer_status(&self, peer: RelayIndex) -> PeerStatus {
@@ -166,11 +158,12 @@ impl Rpc {
             Arc::clone(if is_term { &peer.term_window } else { &peer.window })
         };
         let _permit = window.acquire_many(request.estimate_response_length()).await.ok()?;
-        if !matches!(request, Request::AddHint(_)) {
-            self.wait_during_congestion(peer).await;
-        }
         if self.is_backing_off(peer) || !self.admit_retry(peer) {
             return None;
+        }
+        // A hint completes a send. The wait precedes the timeout, so congestion makes no peer look silent.
+        if !matches!(request, Request::AddHint(_)) {
+            self.budget.wait_for_repair_window(request.estimate_response_length() as usize).await;
         }
         let started_at = Instant::now();
         let (id, mut receiver) = self.register_request(peer);
@@ -181,39 +174,20 @@ impl Rpc {
             MIN_RETRANSMISSION_INTERVAL * (TRANSMISSION_COUNT + 1)
         } else {
             (self.get_round_trip_time() * 3).clamp(MIN_RETRANSMISSION_INTERVAL, MAX_RETRANSMISSION_INTERVAL)
-        };
+        } + 2 * self.budget.get_queueing_delay();
         for transmission_index in 0..TRANSMISSION_COUNT {
             if transmission_index == 0 || self.admit_retry(peer) {
                 self.queue_message(peer, &message, traffic_class);
             }
             if let Ok(response) = timeout(interval, &mut receiver).await {
                 if !is_term {
-                    self.record_round_trip_time(peer, started_at.elapsed());
+                    self.budget.record_round_trip(SampleSource::Replication, peer, started_at.elapsed());
                 }
                 return response.ok();
             }
         }
         self.record_timeout(peer, id, started_at);
         None
-    }
-
-    /// Makes peers take turns while most respond late, which leaves the queues to clients. The requests that wait for
-    /// one peer share a turn, and so their packets.
-    async fn wait_during_congestion(&self, peer: RelayIndex) {
-        let get_spacing = || {
-            let round_trip_time = self.get_round_trip_time();
-            (round_trip_time >= CONGESTED_ROUND_TRIP_TIME).then(|| round_trip_time / CONGESTED_PEER_COUNT)
-        };
-        if get_spacing().is_none() {
-            return;
-        }
-        let (arrival_time, last_turn) = (Instant::now(), Arc::clone(&self.state.lock().peers[&peer].last_turn));
-        let mut last_turn = last_turn.lock().await;
-        if *last_turn < Some(arrival_time) {
-            let _turn = self.congestion_queue.lock().await;
-            OptionFuture::from(get_spacing().map(sleep)).await;
-            *last_turn = Some(Instant::now());
-        }
     }
 
     fn is_backing_off(&self, peer: RelayIndex) -> bool {
@@ -226,26 +200,14 @@ impl Rpc {
             })
     }
 
-    /// Returns whether the budget of all peers allows a transmission to `peer`. One without a timeout needs none.
+    /// Returns whether the retry budget allows a transmission to `peer`. One without a timeout needs none.
     fn admit_retry(&self, peer: RelayIndex) -> bool {
-        let RpcState { peers, retry_pacer, .. } = &mut *self.state.lock();
-        peers[&peer].timeouts.is_none_or(|series| retry_pacer.admit_retry(series.last_timeout_at, Instant::now()))
+        self.state.lock().peers[&peer].timeouts.is_none() || self.budget.admit_retry(Retry::Request)
     }
 
     /// Returns the median of the recent round-trip times, which include the queueing delays of both ends.
     pub(crate) fn get_round_trip_time(&self) -> Duration {
-        let samples = &self.state.lock().round_trip_times;
-        let mut times: [_; SAMPLED_PEER_COUNT] =
-            std::array::from_fn(|index| samples.get(index).map_or(Duration::ZERO, |&(_, time)| time));
-        *times.select_nth_unstable(SAMPLED_PEER_COUNT / 2).1
-    }
-
-    fn record_round_trip_time(&self, peer: RelayIndex, round_trip_time: Duration) {
-        let RpcState { round_trip_times: samples, retry_pacer, .. } = &mut *self.state.lock();
-        retry_pacer.record_response(round_trip_time);
-        samples.retain(|&(other_peer, _)| other_peer != peer);
-        samples.push_front((peer, round_trip_time));
-        samples.truncate(SAMPLED_PEER_COUNT);
+        self.budget.get_replication_round_trip_time()
     }
 
     fn register_request(&self, peer: RelayIndex) -> (u32, oneshot::Receiver<Response>) {
@@ -326,7 +288,12 @@ mod tests {
     use super::*;
 
     fn build_rpc() -> Rpc {
-        Rpc::new(&mut rand::make_rng(), Duration::from_secs(30), ReplicationMetrics::register(&mut Default::default()))
+        Rpc::new(
+            &mut rand::make_rng(),
+            Duration::from_secs(30),
+            TrafficBudget::default(),
+            ReplicationMetrics::register(&mut Default::default()),
+        )
     }
 
     #[tokio::test(start_paused = true)]
@@ -343,14 +310,5 @@ mod tests {
         timeout(Duration::from_secs(120), send_requests).await.ok();
         let transmission_count = rpc.state.lock().outbox[&peer].len();
         assert!((15..=24).contains(&transmission_count), "transmission_count={transmission_count}");
-    }
-
-    #[test]
-    fn a_minority_of_slow_peers_does_not_raise_the_round_trip_time() {
-        let rpc = build_rpc();
-        let (short_time, long_time) = (Duration::from_millis(50), Duration::from_secs(2));
-        (0..9).for_each(|index| rpc.record_round_trip_time(RelayIndex(index), short_time));
-        (0..100).for_each(|index| rpc.record_round_trip_time(RelayIndex(index % 4), long_time));
-        assert_eq!(rpc.get_round_trip_time(), short_time);
     }
 }

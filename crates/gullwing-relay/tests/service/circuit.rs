@@ -42,10 +42,15 @@ pub async fn connect_relay(network: &dyn Network, relay: &RelayEntry) -> Link {
     link
 }
 
-/// Returns the next cell, or `None` if the relay closed the link.
+/// Returns the next cell other than a status update, or `None` if the relay closed the link.
 pub async fn receive_cell(link: &mut Link) -> Option<Cell> {
-    let frame = tokio::time::timeout(TIMEOUT, link.stream.next()).await.expect("no cell arrived")?.ok()?;
-    Some(Cell::decode(&frame).unwrap())
+    loop {
+        let frame = tokio::time::timeout(TIMEOUT, link.stream.next()).await.expect("no cell arrived")?.ok()?;
+        match Cell::decode(&frame).unwrap() {
+            Cell::StatusUpdate { .. } => {}
+            cell => return Some(cell),
+        }
+    }
 }
 
 pub fn build_fetch(authorization: MailboxAuthorization) -> Request {

@@ -176,6 +176,7 @@ impl Cluster {
             directory: self.directory.subscribe(),
             inbound,
             outbound,
+            budget: Default::default(),
             catch_up: catch_up.clone(),
             metrics: self.metrics.clone(),
             retirement: retirement.clone(),

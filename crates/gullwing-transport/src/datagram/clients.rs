@@ -22,6 +22,11 @@ impl DatagramEndpoint {
         self.clients.as_mut().is_some_and(|clients| clients.sessions.try_write_frame(id, frame))
     }
 
+    /// Makes the one queued frame of session `id` wait for the next frame or acknowledgement.
+    pub fn cork_client(&mut self, id: ClientId) {
+        self.clients.iter_mut().for_each(|clients| clients.sessions.cork_session(id));
+    }
+
     /// Returns whether a frame for a client waits for its congestion window.
     pub fn has_unsent_client_frames(&self) -> bool {
         self.clients.as_ref().is_some_and(|clients| clients.sessions.has_unsent_bytes())

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::signature::NodeId;
-use gullwing_runtime::dial_pacer::DialPacer;
 use gullwing_runtime::median_filter::MedianFilter;
+use gullwing_runtime::traffic_budget::{Retry, TrafficBudget};
 use tokio::time::Instant;
 
 use super::Delivery;
@@ -52,9 +52,15 @@ impl Dial {
     }
 
     /// Returns the flight and its destination, if the previous hellos are unanswered for two `round_trip_time`s each.
-    pub(super) fn repeat_hello(&mut self, round_trip_time: Duration, now: Instant) -> Option<(Vec<u8>, SocketAddr)> {
+    pub(super) fn repeat_hello(
+        &mut self,
+        round_trip_time: Duration,
+        budget: &TrafficBudget,
+        now: Instant,
+    ) -> Option<(Vec<u8>, SocketAddr)> {
         let due_time = self.started_at + MIN_HELLO_INTERVAL.max(2 * round_trip_time) * self.hello_count.into();
-        let (_, address) = self.handshake.as_ref().filter(|_| self.hello_count < MAX_HELLO_COUNT && now >= due_time)?;
+        let is_due = self.hello_count < MAX_HELLO_COUNT && now >= due_time;
+        let (_, address) = self.handshake.as_ref().filter(|_| is_due && budget.admit_retry(Retry::Hello))?;
         self.hello_count += 1;
         Some((self.flight.clone(), *address))
     }
@@ -73,19 +79,11 @@ pub(super) struct Handshakes {
     pub dials: BTreeMap<SessionId, Dial>,
     accepted: HashMap<SessionId, AcceptedHandshake>,
     pub durations: MedianFilter<DURATION_SAMPLE_COUNT>,
-    /// Limits the repetitions of failed handshakes.
-    pub pacer: DialPacer,
 }
 
 impl Handshakes {
     pub(super) fn new(identity: RelayIdentity) -> Self {
-        Self {
-            identity,
-            dials: BTreeMap::new(),
-            accepted: HashMap::new(),
-            durations: MedianFilter::default(),
-            pacer: DialPacer::default(),
-        }
+        Self { identity, dials: BTreeMap::new(), accepted: HashMap::new(), durations: MedianFilter::default() }
     }
 
     pub(super) fn contains(&self, id: SessionId) -> bool {
@@ -93,7 +91,6 @@ impl Handshakes {
     }
 
     pub(super) fn add_dial(&mut self, id: SessionId, peer: NodeDescriptor, now: Instant) {
-        self.pacer.record_dial(now);
         self.dials.insert(
             id,
             Dial {
@@ -160,10 +157,9 @@ impl Handshakes {
         Some(session)
     }
 
-    pub(super) fn remove_expired(&mut self, now: Instant) {
-        for _ in self.dials.extract_if(.., |_, dial| now >= dial.deadline) {
-            self.pacer.record_timeout();
-        }
+    /// Removes the handshakes that have timed out. A dial has `extension` longer.
+    pub(super) fn remove_expired(&mut self, extension: Duration, now: Instant) {
+        self.dials.retain(|_, dial| now < dial.deadline + extension);
         self.accepted.retain(|_, accepted| now < accepted.started_at + HANDSHAKE_TIMEOUT);
     }
 }

@@ -108,10 +108,10 @@ impl DatagramEndpoint {
         if let Some(session) = self.sessions.get_mut(&id) {
             let (peer, had_low_mtu) = (session.peer, session.has_low_mtu());
             let cells = session.open_packet(body, source, now, &mut self.loss_rate)?;
-            if let Some(duration) = session.probe_duration.take() {
-                self.congestion.add_sample(peer, duration, now);
+            if let Some((round_trip_time, delay)) = session.take_delay_sample() {
+                self.link_delays.add_sample(peer, round_trip_time, delay, now);
+                self.timely_response_count += usize::from(delay.is_zero());
             }
-            session.response_time.take().into_iter().for_each(|duration| self.probe_pacer.record_response(duration));
             if cells.is_empty() {
                 self.responsive_peers.push(session.peer);
             }
@@ -134,10 +134,6 @@ impl DatagramEndpoint {
         let Some(mut dial) = self.handshakes.dials.remove(&id) else { return };
         let Some(session) = dial.finish(id, flight, now) else { return self.fail_dial(dial) };
         self.handshakes.durations.add_sample(now - dial.started_at);
-        if self.get_congestion_delay(now).is_none() {
-            self.handshakes.pacer.record_response(now - dial.started_at);
-        }
-        self.probe_pacer.record_response(now - dial.started_at);
         self.insert_session(id, Box::new(session)).reset_backoff(now);
         // The responder completes the handshake with the first data packet.
         if dial.frames.is_empty() {

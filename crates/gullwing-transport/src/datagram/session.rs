@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::round_trip::RoundTripEstimator;
+use gullwing_runtime::traffic_budget::{PathBaseline, SAMPLE_LIFETIME};
 use tokio::time::Instant;
 
 use self::mtu::{MtuMonitor, MtuProbe};
@@ -43,9 +44,30 @@ const PADDING: [u8; MAX_CELL_LENGTH] = [u8::MAX; MAX_CELL_LENGTH];
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
     acknowledgement: Acknowledgement,
-    requests_acknowledgement: bool,
+    flags: u8,
     /// This packet's number minus that of the first packet with the same cells.
     copy_distance: u8,
+}
+
+impl Header {
+    const REQUESTS_ACKNOWLEDGEMENT: u8 = 1;
+    /// The sender's links have a queueing delay, so it needs no copies.
+    const IS_CONGESTED: u8 = 2;
+    /// The other bits are the time since the sender received its last packet, in this unit.
+    const HOLD_TIME_UNIT: Duration = Duration::from_millis(32);
+    const HOLD_TIME_SHIFT: u8 = 2;
+    /// Stands for any longer time.
+    const MAX_HOLD_TIME_COUNT: u8 = u8::MAX >> Self::HOLD_TIME_SHIFT;
+
+    fn encode_hold_time(duration: Duration) -> u8 {
+        let unit_count = duration.as_millis() / Self::HOLD_TIME_UNIT.as_millis();
+        (unit_count.min(Self::MAX_HOLD_TIME_COUNT.into()) as u8) << Self::HOLD_TIME_SHIFT
+    }
+
+    fn get_hold_time(&self) -> Option<Duration> {
+        let unit_count = self.flags >> Self::HOLD_TIME_SHIFT;
+        (unit_count < Self::MAX_HOLD_TIME_COUNT).then(|| Self::HOLD_TIME_UNIT * unit_count.into())
+    }
 }
 
 /// Cells that are repeated until one of their packets is acknowledged.
@@ -61,6 +83,8 @@ struct ProtectedPacket {
 pub(super) struct Output<'a> {
     pub socket: &'a mut dyn DatagramSocket,
     pub buffer: &'a mut Vec<u8>,
+    /// Whether the endpoint's links have a queueing delay.
+    pub is_congested: bool,
     pub now: Instant,
 }
 
@@ -86,13 +110,12 @@ pub(super) struct Session {
     mtu: MtuMonitor,
     /// The number and time of the oldest unacknowledged probe.
     pending_probe: Option<(u32, Instant)>,
-    pub last_probe_at: Instant,
-    /// The number and time of the last packet with a probe or cells, until it is acknowledged.
-    last_request: Option<(u32, Instant)>,
-    /// The time that its acknowledgement took, until the endpoint takes it.
-    pub response_time: Option<Duration>,
-    /// The round-trip time of a probe, until the endpoint takes it.
-    pub probe_duration: Option<Duration>,
+    baseline: PathBaseline,
+    /// The queueing delay of the last round trip, and when that ended.
+    queueing_delay: (Duration, Instant),
+    /// The duration of that round trip, until the endpoint takes it.
+    new_round_trip_time: Option<Duration>,
+    is_peer_congested: bool,
 }
 
 impl Session {
@@ -114,15 +137,16 @@ impl Session {
             unacknowledged_count: 0,
             mtu: MtuMonitor::default(),
             pending_probe: None,
-            last_probe_at: now,
-            last_request: None,
-            response_time: None,
-            probe_duration: None,
+            new_round_trip_time: None,
+            baseline: PathBaseline::default(),
+            queueing_delay: (Duration::ZERO, now),
+            is_peer_congested: false,
         }
     }
 
     pub(super) fn record_handshake(&mut self, duration: Duration) {
         self.round_trip = RoundTripEstimator::new(duration);
+        self.baseline.add_sample(duration, self.created_at);
     }
 
     pub(super) fn get_round_trip_time(&self) -> Duration {
@@ -148,9 +172,19 @@ impl Session {
         self.mtu.take_frames()
     }
 
-    /// Returns whether a probe of the last `duration` is unacknowledged.
-    pub(super) fn has_recent_probe(&self, duration: Duration, now: Instant) -> bool {
-        self.pending_probe.is_some() && now < self.last_probe_at + duration
+    pub(super) fn get_queueing_delay(&self, now: Instant) -> Duration {
+        let (delay, measured_at) = self.queueing_delay;
+        delay * (now < measured_at + delay + SAMPLE_LIFETIME).into()
+    }
+
+    /// Returns the round-trip time and the queueing delay that the last packet has shown, if any.
+    pub(super) fn take_delay_sample(&mut self) -> Option<(Duration, Duration)> {
+        Some((self.new_round_trip_time.take()?, self.queueing_delay.0))
+    }
+
+    /// Returns whether the path or the peer's own links have a queueing delay.
+    pub(super) fn is_congested(&self, now: Instant) -> bool {
+        self.is_peer_congested || !self.get_queueing_delay(now).is_zero()
     }
 
     /// Returns whether the session carries cells.
@@ -202,14 +236,13 @@ impl Session {
     /// Sends a packet without cells, which the peer acknowledges at once even if the session is suspended.
     pub(super) fn send_probe(&mut self, output: &mut Output<'_>) {
         self.pending_probe.get_or_insert((self.cipher.sent_count(), output.now));
-        self.last_probe_at = output.now;
         self.transmit_packet(&[], true, 0, output);
     }
 
     fn send_mtu_probe(&mut self, probe: MtuProbe, output: &mut Output<'_>) {
         if probe == MtuProbe::Padded && !self.cipher.is_exhausted() {
             self.mtu.record_padded_probe(self.cipher.sent_count());
-            self.seal_packet(&[Bytes::from_static(&PADDING)], false, 0, output.buffer);
+            self.seal_packet(&[Bytes::from_static(&PADDING)], false, 0, output);
             output.socket.send_to(output.buffer, self.address);
         }
         self.send_probe(output);
@@ -225,13 +258,10 @@ impl Session {
         if self.cipher.is_exhausted() {
             return;
         }
-        if requests_acknowledgement || !frames.is_empty() {
-            self.last_request = Some((self.cipher.sent_count(), output.now));
-        }
         if !frames.is_empty() {
             self.window.add_packet(self.cipher.sent_count(), output.now);
         }
-        self.seal_packet(frames, requests_acknowledgement, copy_distance, output.buffer);
+        self.seal_packet(frames, requests_acknowledgement, copy_distance, output);
         output.socket.send_frames_to(output.buffer, frames, self.address);
     }
 
@@ -240,9 +270,12 @@ impl Session {
         frames: &[Bytes],
         requests_acknowledgement: bool,
         copy_distance: u8,
-        buffer: &mut Vec<u8>,
+        Output { buffer, is_congested, now, .. }: &mut Output<'_>,
     ) {
-        let header = Header { acknowledgement: self.received_packets, requests_acknowledgement, copy_distance };
+        let flags = Header::REQUESTS_ACKNOWLEDGEMENT * u8::from(requests_acknowledgement)
+            + Header::IS_CONGESTED * u8::from(*is_congested)
+            + Header::encode_hold_time(*now - self.received_at);
+        let header = Header { acknowledgement: self.received_packets, flags, copy_distance };
         self.unacknowledged_count = 0;
         buffer.clear();
         self.cipher.seal_packet(self.id, buffer, |content| {
@@ -259,7 +292,8 @@ impl Session {
         self.protected_packets.iter().map(|packet| packet.next_copy_time).min()
     }
 
-    /// Sends the copies and the acknowledgement that are due. A copy that does not fit the window is skipped.
+    /// Sends the copies and the acknowledgement that are due. A copy is skipped during congestion, or if it
+    /// does not fit the window.
     pub(super) fn send_due_packets(&mut self, output: &mut Output<'_>) {
         let mut packets = std::mem::take(&mut self.protected_packets);
         packets.retain_mut(|packet| {
@@ -270,7 +304,10 @@ impl Session {
             packet.next_copy_time = output.now + self.round_trip.get_timeout() * packet.numbers.len() as u32;
             // A duplicate leaves room for new cells and for retransmissions.
             let required_capacity = if packet.numbers.len() == 1 { MIN_WINDOW_PACKET_COUNT / 2 } else { 1 };
-            if self.window.has_capacity(required_capacity, output.now) {
+            if !output.is_congested
+                && !self.is_congested(output.now)
+                && self.window.has_capacity(required_capacity, output.now)
+            {
                 packet.numbers.push(self.cipher.sent_count());
                 self.transmit_packet(&packet.frames, true, copy_distance, output);
             } else {
@@ -299,9 +336,11 @@ impl Session {
         let (number, mut cells) = self.cipher.open_packet(body)?;
         let header = Header::deserialize(&mut cells).ok()?;
         self.received_packets.add_packet(number);
+        self.measure_round_trip(&header, now);
         self.apply_acknowledgement(header.acknowledgement, now, loss_rate);
-        let weight =
-            if header.requests_acknowledgement { MAX_UNACKNOWLEDGED_COUNT } else { (!cells.is_empty()).into() };
+        self.is_peer_congested = header.flags & Header::IS_CONGESTED != 0;
+        let requests_acknowledgement = header.flags & Header::REQUESTS_ACKNOWLEDGEMENT != 0;
+        let weight = if requests_acknowledgement { MAX_UNACKNOWLEDGED_COUNT } else { (!cells.is_empty()).into() };
         self.unacknowledged_count = self.unacknowledged_count.saturating_add(weight);
         self.received_at = now;
         self.unacknowledged_frames.clear();
@@ -313,15 +352,26 @@ impl Session {
         Some(if is_new { cells } else { &[] })
     }
 
+    /// Takes a sample from a probe, or else from the newest packet with cells that `header` acknowledges.
+    fn measure_round_trip(&mut self, header: &Header, now: Instant) {
+        let (acknowledgement, sent_count) = (header.acknowledgement, self.cipher.sent_count());
+        let end = acknowledgement.get_end(sent_count);
+        let probe = self.pending_probe.take_if(|(number, _)| *number < end);
+        let probe = probe.filter(|&(number, _)| acknowledgement.has_packet(number, sent_count) == Some(true));
+        self.new_round_trip_time = probe
+            .map(|(_, sent_at)| now - sent_at)
+            .or_else(|| (now - self.window.get_send_time(end.checked_sub(1)?)?).checked_sub(header.get_hold_time()?));
+        if let Some(round_trip_time) = self.new_round_trip_time {
+            self.queueing_delay = (self.baseline.add_sample(round_trip_time, now), now);
+        }
+    }
+
     fn apply_acknowledgement(&mut self, acknowledgement: Acknowledgement, now: Instant, loss_rate: &mut LossRate) {
         let (sent_count, overdue_time) = (self.cipher.sent_count(), now.checked_sub(self.round_trip.get_timeout() * 2));
         self.window.apply_acknowledgement(acknowledgement, sent_count, overdue_time, loss_rate);
         self.suspension.take_if(|(number, _)| *number < acknowledgement.get_end(sent_count));
         let has_arrived = |number: &u32| acknowledgement.has_packet(*number, sent_count) == Some(true);
         self.mtu.apply_acknowledgement(acknowledgement, sent_count);
-        self.response_time = self.last_request.take_if(|(number, _)| has_arrived(number)).map(|(_, time)| now - time);
-        let probe = self.pending_probe.take_if(|(number, _)| *number < acknowledgement.get_end(sent_count));
-        self.probe_duration = probe.filter(|(number, _)| has_arrived(number)).map(|(_, sent_at)| now - sent_at);
         for packet in self.protected_packets.extract_if(.., |packet| packet.numbers.iter().any(has_arrived)) {
             if has_arrived(&packet.numbers[0]) {
                 self.round_trip.add_sample(now - packet.sent_at);

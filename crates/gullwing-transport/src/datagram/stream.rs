@@ -67,6 +67,7 @@ pub struct ReliableStream {
     is_guard: bool,
     /// Whether the unsent bytes wait for another frame, or for an acknowledgement to be due.
     is_corked: bool,
+    has_one_unsent_frame: bool,
     is_closed: bool,
 }
 
@@ -80,20 +81,26 @@ impl ReliableStream {
         sender.recovery.path.is_bandwidth_limited = path.is_bandwidth_limited;
         let mut receiver = Receiver::new(budget);
         receiver.schedule_acknowledgement(AcknowledgementMode::Delayed, now);
-        Self { sender, receiver, is_guard: false, is_corked: false, is_closed: false }
+        Self { sender, receiver, is_guard: false, is_corked: false, has_one_unsent_frame: false, is_closed: false }
     }
 
     /// Returns a guard's end.
     pub fn for_guard(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
         let sender = Sender::new(round_trip_time, budget.clone(), now);
         let receiver = Receiver::new(budget);
-        Self { sender, receiver, is_guard: true, is_corked: false, is_closed: false }
+        Self { sender, receiver, is_guard: true, is_corked: false, has_one_unsent_frame: false, is_closed: false }
     }
 
     /// Queues `frame`, which is at most as long as a cell. The other end discards an empty one.
     pub fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         self.is_corked = false;
+        self.has_one_unsent_frame = self.get_unsent_length() == 0;
         self.sender.write_frame(frame)
+    }
+
+    /// Keeps the last frame for the packet of the next frame or acknowledgement, unless earlier ones are queued or in flight.
+    pub(super) fn cork_last_frame(&mut self) {
+        self.is_corked = self.has_one_unsent_frame && self.sender.recovery.count_unacknowledged() == 0;
     }
 
     /// Queues a stream's first `frame` for the packet of the next frame or acknowledgement.

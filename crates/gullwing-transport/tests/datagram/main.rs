@@ -6,7 +6,11 @@ mod node;
 mod path;
 mod resumption;
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_runtime::traffic_budget::{SampleSource, TrafficBudget};
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 use gullwing_transport::datagram::{Delivery, MAX_DATAGRAM_LENGTH, MIN_WINDOW_PACKET_COUNT};
 use tokio::time::Instant;
@@ -172,7 +176,7 @@ async fn repeats_a_hello_whose_response_is_lost() {
     assert!(initiator.try_send(&frames));
     responder.receive_frames(initiator.take_datagrams());
     responder.take_datagrams();
-    tokio::time::advance(std::time::Duration::from_millis(200)).await;
+    tokio::time::advance(Duration::from_millis(200)).await;
     initiator.advance_time(0).await;
     assert_eq!(initiator.deliver_frames(&mut responder), frames);
 }
@@ -287,24 +291,30 @@ async fn probes_a_suspended_session_for_a_minute_before_it_sends_one_hello() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeats_no_probe_within_the_round_trip_time_while_most_peers_acknowledge_late() {
-    let mut initiator = Node::start(1, 2).await;
-    let count_probes = |initiator: &mut Node| {
-        (0..5).for_each(|_| _ = initiator.endpoint.send_probe(&initiator.peer.id, Instant::now()));
-        initiator.take_datagrams().len()
-    };
-    for (seed, expected_count) in [(2, 5), (3, 5), (4, 5), (5, 1)] {
-        let mut responder = Node::start(seed, 1).await;
-        initiator.peer = Node::start(1, seed).await.peer;
-        initiator.try_send(&[]);
-        initiator.deliver_frames(&mut responder);
+async fn sends_no_copy_while_either_end_or_the_link_has_a_queueing_delay() {
+    for congested_index in 0..4 {
+        let (initiator, responder) = connect_nodes().await;
+        let (mut nodes, frames) = ([initiator, responder], build_frames(1, 9));
+        if let Some(node) = nodes.get_mut(congested_index) {
+            let budget = TrafficBudget::default();
+            (0..3).for_each(|index| {
+                budget.record_round_trip(SampleSource::Probe, RelayIndex(index), Duration::from_secs(2))
+            });
+            node.endpoint.set_budget(budget);
+            node.advance_time(0).await;
+        }
+        let [initiator, responder] = &mut nodes;
         initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
-        initiator.advance_time(2).await;
-        initiator.deliver_frames(&mut responder);
-        assert_eq!(count_probes(&mut initiator), expected_count, "seed={seed}");
+        initiator.advance_time(if congested_index == 2 { 2 } else { 0 }).await;
+        initiator.deliver_frames(responder);
+        initiator.delivery = Delivery::Urgent;
+        assert!(initiator.try_send(&frames));
+        assert_eq!(
+            initiator.take_datagrams().len(),
+            1 + usize::from(congested_index == 3),
+            "congested_index={congested_index}"
+        );
     }
-    initiator.advance_time(20).await;
-    assert_eq!(count_probes(&mut initiator), 5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -323,7 +333,7 @@ async fn repeats_a_failed_handshake_every_minute_unless_a_link_is_open() {
 #[tokio::test(start_paused = true)]
 async fn completes_a_handshake_whose_name_lookup_takes_longer_than_its_timeout() {
     let (mut initiator, mut responder) = (Node::start(1, 2).await, Node::start(2, 1).await);
-    initiator.set_lookup_duration(std::time::Duration::from_secs(8));
+    initiator.set_lookup_duration(Duration::from_secs(8));
     initiator.try_send(&[]);
     for _ in 0..8 {
         assert!(initiator.take_datagrams().is_empty());

@@ -128,6 +128,10 @@ impl SessionTable {
         is_queued
     }
 
+    pub(crate) fn cork_session(&mut self, id: ClientId) {
+        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.session.sealed.stream.cork_last_frame());
+    }
+
     pub(crate) fn has_unsent_bytes(&self) -> bool {
         self.unsent_length > 0
     }

@@ -103,6 +103,11 @@ impl SendWindow {
         self.packets.push_back(SentPacket { number, is_missing: false, sent_at: now });
     }
 
+    /// Returns when the packet `number` was sent, if it is unacknowledged and has cells.
+    pub(super) fn get_send_time(&self, number: u32) -> Option<Instant> {
+        Some(self.packets[self.packets.binary_search_by_key(&number, |packet| packet.number).ok()?].sent_at)
+    }
+
     /// A missing packet is lost if it was sent before `overdue_time`, or once the mask no longer covers it.
     pub(super) fn apply_acknowledgement(
         &mut self,
