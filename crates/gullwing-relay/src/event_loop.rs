@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt as _, StreamExt as _};
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::Cell;
 use tokio::sync::{mpsc, watch};
@@ -74,6 +74,9 @@ pub(crate) struct EventLoop {
     /// Empty between batches, and kept for its allocation.
     storage_requests: Vec<SealedRequest>,
     idle_tick_interval: Duration,
+    /// Whether the relay was a guard and middle for recipients at the last tick. It then stores no epoch that accepts
+    /// puts, so a sender's request is a validator's probe.
+    forwards_polls: bool,
 }
 
 impl EventLoop {
@@ -96,6 +99,7 @@ impl EventLoop {
             context,
             to_replication,
             is_stopping: false,
+            forwards_polls: false,
             storage_requests: Vec::new(),
             guard: Guard::default(),
             mailboxes,
@@ -195,7 +199,8 @@ impl EventLoop {
     fn run_iteration(&mut self, events: &mut Vec<LinkEvent>, pacer: Option<&mut Pacer>) {
         let (input, now) = (count_input(events), Instant::now());
         let is_forwarding = events.iter().any(may_be_forwarded);
-        let carries_sends = self.handle_batch(now, events) || self.context.links.is_forwarding_sends();
+        let has_send_request = self.handle_batch(now, events);
+        let carries_sends = (has_send_request && !self.forwards_polls) || self.context.links.is_forwarding_sends();
         if let Some(pacer) = pacer {
             pacer.record_input(input, carries_sends, now, || self.context.links.get_round_trip_time());
             if is_forwarding {
@@ -226,6 +231,8 @@ impl EventLoop {
         let RelayContext { id, directory, clock, links, status_source, admission, .. } = &mut self.context;
         links.handle_tick(directory, Duration::from_millis(admission.get_queueing_delay_ms().into()), now);
         if let Some(entry) = directory.find_relay(id) {
+            let phase = directory.parameters().calendar.get_forwarding_phase(clock.now());
+            self.forwards_polls = entry.class == OperatorClass { phase, direction: Direction::Receive };
             links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());
             links.monitor_next_hops(entry, directory, clock.now());
