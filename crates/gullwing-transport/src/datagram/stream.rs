@@ -25,7 +25,7 @@ use self::congestion::INITIAL_WINDOW_LENGTH;
 use self::packet::{Acknowledgement, AcknowledgementMode, MAX_SHARED_BITMAP_LENGTH, PacketKind};
 pub use self::packet::{MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
 pub use self::parity::REDUNDANCY_DELAY;
-use self::receiver::Receiver;
+use self::receiver::{MAX_UNACKNOWLEDGED_COUNT, Receiver};
 use self::sender::Sender;
 use crate::link::LossStatus;
 
@@ -33,6 +33,8 @@ use crate::link::LossStatus;
 const MAX_WINDOW_LENGTH: usize = 1024;
 /// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
 const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
+/// For how long after a poll's request the client waits for responses, and so notices their loss.
+const RESPONSE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Limits the segments that all the streams of one guard buffer beyond an initial window each way.
 #[derive(Clone)]
@@ -68,6 +70,8 @@ pub struct ReliableStream {
     /// Whether the unsent bytes wait for another frame, or for an acknowledgement to be due.
     is_corked: bool,
     has_one_unsent_frame: bool,
+    /// Until when a guard's frames count as responses to a poll, and the index of their first segment.
+    response_flight: Option<(Instant, u16)>,
     is_closed: bool,
 }
 
@@ -81,14 +85,30 @@ impl ReliableStream {
         sender.recovery.path.is_bandwidth_limited = path.is_bandwidth_limited;
         let mut receiver = Receiver::new(budget);
         receiver.schedule_acknowledgement(AcknowledgementMode::Delayed, now);
-        Self { sender, receiver, is_guard: false, is_corked: false, has_one_unsent_frame: false, is_closed: false }
+        Self {
+            sender,
+            receiver,
+            is_guard: false,
+            is_corked: false,
+            has_one_unsent_frame: false,
+            response_flight: None,
+            is_closed: false,
+        }
     }
 
     /// Returns a guard's end.
     pub fn for_guard(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
         let sender = Sender::new(round_trip_time, budget.clone(), now);
         let receiver = Receiver::new(budget);
-        Self { sender, receiver, is_guard: true, is_corked: false, has_one_unsent_frame: false, is_closed: false }
+        Self {
+            sender,
+            receiver,
+            is_guard: true,
+            is_corked: false,
+            has_one_unsent_frame: false,
+            response_flight: None,
+            is_closed: false,
+        }
     }
 
     /// Queues `frame`, which is at most as long as a cell. The other end discards an empty one.
@@ -135,6 +155,8 @@ impl ReliableStream {
                     // The acknowledgement waits in the link's queue anyway, and the next segment can carry it.
                     header.mode = AcknowledgementMode::Delayed;
                 }
+                let is_poll = header.mode == AcknowledgementMode::WithResponse;
+                self.response_flight = is_poll.then_some((now + RESPONSE_PERIOD, self.sender.next_index));
                 self.receiver.record_transmission(transmission_id);
                 self.receiver.handle_segment(header, content, now);
                 if self.is_guard && header.group_offset.is_some() {
@@ -163,12 +185,16 @@ impl ReliableStream {
     /// Returns the next packet that is due. Fails if the other end has stopped acknowledging. `max_segment_length`
     /// must not decrease between calls.
     pub fn poll_packet(&mut self, max_segment_length: usize, now: Instant) -> io::Result<Option<StreamPacket>> {
+        self.receiver.poll_repetition(now);
         let is_acknowledgement_delayed = self.receiver.acknowledgement_time > Some(now);
         if self.is_corked && is_acknowledgement_delayed {
             return Ok(None);
         }
+        let is_short_flight = self.response_flight.is_some_and(|(end_time, first_index)| {
+            now < end_time && usize::from(self.sender.next_index - first_index) < MAX_UNACKNOWLEDGED_COUNT
+        });
         let single_segment_mode = match (self.is_guard, std::mem::take(&mut self.is_corked)) {
-            (true, _) if is_acknowledgement_delayed => AcknowledgementMode::Implicit,
+            (true, _) if is_acknowledgement_delayed || is_short_flight => AcknowledgementMode::Implicit,
             (true, _) => AcknowledgementMode::Delayed,
             (false, false) if self.sender.max_protected_length == 0 => AcknowledgementMode::WithResponse,
             (false, _) => AcknowledgementMode::Immediate,
@@ -197,7 +223,7 @@ impl ReliableStream {
 
     /// Returns when the next packet may be due, given that none is at `now`.
     pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        self.sender.get_deadline(now).into_iter().chain(self.receiver.acknowledgement_time).min()
+        self.sender.get_deadline(now).into_iter().chain(self.receiver.get_deadline()).min()
     }
 
     pub(super) fn get_path_summary(&self) -> PathSummary {

@@ -94,6 +94,30 @@ async fn responds_to_a_request_in_two_round_trips_and_five_datagrams() {
     assert_eq!(list_datagram_lengths(&path).len(), 5);
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_the_next_request_acknowledges_a_short_flight_of_responses() {
+    let (path, _guard, mut session) = start_idle_session().await;
+    for (frame_count, has_acknowledgement) in [(2, false), (7, false), (1, false), (11, true)] {
+        path.take_datagrams();
+        download_frames(&mut session.link, frame_count).await.unwrap();
+        assert!(timeout(Duration::from_secs(60), session.link.stream.next()).await.is_err());
+        let [requests, responses] = path.take_datagrams();
+        assert_eq!(requests.len() > 1, has_acknowledgement, "frame_count={frame_count}");
+        assert!(responses.len() <= frame_count.into(), "frame_count={frame_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repairs_any_losses_in_a_short_flight_of_responses_without_another_request() {
+    for loss_mask in 0..256 {
+        let (path, _guard, mut session) = start_idle_session().await;
+        path.0.lock().filter = build_loss_filter(loss_mask);
+        let result = timeout(Duration::from_secs(120), download_frames(&mut session.link, 4)).await;
+        // A session ends after 20 s without an acknowledgement.
+        assert!(result.is_ok_and(|result| result.is_ok() || loss_mask.count_ones() > 5), "loss_mask={loss_mask:#b}");
+    }
+}
+
 #[test]
 fn acknowledges_up_to_two_requests_with_their_first_response() {
     for (request_count, expected_delay) in [(1, MAX_RESPONSE_WAIT), (2, MAX_RESPONSE_WAIT), (3, Duration::ZERO)] {

@@ -59,20 +59,22 @@ impl Acknowledgement {
 pub(super) enum AcknowledgementMode {
     Immediate,
     Delayed,
-    /// Never. The segment is a guard's only response, and has the only acknowledgement of the request. If it is lost,
-    /// the client repeats the request, and the guard then repeats the response.
+    /// With the next request. The segment ends a short flight of responses. The client notices the loss of a part of
+    /// the flight by the other segments, and that of all of it by its request's timeout. The guard then repeats it.
     Implicit,
     /// Within [`MAX_RESPONSE_WAIT`]. The segment is one of at most two that a client has in flight.
     WithResponse,
     /// Within [`MAX_SUCCESSOR_WAIT`]. A later segment on a slow link will request the acknowledgement.
     WithSuccessor,
+    /// Like `Delayed`, unless the `Implicit` segment that follows it arrives first.
+    BeforeImplicit,
 }
 
 impl AcknowledgementMode {
     pub(super) fn get_delay(self) -> Option<Duration> {
         match self {
             Self::Immediate => Some(Duration::ZERO),
-            Self::Delayed => Some(ACKNOWLEDGEMENT_DELAY),
+            Self::Delayed | Self::BeforeImplicit => Some(ACKNOWLEDGEMENT_DELAY),
             Self::Implicit => None,
             Self::WithResponse => Some(MAX_RESPONSE_WAIT),
             Self::WithSuccessor => Some(MAX_SUCCESSOR_WAIT),

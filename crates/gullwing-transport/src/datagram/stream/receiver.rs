@@ -15,9 +15,13 @@ use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
 /// The segments after which an acknowledgement is not delayed further.
-const MAX_UNACKNOWLEDGED_COUNT: usize = 8;
+pub(super) const MAX_UNACKNOWLEDGED_COUNT: usize = 8;
 /// A gap that is filled within this time was caused by jitter, or repaired by parity, and is not reported as a loss.
 const MAX_REORDERING_DURATION: Duration = Duration::from_millis(50);
+/// The sender of an implicit segment has no timer. While that flight is incomplete, the receiver therefore repeats its
+/// acknowledgement this often, at intervals that double.
+const MAX_REPETITION_COUNT: u32 = 6;
+const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Receiver {
     /// When an acknowledgement is due, unless another packet carries it earlier.
@@ -26,6 +30,8 @@ pub(super) struct Receiver {
     pub gap_deadline: Option<Instant>,
     /// When a gap was last filled after its deadline.
     pub repaired_at: Option<Instant>,
+    /// When the acknowledgement is next repeated, and how often it has been.
+    repetition: Option<(Instant, u32)>,
     latest_transmission_id: u16,
     unacknowledged_count: usize,
     recovered_count: u8,
@@ -43,6 +49,7 @@ impl Receiver {
             acknowledgement_time: None,
             gap_deadline: None,
             repaired_at: None,
+            repetition: None,
             latest_transmission_id: 0,
             unacknowledged_count: 0,
             recovered_count: 0,
@@ -73,6 +80,10 @@ impl Receiver {
         let is_in_order = header.index == self.first_missing_index && self.later_segments.is_empty();
         self.unacknowledged_count += 1;
         let can_wait = is_in_order && self.unacknowledged_count < MAX_UNACKNOWLEDGED_COUNT;
+        if header.mode == AcknowledgementMode::Implicit {
+            // The flight is complete, so the delayed acknowledgement of its earlier segments is not needed.
+            self.acknowledgement_time.take_if(|time| *time > now);
+        }
         self.schedule_acknowledgement(if can_wait { header.mode } else { AcknowledgementMode::Immediate }, now);
         if self.insert_segment(header.index, segment, now)
             && let Some(offset) = header.group_offset
@@ -83,6 +94,25 @@ impl Receiver {
                 now,
             );
         }
+        let is_incomplete = match header.mode {
+            AcknowledgementMode::BeforeImplicit if self.is_missing(header.index.saturating_add(1)) => true,
+            AcknowledgementMode::BeforeImplicit | AcknowledgementMode::Implicit => !self.later_segments.is_empty(),
+            _ => false,
+        };
+        self.repetition = is_incomplete.then_some((now + REPETITION_INTERVAL, 0));
+    }
+
+    /// Makes the acknowledgement due if its repetition is.
+    pub(super) fn poll_repetition(&mut self, now: Instant) {
+        if let Some((_, count)) = self.repetition.take_if(|(time, _)| *time <= now) {
+            self.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
+            self.repetition =
+                (count + 1 < MAX_REPETITION_COUNT).then(|| (now + REPETITION_INTERVAL * (2 << count), count + 1));
+        }
+    }
+
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        self.acknowledgement_time.into_iter().chain(self.repetition.map(|(time, _)| time)).min()
     }
 
     pub(super) fn handle_parity(&mut self, first_index: u16, segment_count: u8, parity: &[u8], now: Instant) {

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::congestion::CongestionWindow;
 use super::packet::{ACKNOWLEDGEMENT_DELAY, Acknowledgement, AcknowledgementMode, PacketKind, SegmentHeader};
 use super::path_estimate::PathEstimate;
+use super::receiver::MAX_UNACKNOWLEDGED_COUNT;
 
 /// The most by which backoff multiplies the retransmission timeout.
 const MAX_BACKOFF_FACTOR: u32 = 32;
@@ -130,12 +131,13 @@ impl Recovery {
         self.last_probe.insert(transmission).number as u16
     }
 
-    /// Starts the timer of an implicit segment, because another acknowledgement will stop the peer's.
+    /// Starts the timer of the implicit segments, because another acknowledgement will stop the peer's.
     pub(super) fn expect_acknowledgement(&mut self) {
-        if let Some((_, Segment { header, .. })) = self.in_flight.front_mut()
-            && header.mode == AcknowledgementMode::Implicit
-        {
-            header.mode = AcknowledgementMode::Delayed;
+        // Only the first few can be implicit.
+        for (_, Segment { header, .. }) in self.in_flight.iter_mut().take(MAX_UNACKNOWLEDGED_COUNT) {
+            if header.mode == AcknowledgementMode::Implicit {
+                header.mode = AcknowledgementMode::Delayed;
+            }
         }
     }
 

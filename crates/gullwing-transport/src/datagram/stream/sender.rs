@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::congestion::INITIAL_WINDOW_LENGTH;
 use super::packet::{Acknowledgement, AcknowledgementMode, PacketKind, SegmentHeader};
 use super::parity::{MAX_GROUP_LENGTH, ParityGroup, REDUNDANCY_DELAY};
+use super::receiver::MAX_UNACKNOWLEDGED_COUNT;
 use super::recovery::{Recovery, Segment};
 use super::{MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
@@ -27,7 +28,7 @@ pub(super) struct Sender {
     pub max_protected_length: usize,
     unsent_bytes: BytesMut,
     first_unacknowledged_index: u16,
-    next_index: u16,
+    pub next_index: u16,
     /// The open group, and when its parity is due. It is empty on a link that bandwidth limits, and a probe is sent.
     parity: Option<(ParityGroup, Instant)>,
     tail_probe: Option<(PacketKind, Instant)>,
@@ -150,6 +151,17 @@ impl Sender {
         let mode = match unsent_count.min(free_count) {
             _ if is_thinned => AcknowledgementMode::WithSuccessor,
             1 if is_single => single_segment_mode,
+            _ if single_segment_mode == AcknowledgementMode::Implicit
+                && span_length + unsent_count < MAX_UNACKNOWLEDGED_COUNT
+                && unsent_count <= free_count
+                && !self.recovery.needs_round_trip_sample() =>
+            {
+                if unsent_count == 1 {
+                    single_segment_mode
+                } else {
+                    AcknowledgementMode::BeforeImplicit
+                }
+            }
             // For an hour after each rollover, a poll has one segment for each of two addresses.
             _ if single_segment_mode == AcknowledgementMode::WithResponse
                 && span_length + unsent_count <= 2
