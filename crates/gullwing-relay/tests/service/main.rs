@@ -1,6 +1,7 @@
 //! A network of relays in one process, linked by TLS and driven one request at a time.
 
 mod admission;
+mod batching;
 mod circuit;
 mod datagrams;
 mod envelope;
@@ -9,6 +10,7 @@ mod lifecycle;
 mod mailbox;
 mod network;
 mod refusals;
+mod status_updates;
 
 use gullwing_protocol::directory::{Direction, Directory};
 use gullwing_protocol::request::{Refusal, Request};
