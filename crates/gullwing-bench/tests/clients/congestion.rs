@@ -171,7 +171,6 @@ fn recovers_after_the_queues_of_five_sites_were_full() {
 }
 
 #[test]
-#[should_panic(expected = "before the trigger")]
 fn recovers_on_a_link_that_is_two_thirds_full_in_normal_use() {
     run_simulation(0, async {
         let fixture = Fixture::start(36, 1, 800_000, DAY / 2).await;
