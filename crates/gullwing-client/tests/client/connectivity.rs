@@ -144,9 +144,23 @@ async fn a_poll_leaves_five_middles_that_respond_but_reach_no_holder() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_send_on_an_idle_link_that_has_silently_failed_costs_no_token() {
-    for idle_s in [1, 5, 600] {
+async fn a_send_on_a_silently_failed_link_costs_no_token_once_the_revocation_log_is_unconfirmed() {
+    for idle_s in [90, 600] {
         assert_offline_send_keeps_token(Duration::from_secs(idle_s)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sends_on_an_idle_link_that_has_silently_failed_cost_at_most_one_token() {
+    for (idle_s, length, expected_count) in [(1, 10, 1), (5, 10, 1), (5, 3000, 0)] {
+        let network = TestNetwork::new();
+        let device = Device::new(&network, 20);
+        device.save_message(0).await;
+        network.lock().faults.is_device_offline = true;
+        tokio::time::sleep(Duration::from_secs(idle_s)).await;
+        let results = futures::future::join_all((1..4).map(|id| device.send_bytes(id, length))).await;
+        assert!(results.iter().all(Result::is_err) && device.send_bytes(4, length).await.is_err());
+        assert_eq!(19 - device.wallet.get_token_count().unwrap(), expected_count, "idle_s={idle_s}, length={length}");
     }
 }
 
