@@ -15,7 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::budget::Priority;
 use crate::circuit::CircuitTable;
 use crate::clock::{ClockOffset, ClockReading};
-use crate::guard_link::{GuardStatus, LinkId, LinkPlan};
+use crate::guard_link::{GuardLink, GuardStatus, LinkId, LinkPlan};
+use crate::guard_set::GuardSet;
 use crate::link_table::LinkTable;
 use crate::options::RoutingOptions;
 use crate::overlap::ContactLog;
@@ -194,6 +195,17 @@ impl Context {
         if let Some(link) = self.links.get_link_mut(status.link_id) {
             link.is_selected = true;
         }
+    }
+
+    /// Returns whether a message may be sealed before a guard of `set` has responded, and uses up that permission.
+    pub fn take_early_seal(&mut self, set: GuardSet) -> bool {
+        let is_usable = |link: &GuardLink| {
+            let has_clock = link.is_resuming || (self.is_clock_checked() && self.clock_task.is_none());
+            link.set == set && link.is_responsive(self.now) && link.refused_at.is_none() && has_clock
+        };
+        self.links.iter().any(is_usable)
+            && self.is_log_confirmed(set.into())
+            && std::mem::take(&mut self.may_seal_early)
     }
 
     pub fn agrees_with_clock(&self, status: &GuardStatus) -> bool {

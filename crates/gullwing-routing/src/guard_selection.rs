@@ -356,6 +356,8 @@ impl Context {
     /// were never used.
     pub fn handle_admission(&mut self, set: GuardSet, link_id: LinkId, position: CellPosition) {
         self.refusals.record_admission(set, position.sent_at);
+        let status = self.links.get_link(link_id).and_then(|link| link.status);
+        self.may_seal_early |= status.is_some_and(|status| !self.is_clock_disputed(&status));
         let is_spare = |link: &GuardLink| link.is_spare && !link.is_selected;
         self.has_changed |= self.links.close_matching(|link| {
             link.set == set

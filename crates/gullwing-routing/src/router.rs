@@ -259,18 +259,18 @@ impl Router {
 
     /// Waits until a send guard of `half` is connected and, if it disputes the clock, until the clock is corrected.
     /// It also [confirms](Self::confirm_revocations) the revocation log, in the same round trip.
-    /// A link that has been silent may have failed, so its guard must first respond to a probe.
     ///
-    /// If `accepts_resumption`, a resumed link counts as connected before its guard has responded, provided that the log is
-    /// confirmed. That holds only once between two responses, so the caller risks one seal if the device has silently lost its network.
-    pub async fn connect_for_send(&self, half: GuardHalf, accepts_resumption: bool) -> Result<(), RoutingError> {
+    /// A resumed link, or one that has been silent, may have failed. If `may_seal_early` and the log is confirmed, it
+    /// counts as connected nonetheless. That holds only once between two responses, so the caller risks one seal if the
+    /// device has silently lost its network. Otherwise its guard must first respond.
+    pub async fn connect_for_send(&self, half: GuardHalf, may_seal_early: bool) -> Result<(), RoutingError> {
         let set = GuardSet::new(self.select_class(self.get_current_epoch(), Direction::Send), half);
         let calendar = &self.genesis().parameters.calendar;
-        self.0.update_context(|context| {
-            context.links.discard_idle_statuses(set, context.now);
-            context.request_suffixes(set);
-        });
         let connection = async {
+            self.0.update_context(|context| {
+                context.links.discard_idle_statuses(set, context.now);
+                context.request_suffixes(set);
+            });
             let status = self
                 .0
                 .wait_for_status(set, set.get_dial_count(), |time, now| now.has_jumped_since(time, calendar))
@@ -280,14 +280,9 @@ impl Router {
             }
             self.0.confirm_log(set).await
         };
-        let take_permission = |context: &mut Context| {
-            let has_resumed =
-                context.links.iter().any(|link| link.set == set && link.is_resuming && link.is_responsive(context.now));
-            has_resumed && context.is_log_confirmed(set.into()) && std::mem::take(&mut context.may_seal_early)
-        };
         tokio::select! {
             biased;
-            () = self.0.wait_until(take_permission), if accepts_resumption => Ok(()),
+            () = self.0.wait_until(|context| context.take_early_seal(set)), if may_seal_early => Ok(()),
             result = connection => result,
         }
     }

@@ -29,6 +29,17 @@ async fn saves_with_three_cells_and_one_round_trip_after_the_handshake() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn saves_in_one_round_trip_on_an_idle_link() {
+    let network = TestNetwork::new();
+    let device = Device::new(&network, 4);
+    device.save_message(0).await;
+    for (id, idle_ms) in [(1, 500), (2, 5000), (3, 20_000)] {
+        sleep(Duration::from_millis(idle_ms)).await;
+        assert_eq!(device.save_message(id).await, Duration::from_millis(250), "idle_ms={idle_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_silent_guard_and_reported_relays_cost_no_round_trip() {
     let (route, network) = (find_route().await, TestNetwork::new());
     let relays = vec![route.guard, route.middle, route.preference_list[0], route.preference_list[5]];
