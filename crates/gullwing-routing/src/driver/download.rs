@@ -117,7 +117,9 @@ impl Shared {
             result => result?,
         };
         self.update_state(|state| state.served_timestamps.insert(source, directory.timestamp()));
-        Ok(self.install_directory(directory, update)?)
+        self.install_directory(directory, update)?;
+        self.update_context(|context| context.confirm_log_by_directory(status.link_id));
+        Ok(())
     }
 
     /// Returns the receiver of the chunks that arrive on link `link_id`, until it is dropped.

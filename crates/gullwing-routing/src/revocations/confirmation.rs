@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, OperatorClass};
 use gullwing_protocol::revocation_log::{LogHead, LogSegment};
-use gullwing_protocol::time::Timestamp;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -58,8 +57,8 @@ pub(crate) struct Offer {
 struct ScopeState {
     /// When the cursor last had every entry that a guard offered.
     confirmed_at: Option<ClockReading>,
-    /// The timestamp of the newest head whose entries the cursor has, if the network is known to have a log.
-    head_timestamp: Option<Timestamp>,
+    /// The newest head whose entries the cursor has, if the network is known to have a log.
+    head: Option<LogHead>,
 }
 
 #[derive(Default)]
@@ -84,7 +83,7 @@ impl Confirmation {
         for scope in [scope, ConfirmationScope::Send] {
             let state = self.scopes.entry(scope).or_default();
             state.confirmed_at = state.confirmed_at.filter(|other| other.instant > time.instant).or(Some(time));
-            state.head_timestamp = state.head_timestamp.max(head.map(|head| head.timestamp));
+            state.head = state.head.into_iter().chain(head).max_by_key(|head| head.timestamp);
         }
         if let Some(head) = head {
             self.pending_head.take_if(|other| other.timestamp <= head.timestamp || other.end == head.end);
@@ -111,7 +110,7 @@ impl Context {
     }
 
     fn get_head_age(&self, scope: ConfirmationScope) -> Option<Duration> {
-        Some(self.get_time().saturating_duration_since(self.revocations.get_state(scope).head_timestamp?))
+        Some(self.get_time().saturating_duration_since(self.revocations.get_state(scope).head?.timestamp))
     }
 
     /// Returns whether a send must ask a spare guard, because the validators had made a newer head by the last response
@@ -128,6 +127,29 @@ impl Context {
 
     pub fn is_log_confirmed(&self, scope: ConfirmationScope) -> bool {
         self.has_recent_suffix(scope) && !self.needs_spare_suffix(scope)
+    }
+
+    /// Keeps the log confirmed with the directory that link `link_id` has just served, which certifies the log's end. A
+    /// device that stays connected thus requests a suffix only after a new entry, and its sends wait for none.
+    pub fn confirm_log_by_directory(&mut self, link_id: LinkId) {
+        let (time, timestamp) = (self.get_clock_reading(), self.directory.timestamp());
+        // A directory does not state that nothing is newer, so it must not start a period that counts without a proof.
+        let is_recent =
+            self.get_time().saturating_duration_since(timestamp) + MAX_UNPROVEN_CONFIRMATION_AGE < MAX_HEAD_AGE;
+        let (Some(link), Some(summary)) = (self.links.get_link_mut(link_id), &self.directory.directory().revocations)
+        else {
+            return;
+        };
+        let (scope, head) =
+            (link.set.into(), LogHead { timestamp, end: summary.end, upgrade_epoch: summary.upgrade_epoch });
+        match self.revocations.get_state(scope).head {
+            Some(old_head) if !is_recent || old_head.timestamp >= timestamp => {}
+            Some(old_head) if head == (LogHead { timestamp, ..old_head }) => {
+                self.revocations.record_response(scope, time, Some(head))
+            }
+            _ if self.revocations.download_task.is_none() => link.request_suffix(self.now),
+            _ => {}
+        }
     }
 
     /// Unless a suffix is recent, asks the open links of `set` for one. A new link's greeting has one.
