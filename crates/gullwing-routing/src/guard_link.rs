@@ -67,6 +67,8 @@ pub(crate) struct LinkPlan {
     pub set: GuardSet,
     /// The epoch in which the link starts.
     pub epoch: Epoch,
+    /// The newest open epoch at that time, which changes together with the guards.
+    pub ticket_epoch: Epoch,
     pub transport: Transport,
     /// Whether a guard of `set` had just refused the client.
     pub follows_refusal: bool,

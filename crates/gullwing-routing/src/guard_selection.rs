@@ -206,7 +206,8 @@ impl Context {
                 .iter()
                 .any(|link| link.set == set && link.has_outstanding_hello() && link.started_at < self.now);
         let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
-        let plan = LinkPlan { id, guard, set, epoch: self.get_epoch(), transport, follows_refusal, has_backoff };
+        let (epoch, ticket_epoch) = (self.get_epoch(), self.calendar().get_newest_open_epoch(self.get_time()));
+        let plan = LinkPlan { id, guard, set, epoch, ticket_epoch, transport, follows_refusal, has_backoff };
         let ticket = self.links.take_ticket(&plan).map(Box::new);
         // No spare guard is dialed beside a link whose handshake has started. A resumed link needs one only if the
         // directory is too old to show that its guard still works.

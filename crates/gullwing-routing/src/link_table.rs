@@ -241,7 +241,7 @@ impl LinkTable {
     /// Removes the ticket for the link of `plan` and those of other epochs. Returns it if the link may use it.
     pub fn take_ticket(&mut self, plan: &LinkPlan) -> Option<Ticket> {
         for history in self.histories.values_mut() {
-            history.ticket.take_if(|(_, epoch, _)| *epoch != plan.epoch);
+            history.ticket.take_if(|(_, epoch, _)| *epoch != plan.ticket_epoch);
         }
         let (.., slot) = self.histories.get_mut(&plan.guard)?.ticket.take_if(|(set, ..)| *set == plan.set)?;
         // After one guard has failed, only a handshake shows whether datagrams arrive at all.
@@ -251,7 +251,7 @@ impl LinkTable {
 
     /// Keeps the ticket that the session of `plan` has or will get.
     pub fn keep_ticket(&mut self, plan: &LinkPlan, slot: TicketSlot) {
-        self.histories.entry(plan.guard).or_default().ticket = Some((plan.set, plan.epoch, slot));
+        self.histories.entry(plan.guard).or_default().ticket = Some((plan.set, plan.ticket_epoch, slot));
     }
 
     /// Adds `link`, which has [`Self::next_id`].
