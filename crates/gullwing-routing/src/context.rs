@@ -159,14 +159,14 @@ impl Context {
     /// Records the queueing delay and the silent relays that the guard of link `link_id` reports.
     pub fn handle_conditions(&mut self, link_id: LinkId, queueing_delay_ms: u16, silent_relays: Vec<RelayIndex>) {
         let Some(link) = self.links.get_link_mut(link_id) else { return };
-        let (guard, (round_trip_time, measured_at)) = (link.guard, link.last_round_trip);
+        let (guard, set, (round_trip_time, measured_at)) = (link.guard, link.set, link.last_round_trip);
         (link.silent_relays, self.has_changed) = (silent_relays, true);
         let mut delay = Duration::from_millis(queueing_delay_ms.into());
         if std::mem::take(&mut link.has_new_round_trip) {
             delay = delay.max(self.links.delay.measure_delay(round_trip_time, measured_at));
         }
         self.links.get_link_mut(link_id).into_iter().for_each(|link| link.latest_delay = delay);
-        self.links.record_delay(guard, delay, self.now);
+        self.links.record_delay(guard, set, delay, self.now);
         if delay < Timers::LONG_QUEUEING_DELAY {
             self.links.budget.refill();
         }

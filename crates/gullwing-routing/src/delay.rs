@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
+use crate::guard_link::GuardLink;
 use crate::timers::Timers;
 
 /// A request and its response wait in up to six queues. The rest is a margin, since the delay varies.
@@ -18,14 +19,20 @@ pub(crate) const QUEUEING_DELAY_FACTOR: u32 = 16;
 
 struct DelayReport {
     guard: RelayIndex,
+    direction: Direction,
     delay: Duration,
     reported_at: Instant,
 }
 
 impl DelayReport {
-    /// The queue of a link that is nearly full empties and returns, so a report decays slowly.
+    /// The queue of a link that is nearly full empties and returns, so a report is held and then decays.
     fn get_delay(&self, now: Instant) -> Duration {
-        self.delay.mul_f64((-(now - self.reported_at).div_duration_f64(Timers::DELAY_HALF_LIFE)).exp2())
+        self.delay.mul_f64(
+            (-(now - self.reported_at)
+                .saturating_sub(Timers::DELAY_HALF_LIFE)
+                .div_duration_f64(Timers::DELAY_HALF_LIFE))
+            .exp2(),
+        )
     }
 }
 
@@ -40,11 +47,16 @@ pub(crate) struct DelayEstimate {
 }
 
 impl DelayEstimate {
-    pub fn record_report(&mut self, guard: RelayIndex, delay: Duration, now: Instant) {
+    pub fn record_report(&mut self, guard: RelayIndex, direction: Direction, delay: Duration, now: Instant) {
         self.reports.retain(|report| report.get_delay(now) >= Duration::from_millis(1));
         if delay >= Timers::LONG_QUEUEING_DELAY && self.get_reported_delay(guard, now) < Some(delay) {
             self.reports.retain(|report| report.guard != guard);
-            self.reports.push(DelayReport { guard, delay: delay.min(Timers::MAX_QUEUEING_DELAY), reported_at: now });
+            self.reports.push(DelayReport {
+                guard,
+                direction,
+                delay: delay.min(Timers::MAX_QUEUEING_DELAY),
+                reported_at: now,
+            });
         }
     }
 
@@ -65,7 +77,7 @@ impl DelayEstimate {
 
     /// Returns the delay that two guards have reported.
     pub fn get_confirmed_delay(&self, now: Instant) -> Duration {
-        self.reports.iter().map(|report| report.get_delay(now)).k_largest(2).nth(1).unwrap_or_default()
+        get_second_delay(self.reports.iter(), now)
     }
 
     /// Returns whether two guards have reported a long delay.
@@ -73,9 +85,15 @@ impl DelayEstimate {
         self.get_confirmed_delay(now) >= Timers::LONG_QUEUEING_DELAY
     }
 
-    /// Returns the delay to expect through `guard`, whose latest report is `latest_delay`.
-    pub fn get_guard_delay(&self, guard: RelayIndex, latest_delay: Duration, now: Instant) -> Duration {
-        let delay = latest_delay.max(self.get_reported_delay(guard, now).unwrap_or_default());
-        delay.min(self.get_confirmed_delay(now).max(Timers::MAX_UNCONFIRMED_DELAY))
+    /// Returns the delay to expect on `link`. The guards of its direction forward to the same storage relays.
+    pub fn get_link_delay(&self, link: &GuardLink, now: Instant) -> Duration {
+        let peers = self.reports.iter().filter(|report| report.direction == link.set.class.direction);
+        let own_delay = link.latest_delay.max(self.get_reported_delay(link.guard, now).unwrap_or_default());
+        let max_delay = self.get_confirmed_delay(now).max(Timers::MAX_UNCONFIRMED_DELAY);
+        own_delay.min(max_delay).max(get_second_delay(peers, now))
     }
+}
+
+fn get_second_delay<'a>(reports: impl Iterator<Item = &'a DelayReport>, now: Instant) -> Duration {
+    reports.map(|report| report.get_delay(now)).k_largest(2).nth(1).unwrap_or_default()
 }

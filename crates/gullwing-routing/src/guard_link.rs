@@ -124,7 +124,7 @@ pub(crate) struct GuardLink {
     sent_cell_count: u64,
     /// The queueing delay that the guard's last status reported, or had itself.
     pub latest_delay: Duration,
-    /// See [`crate::delay::DelayEstimate::get_guard_delay`].
+    /// See [`crate::delay::DelayEstimate::get_link_delay`].
     pub queueing_delay: Duration,
     /// The recent peak of the time that a woken exchange has waited for the device's CPU.
     scheduling_delay: Duration,

@@ -326,7 +326,7 @@ impl Context {
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
     pub fn handle_refused_connection(&mut self, plan: &LinkPlan, congestion: Congestion) {
         self.links.close_matching(|link| link.id == plan.id);
-        self.links.record_delay(plan.guard, Timers::REFUSAL_DELAY, self.now);
+        self.links.record_delay(plan.guard, plan.set, Timers::REFUSAL_DELAY, self.now);
         // The overload explains the guard's late datagrams, unless the network is known to block them.
         if !self.links.network.may_block_datagrams {
             self.links.clear_session_failures(plan.guard);
@@ -349,7 +349,7 @@ impl Context {
             link.refused_at = Some(self.now);
             let guard = link.guard;
             self.refusals.record_refusal(set, guard, congestion, &mut self.rng, self.now);
-            self.links.record_delay(guard, Timers::REFUSAL_DELAY, self.now);
+            self.links.record_delay(guard, set, Timers::REFUSAL_DELAY, self.now);
         }
     }
 

@@ -109,15 +109,15 @@ impl LinkTable {
     }
 
     /// Records that `guard` has reported `delay`.
-    pub fn record_delay(&mut self, guard: RelayIndex, delay: Duration, now: Instant) {
-        self.delay.record_report(guard, delay, now);
+    pub fn record_delay(&mut self, guard: RelayIndex, set: GuardSet, delay: Duration, now: Instant) {
+        self.delay.record_report(guard, set.class.direction, delay, now);
         self.update_delays(now);
     }
 
     /// Applies the current estimate to the timeouts of each link.
     pub fn update_delays(&mut self, now: Instant) {
         for link in &mut self.links {
-            link.queueing_delay = self.delay.get_guard_delay(link.guard, link.latest_delay, now);
+            link.queueing_delay = self.delay.get_link_delay(link, now);
         }
     }
 

@@ -64,8 +64,8 @@ impl Timers {
     pub const CONGESTION_PROBE_INTERVAL: Duration = Duration::from_secs(4);
     /// The window opens once after this time, so that guards which only claim a delay cannot stop the device.
     pub const MAX_CLOSED_WINDOW_DURATION: Duration = Duration::from_secs(60);
-    /// The time in which a reported delay decays to half.
-    pub const DELAY_HALF_LIFE: Duration = Duration::from_secs(20);
+    /// For how long a reported delay is held, and the time in which it then decays to half.
+    pub const DELAY_HALF_LIFE: Duration = Duration::from_secs(15);
 }
 
 /// Waiting for a response.
