@@ -14,10 +14,10 @@ use crate::storage::StorageFault;
 use crate::user::{User, create_conversation};
 
 /// The time from a request to its storage relay's response.
-const ROUND_TRIP_TIME: Duration = Duration::from_millis(250);
+pub const ROUND_TRIP_TIME: Duration = Duration::from_millis(250);
 
 /// Runs a routine poll, and returns the simulated time until its last delivery.
-async fn measure_delivery_time(user: &User) -> Duration {
+pub async fn measure_delivery_time(user: &User) -> Duration {
     let (start, delivery_time) = (Instant::now(), Arc::new(Mutex::new(Duration::MAX)));
     let recorded_time = delivery_time.clone();
     user.set_event_handler(move |event| {

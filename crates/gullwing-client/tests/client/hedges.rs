@@ -2,13 +2,19 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use gullwing_client::Event;
 use gullwing_client::PollMode::Routine;
-use tokio::time::{sleep, timeout};
+use gullwing_protocol::directory::RelayIndex;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::DAY;
+use crate::compact::{ROUND_TRIP_TIME, measure_delivery_time};
+use crate::network::{DAY, TOKEN_SIGNER};
 use crate::possible_holders::get_placement;
-use crate::user::create_conversation;
+use crate::storage::StorageFault;
+use crate::user::{TIMEOUT, User, create_conversation};
 
 #[tokio::test(start_paused = true)]
 async fn silent_members_of_an_old_epoch_do_not_delay_the_events_of_a_follower() {
@@ -40,4 +46,51 @@ async fn holders_whose_requests_failed_before_any_response_are_asked_again() {
         answered_count += report.answer_count.min(1);
     }
     assert!(answered_count > 0);
+}
+
+/// Saves `message_count` messages, and returns their holders.
+async fn save_backlog(sender: &User, message_count: usize) -> Vec<RelayIndex> {
+    let mut rng = StdRng::seed_from_u64(0);
+    sender.import_tokens((1..message_count).map(|_| TOKEN_SIGNER.mint_token(&mut rng)).collect()).unwrap();
+    join_all((1..message_count).map(|_| sender.send("bob", b"hello", TIMEOUT))).await;
+    sender.save_text("bob", "hello").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_holder_costs_a_backlog_two_round_trips_and_no_manifest_of_another_holder() {
+    let mut times = Vec::new();
+    for fault in [StorageFault::EvictsChannels, StorageFault::CorruptsFragments] {
+        let (network, alice, bob) = create_conversation();
+        network.set_storage_fault(&save_backlog(&alice, 100).await[..1], fault);
+        times.push(measure_delivery_time(&bob).await);
+        assert_eq!(bob.list_received_texts().len(), 100);
+        let full_fetch_count = network.lock().nodes.storage.full_fetch_count;
+        assert!(full_fetch_count <= 4, "full_fetch_count={full_fetch_count}");
+    }
+    assert!(times[1] <= times[0] + 2 * ROUND_TRIP_TIME, "times={times:?}");
+}
+
+/// Each holder then lists the envelopes that have arrived by the time of its page.
+#[tokio::test(start_paused = true)]
+async fn messages_that_arrive_during_a_listing_cause_no_fallback_and_are_not_pending() {
+    for seed in 0..8 {
+        let ((network, alice, bob), mut rng) = (create_conversation(), StdRng::seed_from_u64(seed));
+        alice.import_tokens((0..300).map(|_| TOKEN_SIGNER.mint_token(&mut rng)).collect()).unwrap();
+        let send_after = async |delay| {
+            sleep(delay).await;
+            alice.send("bob", b"hello", TIMEOUT).await.unwrap();
+        };
+        let delays = (0..300).map(|_| rng.random_range(Duration::ZERO..Duration::from_secs(3)));
+        let poll = async {
+            sleep(Duration::from_millis(600 + 100 * seed)).await;
+            let start_time = Instant::now();
+            (bob.run_poll(Routine).await, start_time.elapsed())
+        };
+        let (_, (report, duration)) = tokio::join!(join_all(delays.map(send_after)), poll);
+        assert!(report.pending.is_empty() && report.retry_deadline.is_none(), "seed={seed}");
+        assert!(duration <= 16 * ROUND_TRIP_TIME, "seed={seed}: duration={duration:?}");
+        bob.run_poll(Routine).await;
+        assert_eq!(bob.list_received_texts().len(), 300, "seed={seed}");
+        assert_eq!(network.lock().nodes.count_fragments(), 0, "seed={seed}");
+    }
 }

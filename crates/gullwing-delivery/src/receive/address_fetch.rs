@@ -31,9 +31,8 @@ use gullwing_transport::cell::Destination;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
-use self::paging::{PAGING_WINDOW, Pager};
 use self::source::{FetchSource, SourceState, list_sources};
-use super::assembler::{Assembler, Assembly, Rejection};
+use super::assembler::{Assembler, Rejection};
 use super::cover;
 use super::departures::{Departures, has_just_returned};
 use super::plan::{Plan, Scope};
@@ -69,7 +68,6 @@ pub(crate) struct AddressFetch<'a> {
     planned_repair_time: Option<Timestamp>,
     exchange: Exchange,
     sources: Vec<FetchSource>,
-    pager: Pager,
     /// The stored cursor, or the start of the mailbox.
     cursor: TokenPrefix,
     /// The withheld parts that the current listing has contained.
@@ -127,7 +125,6 @@ impl<'a> AddressFetch<'a> {
             exchange,
             reply_phase,
             sources: Vec::new(),
-            pager: Pager::default(),
             cursor: TokenPrefix::MIN,
             withheld_prefixes: BTreeSet::new(),
             backlog_registration: None,
@@ -286,6 +283,8 @@ impl<'a> AddressFetch<'a> {
         self.restart_resumed_listing();
         self.sink.end_listing();
         self.backlog_registration = None;
+        // A pushed envelope is treated like cover, even after a backlog.
+        self.sources.iter_mut().for_each(|source| source.has_backlog = false);
         if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
             self.save_deferral()?;
         }
@@ -381,6 +380,7 @@ impl<'a> AddressFetch<'a> {
 
     fn submit_requests(&mut self, now: Instant, deadline: Instant) {
         self.discard_incomplete_cover(now);
+        self.request_passed_envelopes();
         self.select_sources(now);
         self.request_missing_manifests(now, deadline);
         let fragment_count = usize::from(self.plan.coding().fragment_count);
@@ -403,21 +403,6 @@ impl<'a> AddressFetch<'a> {
             is_paging || (self.backlog_registration.is_some() && self.acknowledgements.has_unsent_entries());
         self.backlog_registration = has_backlog.then(|| self.receiver.poll_gate.register_backlog());
         self.request_next_pages();
-    }
-
-    fn request_next_pages(&mut self) {
-        if self.acknowledgements.is_full() {
-            return;
-        }
-        // An unopened envelope counts only for its holders, so invented ones pause no other relay.
-        let has_memory = |source: &FetchSource| {
-            let is_counted = |assembly: &&Assembly| assembly.is_opened() || assembly.relays.contains(&source.relay);
-            self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW
-        };
-        let required_count = self.plan.coding().required_count.into();
-        for (source_index, range_index) in self.pager.list_due_pages(&mut self.sources, required_count, has_memory) {
-            self.sources[source_index].request_page(&mut self.exchange, &self.plan, range_index);
-        }
     }
 
     /// Returns from when a poll counts as stalled, if only acknowledgements are outstanding. Those to holders that have

@@ -12,7 +12,7 @@ use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::acknowledgement::{Acknowledgement, COVER_TOKEN_ID};
-use super::progress::{PendingEnvelope, count_distinct};
+use super::progress::PendingEnvelope;
 
 /// The most verified, unopened envelopes in memory, at about 4 kB each. Past it some are dropped, and a later poll
 /// fetches them again.
@@ -43,6 +43,10 @@ pub(crate) struct Assembly {
     pub fragments: Vec<VerifiedFragment>,
     /// Empty unless the envelope is unverified.
     pub compact_fragments: Vec<CompactFragment>,
+    /// Set to k - 1 while no k of `compact_fragments` open an envelope.
+    pub max_index_count: Option<usize>,
+    /// Whether the holders that had listed past it have been asked for it again.
+    pub is_requested_again: bool,
     /// The result of opening `fragments`, if it is already known.
     pub content: Option<Box<OpenedEnvelope>>,
     /// The relay that served each fragment.
@@ -66,6 +70,8 @@ impl Assembly {
             token_id,
             fragments: Vec::new(),
             compact_fragments: Vec::new(),
+            max_index_count: None,
+            is_requested_again: false,
             content: None,
             relays: Vec::new(),
             is_modified: false,
@@ -78,11 +84,11 @@ impl Assembly {
 
     fn record_relay(&mut self, relay: RelayIndex, search_start: Option<Instant>) {
         self.relays.push(relay);
-        self.is_modified = true;
+        (self.is_modified, self.max_index_count) = (true, None);
         self.search_start = self.search_start.or(search_start);
     }
 
-    fn remove_relay(&mut self, relay: RelayIndex) {
+    pub(crate) fn remove_relay(&mut self, relay: RelayIndex) {
         // One of the two lists of fragments is empty.
         let mut relays = self.relays.iter();
         self.fragments.retain(|_| relays.next() != Some(&relay));
@@ -121,8 +127,13 @@ impl Assembly {
         !self.is_opened() && !self.lacks_manifest()
     }
 
+    /// Counts the distinct indexes that may be intact.
     pub(crate) fn count_indexes(&self) -> usize {
-        if self.is_cover() { self.relays.len() } else { count_distinct(self.list_indexes()) }
+        if self.is_cover() {
+            return self.relays.len();
+        }
+        let is_first = |&(position, index): &(usize, u8)| !self.list_indexes().take(position).contains(&index);
+        self.list_indexes().enumerate().filter(is_first).count().min(self.max_index_count.unwrap_or(usize::MAX))
     }
 }
 
@@ -220,7 +231,10 @@ impl Assembler {
 
     /// Reinserts a result of [`Self::take_modified_unverified`] that needs more fragments.
     pub(crate) fn restore_unverified(&mut self, assembly: Assembly) {
-        self.assemblies.insert((assembly.token_id.into(), assembly.id), Assembly { is_modified: false, ..assembly });
+        if !assembly.relays.is_empty() {
+            self.assemblies
+                .insert((assembly.token_id.into(), assembly.id), Assembly { is_modified: false, ..assembly });
+        }
     }
 
     /// Keeps the content of `envelope` for the inbox, if its manifest has been verified.

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::envelope::open_compact_fragments;
+use gullwing_protocol::envelope::{UnverifiedEnvelope, open_compact_fragments};
 use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm};
 use gullwing_runtime::store::StoreError;
+use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::paging::PAGING_WINDOW;
@@ -24,6 +25,10 @@ const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
 /// The envelopes that are opened, in about 2 ms, before the link's task gets the thread. A fast link would otherwise
 /// overflow its socket's buffer, and the guard would take the loss for congestion.
 const ENVELOPES_PER_YIELD: usize = 8;
+/// The most subsets of k fragments that are tried after each new fragment of an envelope: all of them up to 4 of 7.
+const MAX_SUBSET_COUNT: usize = 35;
+/// The most envelopes of one relay that are being requested again from others. It bounds what invented ones cost.
+const MAX_LOOKUP_COUNT: usize = 64;
 /// While the first pages arrive with shorter gaps, the link is slow, and a fallback would only queue behind them.
 const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(1);
 
@@ -49,17 +54,28 @@ impl AddressFetch<'_> {
     /// Verifies the compact fragments whose manifest is known, or can be computed from k of them.
     pub(super) async fn verify_compact_fragments(&mut self) -> Result<(), StoreError> {
         let (mut suspect_relays, mut opened_count) = (Vec::new(), 0);
-        for assembly in self.assembler.take_modified_unverified() {
+        let required_count = usize::from(self.plan.coding().required_count);
+        for mut assembly in self.assembler.take_modified_unverified() {
+            suspect_relays.iter().for_each(|&relay| assembly.remove_relay(relay));
             if let Some(manifest) = self.find_manifest(assembly.token_id.into())? {
                 suspect_relays.extend(self.attach_manifest(assembly, &manifest));
-            } else if assembly.count_indexes() < self.plan.coding().required_count.into() {
+                continue;
+            }
+            if assembly.count_indexes() < required_count {
                 self.assembler.restore_unverified(assembly);
-            } else if assembly.relays.iter().any(|relay| !suspect_relays.contains(relay)) {
-                suspect_relays.extend(self.open_compact_assembly(assembly));
-                opened_count += 1;
-                if opened_count % ENVELOPES_PER_YIELD == 0 {
-                    tokio::task::yield_now().await;
-                }
+                continue;
+            }
+            if let Some(envelope) = self.open_any_subset(&assembly.compact_fragments) {
+                suspect_relays.extend(self.attach_manifest(assembly, envelope.manifest()));
+                self.assembler.add_content(envelope);
+            } else {
+                // A relay could invent any number of envelopes with several indexes.
+                suspect_relays.extend(assembly.relays.iter().duplicates());
+                self.assembler.restore_unverified(Assembly { max_index_count: Some(required_count - 1), ..assembly });
+            }
+            opened_count += 1;
+            if opened_count % ENVELOPES_PER_YIELD == 0 {
+                tokio::task::yield_now().await;
             }
         }
         self.restart_sources(suspect_relays);
@@ -76,18 +92,13 @@ impl AddressFetch<'_> {
         }
     }
 
-    /// Computes the manifest of `assembly`, and continues like [`Self::attach_manifest`].
-    fn open_compact_assembly(&mut self, assembly: Assembly) -> Vec<RelayIndex> {
-        let Plan { key, group, secrets, .. } = &self.plan;
-        let (fragments, coding) = (&assembly.compact_fragments, self.plan.coding());
-        let Some(envelope) =
-            open_compact_fragments(fragments, coding, key, *group, &secrets.secret, &secrets.key_chain)
-        else {
-            return assembly.relays;
-        };
-        let suspect_relays = self.attach_manifest(assembly, envelope.manifest());
-        self.assembler.add_content(envelope);
-        suspect_relays
+    /// Computes the manifest from k of `fragments`. The others may be forged.
+    fn open_any_subset(&self, fragments: &[CompactFragment]) -> Option<UnverifiedEnvelope> {
+        let (Plan { key, group, secrets, .. }, coding) = (&self.plan, self.plan.coding());
+        let mut subsets = fragments.iter().cloned().combinations(coding.required_count.into()).take(MAX_SUBSET_COUNT);
+        subsets.find_map(|subset| {
+            open_compact_fragments(&subset, coding, key, *group, &secrets.secret, &secrets.key_chain)
+        })
     }
 
     /// Verifies each fragment of `assembly` as if it had come with `manifest`. Returns the relays of those that fail.
@@ -107,6 +118,32 @@ impl AddressFetch<'_> {
         self.assembler.find_most_frequent_relay(Assembly::is_unverified)
     }
 
+    /// Asks the holders of a backlog once more for each envelope that would not reach k fragments. Their pages are read at
+    /// different times, so one that arrives during the listing is missing from the earlier ones. Cover has no backlog.
+    pub(super) fn request_passed_envelopes(&mut self) {
+        if !self.has_backlog() {
+            return;
+        }
+        let mut lookup_counts = self.list_holders(|assembly| assembly.is_requested_again).into_iter().counts();
+        for assembly in self.assembler.iter_mut().filter(|assembly| assembly.is_unverified()) {
+            let expected_sources = self.sources.iter().filter(|source| source.is_responsive());
+            let expected_count = expected_sources.filter(|source| source.may_serve(assembly)).count();
+            if assembly.is_requested_again
+                || assembly.count_indexes() + expected_count >= self.plan.coding().required_count.into()
+                || assembly.relays.iter().all(|relay| lookup_counts.get(relay) >= Some(&MAX_LOOKUP_COUNT))
+            {
+                continue;
+            }
+            assembly.is_requested_again = true;
+            assembly.relays.iter().for_each(|&relay| *lookup_counts.entry(relay).or_default() += 1);
+            for source in self.sources.iter_mut().filter(|source| source.is_paging() && source.is_usable()) {
+                if !assembly.relays.contains(&source.relay) && !source.may_serve(assembly) {
+                    source.request_fragment(&mut self.exchange, &self.plan, assembly.token_id.into());
+                }
+            }
+        }
+    }
+
     /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover
     /// of a page is included, or a middle could recognize it by withholding the responses of some relays.
     pub(super) fn request_missing_manifests(&mut self, now: Instant, deadline: Instant) {
@@ -114,6 +151,7 @@ impl AddressFetch<'_> {
             let expected_count =
                 self.count_sources(|source| (source.is_responsive() || source.is_late()) && source.may_serve(assembly));
             assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
+                && (assembly.is_requested_again || !(assembly.is_unverified() && self.has_backlog()))
         };
         self.restart_sources(self.list_holders(|assembly| {
             self.compute_fallback_time(assembly, deadline)

@@ -8,7 +8,6 @@ use gullwing_runtime::store::{StoreError, Transaction};
 use itertools::Itertools as _;
 
 use super::AddressFetch;
-use super::paging::Pager;
 use super::source::{FetchSource, SourceState};
 use crate::receive::withheld_parts::LISTING_CURSORS;
 
@@ -29,7 +28,6 @@ impl AddressFetch<'_> {
                 source.start_listing(&mut self.exchange);
             }
         }
-        self.pager = Pager::default();
         self.withheld_prefixes.clear();
         true
     }

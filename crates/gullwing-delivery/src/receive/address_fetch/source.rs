@@ -19,6 +19,12 @@ use crate::receive::plan::Plan;
 /// rate could otherwise mark a client.
 pub(crate) const PAGE_LENGTH: u16 = 16;
 
+/// The most ranges of one relay that are fetched in parallel.
+pub(super) const MAX_RANGE_COUNT: usize = 32;
+
+/// The expected number of envelopes in each part of a divided range. Nine in ten such parts fit one page.
+const MIN_RANGE_LENGTH: f64 = 12.0;
+
 /// For how long a relay pushes after a first page. It is the same for all clients, so it identifies none.
 const LEASE_S: u16 = 120;
 
@@ -112,7 +118,10 @@ pub(crate) struct FetchSource {
     pub ranges: Vec<TokenRange>,
     /// Whether it has announced a second page.
     pub has_backlog: bool,
-    pub page_count: usize,
+    /// The fragments of the pages that have announced another, and the first bytes of token ids that they have spanned.
+    density_sample: (f64, f64),
+    /// The outstanding requests for single envelopes that are behind its listing.
+    lookups: Vec<(RequestId, TokenPrefix)>,
     /// When each compact fragment of its first page arrived.
     pub arrival_times: Vec<Instant>,
     invalid_page_count: u8,
@@ -150,7 +159,8 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         origin,
         ranges: Vec::new(),
         has_backlog: false,
-        page_count: 0,
+        density_sample: (0.0, 0.0),
+        lookups: Vec::new(),
         arrival_times: Vec::new(),
         invalid_page_count: 0,
         has_refused_range: false,
@@ -164,7 +174,7 @@ impl FetchSource {
     /// Starts or restarts the listing with its first page.
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
         self.cancel_requests(exchange, SourceState::Asked);
-        (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
+        (self.ranges, self.density_sample) = (vec![TokenRange::new(self.origin, u8::MAX)], (0.0, 0.0));
         (self.has_refused_range, self.started_at) = (false, Some(Instant::now()));
     }
 
@@ -198,16 +208,37 @@ impl FetchSource {
         }
     }
 
-    /// Divides the last range, unless it is being fetched, so that each part ends at one of the ascending `last_bytes`.
-    pub(crate) fn split_last_range(&mut self, last_bytes: &[u8]) {
-        let Some(range) = self.ranges.pop_if(|range| range.request_id.is_none() && self.page_count > 0) else { return };
-        let mut start = range.start;
-        for &last_byte in last_bytes.iter().filter(|byte| (range.start.0[0]..range.last_byte).contains(byte)) {
-            self.ranges.push(TokenRange::new(start, last_byte));
-            start = TokenPrefix::MIN;
-            start.0[0] = last_byte + 1;
+    /// Requests the fragment with `prefix`, which may have been put after the listing had passed it.
+    pub(crate) fn request_fragment(&mut self, exchange: &mut Exchange, plan: &Plan, prefix: TokenPrefix) {
+        let (last_byte, cover, form) = (prefix.0[0], CoverRequest::default(), self.form);
+        let request_id = submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| {
+            Request::Fetch { authorization, start: prefix, last_byte, limit: 1, lease_s: 0, cover, form }
+        });
+        self.lookups.extend(request_id.map(|id| (id, prefix)));
+    }
+
+    /// Divides each range that is not being fetched and probably exceeds a page, up to [`MAX_RANGE_COUNT`] ranges.
+    pub(crate) fn split_ranges(&mut self) {
+        if self.invalid_page_count > 0 {
+            return;
         }
-        self.ranges.push(TokenRange::new(start, range.last_byte));
+        let density = self.density_sample.0 / self.density_sample.1;
+        for index in (0..self.ranges.len()).rev() {
+            let TokenRange { start, last_byte, request_id, .. } = self.ranges[index];
+            let envelope_count = density * (f64::from(last_byte) + 1.0 - get_position(start));
+            if request_id.is_none() && envelope_count > PAGE_LENGTH.into() {
+                let byte_count = usize::from(last_byte - start.0[0]) + 1;
+                let max_count = byte_count.min(MAX_RANGE_COUNT + 1 - self.ranges.len());
+                let part_count = max_count.min((envelope_count / MIN_RANGE_LENGTH).ceil() as usize);
+                let get_first_byte = |part: usize| usize::from(start.0[0]) + part * byte_count / part_count;
+                let parts = (0..part_count).map(|part| {
+                    let mut part_start = TokenPrefix::MIN;
+                    part_start.0[0] = get_first_byte(part) as u8;
+                    TokenRange::new(part_start.max(start), (get_first_byte(part + 1) - 1) as u8)
+                });
+                self.ranges.splice(index..=index, parts);
+            }
+        }
     }
 
     /// Returns the index of the range that contains `prefix`.
@@ -230,6 +261,7 @@ impl FetchSource {
         if matches!(kind, EventKind::Completed(Response::Hint)) {
             self.hint_age = Some(Duration::ZERO);
         }
+        self.lookups.retain(|(id, _)| *id != request_id);
         let Some(index) = self.ranges.iter().position(|range| range.request_id == Some(request_id)) else { return };
         let range = &mut self.ranges[index];
         if matches!(kind, EventKind::Late) {
@@ -244,16 +276,17 @@ impl FetchSource {
         }
         self.has_responded |= matches!(kind, EventKind::Completed(_));
         match *kind {
-            EventKind::Completed(Response::FetchEnd { next_start, status, hint_age_s, .. }) => {
+            EventKind::Completed(Response::FetchEnd { fragment_count, next_start, status, hint_age_s }) => {
                 self.group_status.get_or_insert(status);
                 self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
                 self.is_final &= status.is_final();
-                self.page_count += 1;
                 let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
                     self.end_range(index);
                     return;
                 };
                 self.has_backlog = true;
+                self.density_sample.0 += f64::from(fragment_count);
+                self.density_sample.1 += get_position(next_start) - get_position(range.start);
                 self.invalid_page_count += u8::from(lowest_prefix.is_none_or(|prefix| prefix >= next_start));
                 if std::mem::replace(&mut range.start, next_start) >= next_start
                     || self.invalid_page_count > MAX_INVALID_PAGE_COUNT
@@ -284,6 +317,7 @@ impl FetchSource {
     pub(crate) fn is_responsive(&self) -> bool {
         self.ranges.iter().any(|range| !range.is_late && range.request_id.is_some())
             || (!self.ranges.is_empty() && self.ranges.iter().all(|range| !range.is_late))
+            || !self.lookups.is_empty()
     }
 
     /// Returns whether it has listed everything or is expected to.
@@ -310,6 +344,18 @@ impl FetchSource {
 
     /// Returns whether its remaining pages may add a fragment to `assembly`.
     pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
-        self.find_range(assembly.token_id.into()).is_some() && !assembly.relays.contains(&self.relay)
+        let prefix = assembly.token_id.into();
+        (self.find_range(prefix).is_some() || self.lookups.iter().any(|lookup| lookup.1 == prefix))
+            && !assembly.relays.contains(&self.relay)
     }
+
+    /// Returns whether it has announced a second page, and has not failed.
+    pub(crate) fn is_paging(&self) -> bool {
+        self.has_backlog && self.state == SourceState::Asked
+    }
+}
+
+/// Returns the first byte of `prefix`, with the others as its fraction.
+fn get_position(prefix: TokenPrefix) -> f64 {
+    u128::from_be_bytes(prefix.0) as f64 / 2_f64.powi(120)
 }
