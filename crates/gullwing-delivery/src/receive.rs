@@ -16,6 +16,7 @@
 mod absence;
 mod acknowledgement;
 mod address;
+mod backlog_locks;
 mod deferral;
 mod departures;
 mod failures;

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::compact::{ROUND_TRIP_TIME, measure_delivery_time};
 use crate::network::{DAY, TOKEN_SIGNER};
 use crate::possible_holders::get_placement;
+use crate::receive::assert_acknowledged;
 use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -92,5 +93,22 @@ async fn messages_that_arrive_during_a_listing_cause_no_fallback_and_are_not_pen
         bob.run_poll(Routine).await;
         assert_eq!(bob.list_received_texts().len(), 300, "seed={seed}");
         assert_eq!(network.lock().nodes.count_fragments(), 0, "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_fetches_download_a_backlog_once() {
+    for delay_ms in [0, 300, 900, 2_000] {
+        let (network, alice, bob) = create_conversation();
+        save_backlog(&alice, 200).await;
+        network.lock().faults.byte_duration = Duration::from_micros(10);
+        let follow = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            timeout(Duration::from_secs(30), bob.follow()).await.unwrap_err();
+        };
+        tokio::join!(bob.run_poll(Routine), follow);
+        assert_acknowledged(&network, 200);
+        let served_count = network.lock().nodes.storage.served_count;
+        assert!(served_count <= 5 * 240, "delay_ms={delay_ms}: served_count={served_count}");
     }
 }

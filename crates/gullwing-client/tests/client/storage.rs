@@ -50,6 +50,8 @@ pub struct StorageState {
     /// The envelope that each relay first accepted for a token.
     pub spent_tokens: BTreeMap<(RelayIndex, TokenId), EnvelopeId>,
     pub fetch_count: usize,
+    /// The fragments in all pages.
+    pub served_count: usize,
     /// The fetches that asked for manifests.
     pub full_fetch_count: usize,
     pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
@@ -207,6 +209,7 @@ impl Nodes {
         let hint_age_s = hint_age.and_then(|age| age.as_secs().try_into().ok()).unwrap_or(u16::MAX);
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
         let coding = self.directory.parameters().coding;
+        self.storage.served_count += page.len();
         let padding = cover.list_page_padding(page.len()).filter(|_| self.storage.serves_cover);
         let page = page.iter().map(|fragment| form.convert_fragment(fragment, coding));
         let page: Vec<_> =

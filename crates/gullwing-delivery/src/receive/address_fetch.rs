@@ -15,7 +15,6 @@ mod stored_progress;
 use std::collections::BTreeSet;
 use std::mem;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt as _;
@@ -28,6 +27,7 @@ use gullwing_protocol::time::{Phase, Timestamp};
 use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, Overlap, RoutingError};
 use gullwing_runtime::store::StoreError;
 use gullwing_transport::cell::Destination;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
@@ -73,7 +73,7 @@ pub(crate) struct AddressFetch<'a> {
     /// The withheld parts that the current listing has contained.
     withheld_prefixes: BTreeSet<TokenPrefix>,
     /// Present while a backlog is being fetched or acknowledged.
-    backlog_registration: Option<Arc<()>>,
+    backlog_guard: Option<OwnedMutexGuard<()>>,
     /// The relays that have served a fragment or saved an acknowledgement since the last progress. Any k count as
     /// progress, so that a slow link causes no timeout, and fewer cannot prolong the fetch.
     active_relays: BTreeSet<Destination>,
@@ -127,7 +127,7 @@ impl<'a> AddressFetch<'a> {
             sources: Vec::new(),
             cursor: TokenPrefix::MIN,
             withheld_prefixes: BTreeSet::new(),
-            backlog_registration: None,
+            backlog_guard: None,
             active_relays: BTreeSet::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
@@ -148,6 +148,7 @@ impl<'a> AddressFetch<'a> {
     /// Fetches, commits and acknowledges what the relays hold now.
     pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<(), StoreError> {
         self.sink.start_listing();
+        self.wait_for_other_backlog(limit.deadline).await;
         self.load_pending_fragments();
         let cursor = self.receiver.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
         self.cursor = cursor.unwrap_or(TokenPrefix::MIN);
@@ -225,6 +226,7 @@ impl<'a> AddressFetch<'a> {
                 limit.record_progress();
             }
             self.enforce_capacity();
+            self.lock_backlog(limit.deadline).await;
             let (now, deadline) = (Instant::now(), limit.deadline);
             self.submit_requests(now, deadline);
             if !self.expects_backlog() {
@@ -282,7 +284,7 @@ impl<'a> AddressFetch<'a> {
         self.abandon_unverified_envelopes();
         self.restart_resumed_listing();
         self.sink.end_listing();
-        self.backlog_registration = None;
+        self.backlog_guard = None;
         // A pushed envelope is treated like cover, even after a backlog.
         self.sources.iter_mut().for_each(|source| source.has_backlog = false);
         if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
@@ -399,9 +401,7 @@ impl<'a> AddressFetch<'a> {
         self.acknowledge_assemblies(assemblies);
         let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
         self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, is_paging, now);
-        let has_backlog =
-            is_paging || (self.backlog_registration.is_some() && self.acknowledgements.has_unsent_entries());
-        self.backlog_registration = has_backlog.then(|| self.receiver.poll_gate.register_backlog());
+        self.backlog_guard.take_if(|_| !is_paging && !self.acknowledgements.has_unsent_entries());
         self.request_next_pages();
     }
 

@@ -17,8 +17,6 @@ pub(super) const MAX_SERIAL_WAIT: Duration = Duration::from_millis(400);
 pub(crate) struct PollGate {
     primary_slot: Mutex<()>,
     secondary_slot: Mutex<()>,
-    /// Has one more reference for each fetch that is paging.
-    backlogs: Arc<()>,
     /// Has one more reference for each poll that waits because both slots are taken.
     blocked_polls: Arc<()>,
     request_count: watch::Sender<u64>,
@@ -35,11 +33,6 @@ pub(crate) struct PollPermit<'a> {
 }
 
 impl PollGate {
-    /// Keeps a second poll from fetching the same backlog, until the result is dropped.
-    pub(crate) fn register_backlog(&self) -> Arc<()> {
-        Arc::clone(&self.backlogs)
-    }
-
     /// Returns whether a poll cannot start before a running one ends.
     pub(crate) fn has_blocked_poll(&self) -> bool {
         Arc::strong_count(&self.blocked_polls) > 1
@@ -51,9 +44,6 @@ impl PollGate {
         self.request_count.send_modify(|count| request_index = std::mem::replace(count, *count + 1));
         let secondary_slot = async {
             tokio::time::sleep(MAX_SERIAL_WAIT).await;
-            while Arc::strong_count(&self.backlogs) > 1 {
-                tokio::time::sleep(MAX_SERIAL_WAIT / 8).await;
-            }
             let _registration = Arc::clone(&self.blocked_polls);
             self.secondary_slot.lock().await
         };
@@ -115,15 +105,6 @@ mod tests {
     async fn never_merges_a_full_poll_into_a_routine_poll() {
         assert_eq!(run_polls(&[Routine, Routine, Full, Full]).await, [true, true, true, false]);
         assert_eq!(run_polls(&[Routine, Full, Routine]).await, [true, true, false]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn admits_no_poll_beside_one_that_is_paging() {
-        let gate = PollGate::default();
-        let (_permit, backlog) = (gate.acquire_permit(Routine).await, gate.register_backlog());
-        assert!(tokio::time::timeout(MAX_SERIAL_WAIT * 10, gate.acquire_permit(Routine)).await.is_err());
-        drop(backlog);
-        assert!(gate.acquire_permit(Routine).await.is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::address::AddressId;
+use super::backlog_locks::BacklogLocks;
 use super::key_cache::KeyCache;
 use super::poll_gate::PollGate;
 use crate::inbox::{Inbox, Mailbox, MailboxId};
@@ -23,6 +24,7 @@ pub struct ReceiveState {
     /// Has one more reference for each follower.
     followers: Arc<()>,
     pub(super) poll_gate: PollGate,
+    pub(super) backlog_locks: BacklogLocks,
     pub(super) key_cache: KeyCache,
     /// When a round last asked other guards for a newer directory.
     pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
@@ -38,6 +40,7 @@ impl ReceiveState {
             store,
             followers: Arc::default(),
             poll_gate: PollGate::default(),
+            backlog_locks: BacklogLocks::default(),
             key_cache: KeyCache::default(),
             directories_compared_at: Mutex::default(),
             running_fetches: Mutex::default(),

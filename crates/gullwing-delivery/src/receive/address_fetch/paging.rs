@@ -7,6 +7,7 @@
 use std::cell::LazyCell;
 
 use itertools::Itertools as _;
+use tokio::time::{Instant, timeout_at};
 
 use super::AddressFetch;
 use super::source::{FetchSource, MAX_RANGE_COUNT, PAGE_LENGTH};
@@ -19,6 +20,24 @@ impl AddressFetch<'_> {
     /// Returns whether k relays have announced a second page. Fewer could be lying in order to cause requests.
     pub(super) fn has_backlog(&self) -> bool {
         self.count_sources(FetchSource::is_paging) >= self.plan.coding().required_count.into()
+    }
+
+    /// Waits until no other fetch is paging this address. The stored acknowledgements are then that one's.
+    pub(super) async fn wait_for_other_backlog(&mut self, deadline: Instant) {
+        let lock = self.receiver.backlog_locks.get_lock(self.plan.address);
+        if lock.try_lock().is_err() {
+            self.plan.acknowledgements.clear();
+            timeout_at(deadline, lock.lock()).await.map(drop).ok();
+        }
+    }
+
+    /// Makes this the only fetch that is paging the address, if it has found a backlog.
+    pub(super) async fn lock_backlog(&mut self, deadline: Instant) {
+        let is_paging = |source: &FetchSource| source.is_paging() && source.is_responsive();
+        if self.backlog_guard.is_none() && self.has_backlog() && self.sources.iter().any(is_paging) {
+            let lock = self.receiver.backlog_locks.get_lock(self.plan.address);
+            self.backlog_guard = timeout_at(deadline, lock.lock_owned()).await.ok();
+        }
     }
 
     pub(super) fn request_next_pages(&mut self) {

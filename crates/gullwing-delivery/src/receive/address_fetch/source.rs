@@ -118,8 +118,9 @@ pub(crate) struct FetchSource {
     pub ranges: Vec<TokenRange>,
     /// Whether it has announced a second page.
     pub has_backlog: bool,
-    /// The fragments of the pages that have announced another, and the first bytes of token ids that they have spanned.
-    density_sample: (f64, f64),
+    pub page_count: usize,
+    /// The fragments per first byte of a token id, in its last page that has announced another.
+    density: f64,
     /// The outstanding requests for single envelopes that are behind its listing.
     lookups: Vec<(RequestId, TokenPrefix)>,
     /// When each compact fragment of its first page arrived.
@@ -159,7 +160,8 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         origin,
         ranges: Vec::new(),
         has_backlog: false,
-        density_sample: (0.0, 0.0),
+        page_count: 0,
+        density: 0.0,
         lookups: Vec::new(),
         arrival_times: Vec::new(),
         invalid_page_count: 0,
@@ -174,7 +176,7 @@ impl FetchSource {
     /// Starts or restarts the listing with its first page.
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
         self.cancel_requests(exchange, SourceState::Asked);
-        (self.ranges, self.density_sample) = (vec![TokenRange::new(self.origin, u8::MAX)], (0.0, 0.0));
+        (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
         (self.has_refused_range, self.started_at) = (false, Some(Instant::now()));
     }
 
@@ -219,13 +221,12 @@ impl FetchSource {
 
     /// Divides each range that is not being fetched and probably exceeds a page, up to [`MAX_RANGE_COUNT`] ranges.
     pub(crate) fn split_ranges(&mut self) {
-        if self.invalid_page_count > 0 {
+        if self.page_count == 0 || self.invalid_page_count > 0 {
             return;
         }
-        let density = self.density_sample.0 / self.density_sample.1;
         for index in (0..self.ranges.len()).rev() {
             let TokenRange { start, last_byte, request_id, .. } = self.ranges[index];
-            let envelope_count = density * (f64::from(last_byte) + 1.0 - get_position(start));
+            let envelope_count = self.density * (f64::from(last_byte) + 1.0 - get_position(start));
             if request_id.is_none() && envelope_count > PAGE_LENGTH.into() {
                 let byte_count = usize::from(last_byte - start.0[0]) + 1;
                 let max_count = byte_count.min(MAX_RANGE_COUNT + 1 - self.ranges.len());
@@ -280,13 +281,13 @@ impl FetchSource {
                 self.group_status.get_or_insert(status);
                 self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
                 self.is_final &= status.is_final();
+                self.page_count += 1;
                 let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
                     self.end_range(index);
                     return;
                 };
                 self.has_backlog = true;
-                self.density_sample.0 += f64::from(fragment_count);
-                self.density_sample.1 += get_position(next_start) - get_position(range.start);
+                self.density = f64::from(fragment_count) / (get_position(next_start) - get_position(range.start));
                 self.invalid_page_count += u8::from(lowest_prefix.is_none_or(|prefix| prefix >= next_start));
                 if std::mem::replace(&mut range.start, next_start) >= next_start
                     || self.invalid_page_count > MAX_INVALID_PAGE_COUNT
