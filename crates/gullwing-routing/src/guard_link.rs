@@ -122,6 +122,8 @@ pub(crate) struct GuardLink {
     /// The last cell that is confirmed.
     pub confirmed_position: Option<CellPosition>,
     sent_cell_count: u64,
+    /// When the first cell after an arrival was last sent.
+    flight_started_at: Instant,
     /// The queueing delay that the guard's last status reported, or had itself.
     pub latest_delay: Duration,
     /// See [`crate::delay::DelayEstimate::get_link_delay`].
@@ -168,6 +170,7 @@ impl GuardLink {
             last_progress_at: now,
             confirmed_position: None,
             sent_cell_count: 0,
+            flight_started_at: now,
             latest_delay: Duration::ZERO,
             queueing_delay: Duration::ZERO,
             scheduling_delay: Duration::ZERO,
@@ -182,6 +185,9 @@ impl GuardLink {
     pub fn send_cell(&mut self, cell: Cell, now: Instant) -> CellPosition {
         // A full or closed queue is equivalent to a lost cell.
         let _ = self.queue.try_send(cell.encode());
+        if self.last_received_at > self.flight_started_at {
+            self.flight_started_at = now;
+        }
         self.sent_cell_count += 1;
         CellPosition { index: self.sent_cell_count, sent_at: now }
     }
@@ -350,8 +356,29 @@ impl GuardLink {
         } else {
             self.handshake_started_at?
         };
+        Some(self.set_status(time, directory_version, requested_at, received_at))
+    }
+
+    /// Records the `time` and `directory_version` of a [`Cell::StatusUpdate`], which a request has caused. A caller that
+    /// has discarded the status waits for the response to its own probe.
+    pub fn record_update(
+        &mut self,
+        time: Timestamp,
+        directory_version: u64,
+        received_at: ClockReading,
+    ) -> Option<GuardStatus> {
+        self.status?;
+        Some(self.set_status(time, directory_version, self.flight_started_at, received_at))
+    }
+
+    fn set_status(
+        &mut self,
+        time: Timestamp,
+        directory_version: u64,
+        requested_at: Instant,
+        received_at: ClockReading,
+    ) -> GuardStatus {
         let clock_sample = ClockSample::new(time, received_at.device_time, received_at.instant - requested_at);
-        self.status = Some(GuardStatus { link_id: self.id, received_at, clock_sample, directory_version });
-        self.status
+        *self.status.insert(GuardStatus { link_id: self.id, received_at, clock_sample, directory_version })
     }
 }

@@ -130,7 +130,11 @@ impl State {
                 }
                 self.context.handle_conditions(link_id, queueing_delay_ms, silent_relays.iter().collect());
             }
-            Cell::StatusUpdate { queueing_delay_ms, silent_relays, .. } => {
+            Cell::StatusUpdate { time, directory_version, queueing_delay_ms, silent_relays } => {
+                let link = self.context.links.get_link_mut(link_id);
+                if let Some(status) = link.and_then(|link| link.record_update(time, directory_version, received_at)) {
+                    self.context.handle_status(status);
+                }
                 self.context.handle_conditions(link_id, queueing_delay_ms, silent_relays.iter().collect());
             }
             Cell::DirectoryChunk { .. } | Cell::PageChunk { .. } => {

@@ -95,8 +95,6 @@ impl Timers {
     pub const RECEIVE_RETRY_PERIOD: Duration = Duration::from_millis(4500);
     /// A send probes a guard that has been silent for this long.
     pub const SEND_LIVENESS: Duration = Duration::from_secs(1);
-    /// The same for a poll. It is longer, because polls are most of a guard's load.
-    pub const RECEIVE_LIVENESS: Duration = Duration::from_secs(10);
     /// The least time between two scans of an exchange's timers, for each 64 of its requests.
     pub const SCAN_INTERVAL: Duration = Duration::from_millis(1);
 }

@@ -83,14 +83,28 @@ async fn a_silent_storage_relay_cannot_move_a_client_to_another_guard() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_poll_probes_the_guard_of_an_idle_link_with_its_first_attempt() {
+async fn a_poll_leaves_the_silent_guard_of_an_idle_link_after_one_timeout() {
     let (network, alice, bob) = create_conversation();
     bob.run_poll(PollMode::Routine).await;
     let guard = network.lock().connections[0];
     alice.save_text("bob", "text").await;
     tokio::time::sleep(Duration::from_secs(30)).await;
     network.set_silent_relays(&[guard]);
-    assert_eq!(bob.poll(PollMode::Routine, Duration::from_millis(800)).await.unwrap().delivered.len(), 1);
+    assert_eq!(bob.poll(PollMode::Routine, Duration::from_millis(1000)).await.unwrap().delivered.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_on_an_idle_link_get_the_directory_without_a_probe() {
+    let (network, _alice, bob) = create_conversation();
+    bob.run_poll(PollMode::Routine).await;
+    for idle_s in [15, 60, 300] {
+        tokio::time::sleep(Duration::from_secs(idle_s)).await;
+        let directory = network.publish_directory(&[]);
+        assert!(bob.run_poll(PollMode::Routine).await.answer_count > 0);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(bob.export_directory() == directory.encode_file(), "idle_s={idle_s}");
+    }
+    assert_eq!(network.lock().probe_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,7 +22,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_transport::cell::{Cell, Congestion};
+use gullwing_transport::cell::{Cell, Congestion, STATUS_LIFETIME};
 use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{
     DatagramLink, Greeting, Handshake, Link, LinkProtocol, LossMonitor, LossStatus, Network, SessionOptions,
@@ -123,6 +123,7 @@ pub struct NetworkState {
     pub connections: Vec<RelayIndex>,
     pub hellos: Vec<RelayIndex>,
     pub handshake_count: usize,
+    pub probe_count: usize,
     /// The bytes of the cells that devices have sent.
     pub uplink_length: usize,
     pub isolation_keys: BTreeSet<IsolationKey>,
@@ -194,6 +195,7 @@ impl TestNetwork {
             connections: Vec::new(),
             hellos: Vec::new(),
             handshake_count: 0,
+            probe_count: 0,
             uplink_length: 0,
             isolation_keys: BTreeSet::new(),
             open_link_count: 0,
@@ -245,6 +247,17 @@ impl TestNetwork {
         responses
     }
 
+    /// Like [`Self::exchange_cell`], for the status that `guard` sends without a probe.
+    fn build_status_update(&self, guard: RelayIndex) -> Vec<(Duration, Cell)> {
+        let convert_status = |(delay, cell)| {
+            let Cell::Status { time, directory_version, queueing_delay_ms, silent_relays, .. } = cell else {
+                return None;
+            };
+            Some((delay, Cell::StatusUpdate { time, directory_version, queueing_delay_ms, silent_relays }))
+        };
+        self.exchange_cell(guard, Cell::StatusRequest).into_iter().filter_map(convert_status).collect()
+    }
+
     fn get_round_trip_time(&self) -> Duration {
         DEVICE_ROUND_TRIP_TIME + self.lock().faults.device_delay
     }
@@ -268,11 +281,21 @@ impl TestNetwork {
                 .unwrap();
         }
         tokio::spawn(async move {
-            let downlink = Arc::new(tokio::sync::Mutex::new(()));
+            let (downlink, mut status_time) = (Arc::new(tokio::sync::Mutex::new(())), Instant::now());
             while let Some(frame) = requests.next().await {
                 network.lock().uplink_length += frame.len();
                 network.transfer_frame(&frame).await;
-                for (delay, cell) in network.exchange_cell(guard, Cell::decode(&frame).unwrap()) {
+                let cell = Cell::decode(&frame).unwrap();
+                let mut responses = Vec::new();
+                if matches!(cell, Cell::ToGuard { .. }) && status_time.elapsed() >= STATUS_LIFETIME {
+                    status_time = Instant::now();
+                    responses = network.build_status_update(guard);
+                } else if matches!(cell, Cell::StatusRequest) {
+                    status_time = Instant::now();
+                    network.lock().probe_count += 1;
+                }
+                responses.extend(network.exchange_cell(guard, cell));
+                for (delay, cell) in responses {
                     let (network, response_sender, downlink) =
                         (network.clone(), response_sender.clone(), downlink.clone());
                     tokio::spawn(async move {

@@ -1,7 +1,9 @@
 //! The sealing and transmission of the attempts that are due, as far as the window allows.
 
+use std::time::Duration;
+
 use gullwing_protocol::directory::Direction;
-use gullwing_transport::cell::{Forward, MAX_CELL_LENGTH};
+use gullwing_transport::cell::{Forward, MAX_CELL_LENGTH, STATUS_LIFETIME};
 use gullwing_transport::onion::{RequestBatch, pack_entries};
 use tokio::time::Instant;
 
@@ -9,7 +11,7 @@ use super::RequestTable;
 use crate::circuit::Hop;
 use crate::context::Context;
 use crate::error::RoutingError;
-use crate::guard_link::{CellPosition, LinkId};
+use crate::guard_link::{CellPosition, GuardStatus, LinkId};
 use crate::guard_selection::{LinkQuery, LinkSelection};
 use crate::overlap::RelayContact;
 use crate::path::{AttemptId, PathId};
@@ -131,20 +133,19 @@ impl RequestTable {
         Ok(())
     }
 
-    /// Sends a probe ahead of the requests if the guard has been silent, if its status is
-    /// out of date, or if the device's clock has jumped since.
+    /// Sends a probe ahead of the requests if the device's clock has jumped, or if the guard's status is out of date and
+    /// the guard will not update it. A send also probes a guard that has been silent, to find its failure sooner.
     fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
-        let is_clock_checked = context.is_clock_checked();
+        let (is_clock_checked, interval) =
+            (context.is_clock_checked(), context.directory.parameters().directory_interval());
         let Some(link) = context.links.get_link_mut(link_id) else { return };
-        let status_age_ms = link.status.map(|status| status.received_at.device_time.0.abs_diff(context.device_time.0));
-        let liveness_period = match self.circuit_id.direction() {
-            Direction::Send => Timers::SEND_LIVENESS,
-            Direction::Receive => Timers::RECEIVE_LIVENESS,
+        let is_current = |status: GuardStatus| {
+            let age = Duration::from_millis(status.received_at.device_time.0.abs_diff(context.device_time.0));
+            age < interval || context.now >= status.received_at.instant + STATUS_LIFETIME
         };
-        if status_age_ms.is_none_or(|age_ms| age_ms >= context.directory.parameters().directory_interval_ms)
-            || !is_clock_checked
-            || context.now >= link.last_received_at + liveness_period
-        {
+        let is_idle_send = self.circuit_id.direction() == Direction::Send
+            && context.now >= link.last_received_at + Timers::SEND_LIVENESS;
+        if !link.status.is_some_and(is_current) || !is_clock_checked || is_idle_send {
             link.send_probe(context.now);
         }
     }
