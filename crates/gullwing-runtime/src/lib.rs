@@ -8,7 +8,6 @@ pub mod blocking;
 pub mod bootstrap;
 pub mod clock;
 pub mod config;
-pub mod dial_pacer;
 pub mod disk;
 pub mod files;
 pub mod ledger_health;

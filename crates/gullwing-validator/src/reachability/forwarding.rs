@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry};
 use gullwing_protocol::signature::NodeId;
-use gullwing_runtime::dial_pacer::DialPacer;
+use gullwing_runtime::traffic_budget::{Retry, TrafficBudget};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
@@ -30,6 +29,8 @@ const RETRY_PERIOD: Range<f64> = 0.5..1.5;
 /// The same after any other result.
 const INCONCLUSIVE_PERIOD: Range<f64> = 1.0..4.0;
 const MAX_CONCURRENT_TRIALS: usize = 256;
+/// What a trial with a working path adds to the retry budget. One refills it.
+const TRIAL_RESPONSE_COUNT: usize = 16;
 
 /// The start of each relay's next trial in each role.
 type Schedule = BTreeMap<NodeId, [Instant; 2]>;
@@ -42,15 +43,13 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
     let (mut schedule, mut subjects) = (Schedule::new(), BTreeSet::new());
     let mut trials = JoinSet::<(NodeId, Role, Option<[NodeId; 2]>)>::new();
     // While no path works the network may be congested, and every trial would be repeated early.
-    let mut pacer = DialPacer::default();
+    let (budget, mut has_last_trial_failed) = (TrafficBudget::default(), false);
     loop {
         tokio::time::sleep(heartbeat_interval.mul_f64(rng.random_range(0.0..0.25))).await;
         while let Some(Ok((subject, role, working_path))) = trials.try_join_next() {
             subjects.remove(&subject);
-            match working_path {
-                Some(_) => pacer.record_response(Duration::ZERO),
-                None => pacer.record_timeout(),
-            }
+            has_last_trial_failed = working_path.is_none();
+            budget.record_responses(if has_last_trial_failed { 0 } else { TRIAL_RESPONSE_COUNT });
             let is_failing = service.relays.lock().get_record(&subject).is_none_or(|record| record.is_failing(role));
             let retry =
                 (subject, role, if is_failing || working_path.is_none() { INCONCLUSIVE_PERIOD } else { RETRY_PERIOD });
@@ -69,11 +68,11 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
                 .filter(|&role| times[role as usize] <= Instant::now())
                 .min_by_key(|&role| times[role as usize])
                 && trials.len() < max_trial_count
-                && pacer.get_next_dial_time(Instant::now()).is_none()
                 && service.relays.lock().is_responsive(&id)
-                && subjects.insert(id)
+                && !subjects.contains(&id)
+                && (!has_last_trial_failed || budget.admit_retry(Retry::Hello))
             {
-                pacer.record_dial(Instant::now());
+                subjects.insert(id);
                 let (service, view, mut rng) = (Arc::clone(&service), Arc::clone(&view), StdRng::from_rng(&mut rng));
                 trials.spawn(async move { (id, role, service.run_trial(&view, id, role, &mut rng).await) });
             }
