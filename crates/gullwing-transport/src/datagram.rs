@@ -97,6 +97,7 @@ pub struct DatagramEndpoint {
     link_delays: DelayEstimator<NodeId, 7>,
     /// Its samples without a delay since the last tick.
     timely_response_count: usize,
+    timely_response_time: Instant,
     /// The larger of that estimate and the budget's, at the last tick.
     queueing_delay: Duration,
     responsive_peers: Vec<NodeId>,
@@ -127,6 +128,7 @@ impl DatagramEndpoint {
             budget: TrafficBudget::default(),
             link_delays: DelayEstimator::default(),
             timely_response_count: 0,
+            timely_response_time: Instant::now(),
             queueing_delay: Duration::ZERO,
             responsive_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
@@ -315,6 +317,11 @@ impl DatagramEndpoint {
     /// Returns the median duration of the latest handshakes, each of which is one round trip, or zero at first.
     pub fn get_round_trip_time(&self) -> Duration {
         self.handshakes.durations.compute_median()
+    }
+
+    /// Returns when a packet was last acknowledged without a queueing delay.
+    pub fn get_timely_response_time(&self) -> Instant {
+        self.timely_response_time
     }
 
     /// Returns the number of packets that were acknowledged without a queueing delay since the last call.

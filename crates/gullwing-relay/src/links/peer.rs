@@ -162,6 +162,11 @@ impl Peer {
         self.silence.as_ref().map(|silence| silence.duration)
     }
 
+    /// Returns whether the peer has owed a response only since after `time`.
+    pub(super) fn has_silence_after(&self, time: Instant) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.started_at > time)
+    }
+
     /// Returns whether the failure detector is already probing the peer.
     pub(super) fn is_probed(&self) -> bool {
         self.silence.as_ref().is_some_and(|silence| silence.next_probe.is_some())

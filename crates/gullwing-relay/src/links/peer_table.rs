@@ -64,17 +64,24 @@ impl PeerTable {
         self.timeout_count > 0 || self.had_silent_peer
     }
 
-    /// Returns the nodes that need an action, each with its link.
+    /// Returns the nodes that need an action, each with its link. `get_timeouts` is told whether a node is one of several
+    /// that have fallen silent since `last_response_time`, which a queue explains better than their failure does.
     pub(super) fn handle_tick(
         &mut self,
         tick: (Instant, Duration),
-        get_timeouts: impl Fn(&NodeId) -> Timeouts,
+        last_response_time: Instant,
+        get_timeouts: impl Fn(&NodeId, bool) -> Timeouts,
         rng: &mut impl Rng,
     ) -> Vec<(NodeId, Option<LinkId>, PeerAction)> {
         let mut actions = Vec::new();
         (self.timeout_count, self.had_silent_peer) = (0, false);
+        let has_shared_silence =
+            self.peers.values().filter(|peer| peer.has_silence_after(last_response_time)).nth(1).is_some();
         for (&node, peer) in &mut self.peers {
-            actions.extend(peer.handle_tick(tick, || get_timeouts(&node), rng).map(|action| (node, peer.link, action)));
+            let is_shared = has_shared_silence && peer.has_silence_after(last_response_time);
+            actions.extend(
+                peer.handle_tick(tick, || get_timeouts(&node, is_shared), rng).map(|action| (node, peer.link, action)),
+            );
             self.timeout_count += usize::from(!peer.is_idle());
             self.had_silent_peer |= peer.is_silent();
         }
@@ -88,7 +95,7 @@ mod tests {
     use crate::links::peer::tests::{TICK, build_timeouts};
 
     fn run_tick(table: &mut PeerTable) {
-        table.handle_tick((Instant::now() + TICK, TICK), |_| build_timeouts(), &mut rand::rng());
+        table.handle_tick((Instant::now() + TICK, TICK), Instant::now(), |_, _| build_timeouts(), &mut rand::rng());
     }
 
     const NODES: [NodeId; 2] = [NodeId([1; 32]), NodeId([2; 32])];
@@ -103,6 +110,20 @@ mod tests {
             table.needs_ticks()
         });
         assert_eq!(results, [true, true, false]);
+    }
+
+    #[test]
+    fn a_silence_is_shared_only_by_several_peers_without_a_later_response() {
+        let (mut table, start) = (PeerTable::default(), Instant::now() - TICK);
+        for (node, last_response_time, expected) in [(0, start, false), (1, start, true), (1, start + 9 * TICK, false)]
+        {
+            table.update_peer(NODES[node], Peer::admit_request);
+            let get_timeouts = |_: &NodeId, is_shared| {
+                assert_eq!(is_shared, expected);
+                build_timeouts()
+            };
+            table.handle_tick((Instant::now(), TICK), last_response_time, get_timeouts, &mut rand::rng());
+        }
     }
 
     #[test]

@@ -20,6 +20,8 @@ const SEND_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The queueing delay of a round trip, and the median duration of handshakes, from which a relay counts as overloaded.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
+/// The delay that is assumed while a new queue may still hold the responses that would measure it.
+const SHARED_SILENCE_DELAY: Duration = Duration::from_millis(200);
 
 fn compute_timeouts(
     endpoint: Option<&DatagramEndpoint>,
@@ -67,11 +69,16 @@ impl Links {
     /// Advances every peer's timeouts to the last tick.
     pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
         let relay_count = directory.directory().relays.len();
-        let get_timeouts = |node: &NodeId| {
-            compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), self.queueing_delay)
+        let get_timeouts = |node: &NodeId, is_shared: bool| {
+            let has_session =
+                || self.datagrams.as_ref().is_some_and(|endpoint| endpoint.get_session_round_trip_time(node).is_some());
+            let delay = self.queueing_delay.max(SHARED_SILENCE_DELAY * (is_shared && has_session()).into());
+            compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), delay)
                 .with_relay_count(relay_count as u32)
         };
-        let mut actions = self.peers.handle_tick(self.last_tick, get_timeouts, &mut self.rng);
+        let last_response_time =
+            self.datagrams.as_ref().map_or(self.last_tick.0, DatagramEndpoint::get_timely_response_time);
+        let mut actions = self.peers.handle_tick(self.last_tick, last_response_time, get_timeouts, &mut self.rng);
         // Every peer has the same chance of the remaining retry budget.
         actions.shuffle(&mut self.rng);
         for (node, link, action) in actions {

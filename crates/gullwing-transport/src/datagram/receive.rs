@@ -110,7 +110,9 @@ impl DatagramEndpoint {
             let cells = session.open_packet(body, source, now, &mut self.loss_rate)?;
             if let Some((round_trip_time, delay)) = session.take_delay_sample() {
                 self.link_delays.add_sample(peer, round_trip_time, delay, now);
-                self.timely_response_count += usize::from(delay.is_zero());
+                if delay.is_zero() {
+                    (self.timely_response_count, self.timely_response_time) = (self.timely_response_count + 1, now);
+                }
             }
             if cells.is_empty() {
                 self.responsive_peers.push(session.peer);
