@@ -1,5 +1,7 @@
 //! Multiplicative blinding of Ed25519 keys, as in Tor's version 3 onion services.
 
+use std::sync::OnceLock;
+
 use borsh::BorshSerialize;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, Scalar};
@@ -53,19 +55,24 @@ impl BlindingFactor {
             // The prefix depends on the factor: one nonce under two known factors would reveal the root key.
             hash_prefix: compute_hash("gullwing/v1/nonce-prefix", &(mailbox_seed, self.0.as_bytes())),
         };
-        BlindedSigningKey { public_key: VerifyingKey::from(&private_key), private_key }
+        BlindedSigningKey { public_key: OnceLock::new(), private_key }
     }
 }
 
 /// The private half of a blinded key.
 pub(crate) struct BlindedSigningKey {
     private_key: ExpandedSecretKey,
-    public_key: VerifyingKey,
+    /// Computed on demand, because a stored key is often read without being used.
+    public_key: OnceLock<VerifyingKey>,
 }
 
 impl BlindedSigningKey {
     pub(crate) fn public_key(&self) -> [u8; 32] {
-        self.public_key.to_bytes()
+        self.get_verifying_key().to_bytes()
+    }
+
+    fn get_verifying_key(&self) -> &VerifyingKey {
+        self.public_key.get_or_init(|| VerifyingKey::from(&self.private_key))
     }
 
     /// Returns the Diffie-Hellman agreement with the X25519 key `peer_key`, which must be in the prime-order subgroup.
@@ -76,13 +83,13 @@ impl BlindedSigningKey {
     /// Signs like [`crate::signature::SigningKey::sign_value`].
     pub(crate) fn sign_statement(&self, (label, content): (&'static str, impl BorshSerialize)) -> Signature {
         let message = build_signed_message(label, &content);
-        Signature(raw_sign::<Sha512>(&self.private_key, &message, &self.public_key).to_bytes())
+        Signature(raw_sign::<Sha512>(&self.private_key, &message, self.get_verifying_key()).to_bytes())
     }
 }
 
 impl Clone for BlindedSigningKey {
     fn clone(&self) -> Self {
-        Self { private_key: ExpandedSecretKey { ..self.private_key }, public_key: self.public_key }
+        Self { private_key: ExpandedSecretKey { ..self.private_key }, public_key: self.public_key.clone() }
     }
 }
 
@@ -103,6 +110,6 @@ impl borsh::BorshDeserialize for BlindedSigningKey {
         let (scalar, hash_prefix) = borsh::BorshDeserialize::deserialize_reader(reader)?;
         let scalar = Scalar::from_canonical_bytes(scalar).into_option().ok_or(std::io::ErrorKind::InvalidData)?;
         let private_key = ExpandedSecretKey { scalar, hash_prefix };
-        Ok(Self { public_key: VerifyingKey::from(&private_key), private_key })
+        Ok(Self { public_key: OnceLock::new(), private_key })
     }
 }

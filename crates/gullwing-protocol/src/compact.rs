@@ -5,11 +5,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::coding::compute_shard;
+use std::collections::BTreeMap;
+
+use crate::coding::{complete_shards, compute_shard};
 use crate::define_bytes_type;
-use crate::fragment::{Fragment, Manifest, PublicManifest};
+use crate::fragment::{Fragment, Manifest, PublicManifest, VerifiedFragment};
 use crate::genesis::Coding;
-use crate::hash::encode_value;
+use crate::hash::{compute_hash, encode_value};
 use crate::signature::Signature;
 use crate::token::{Token, TokenId};
 
@@ -80,5 +82,44 @@ impl CompactFragment {
             && self.token_prefix == manifest.public.token.compute_id().into();
         self.data.truncate(coding.shard_length());
         is_match.then(|| Fragment { manifest: manifest.clone(), index: self.index, data: self.data })
+    }
+}
+
+define_bytes_type!(
+    /// The recipient's challenge for a [`PossessionProof`].
+    redacted ProofNonce, 8
+);
+
+/// Shows a recipient that has rebuilt the envelope that a further holder has its shard, in a tenth of the bytes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PossessionProof {
+    /// The envelope.
+    pub token_prefix: TokenPrefix,
+    /// The index of the shard.
+    pub index: u8,
+    /// It fits the shortest response. A relay has one guess per envelope, and could gain one receipt.
+    digest: [u8; 5],
+}
+
+impl PossessionProof {
+    /// Returns the proof of `fragment` for `nonce`.
+    pub fn new(fragment: &Fragment, nonce: ProofNonce) -> Self {
+        let hash = compute_hash("gullwing/v1/possession-proof", &(nonce, fragment.index, &fragment.data));
+        let token_prefix = fragment.manifest.public.token.compute_id().into();
+        Self { token_prefix, index: fragment.index, digest: std::array::from_fn(|index| hash[index]) }
+    }
+
+    /// Returns the unverified fragment whose proof for `nonce` this is, if the k indexes of `siblings` determine one.
+    pub fn rebuild_fragment(
+        &self,
+        nonce: ProofNonce,
+        siblings: &[VerifiedFragment],
+        coding: Coding,
+    ) -> Option<Fragment> {
+        let known_shards: BTreeMap<_, _> =
+            siblings.iter().map(|sibling| (sibling.index, sibling.data.clone())).collect();
+        let data = complete_shards(coding, known_shards).ok()?.into_iter().nth(self.index.into())?;
+        let fragment = Fragment { manifest: siblings.first()?.manifest.clone(), index: self.index, data };
+        (Self::new(&fragment, nonce) == *self).then_some(fragment)
     }
 }

@@ -44,6 +44,7 @@ impl CoverFragment {
         let padding_length = match form {
             FragmentForm::Compact => size_of::<TokenPrefix>() + coding.compact_data_length(),
             FragmentForm::Full => FULL_PADDING_LENGTH,
+            FragmentForm::Proof(_) => 0,
         };
         Self { envelope_index, padding: vec![0; padding_length] }
     }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::compact::{CompactFragment, TokenPrefix};
+use crate::compact::{CompactFragment, PossessionProof, ProofNonce, TokenPrefix};
 use crate::cover::{CoverFragment, CoverRequest, Padding};
 use crate::define_bytes_type;
 use crate::fragment::Fragment;
@@ -117,6 +117,8 @@ pub enum FragmentForm {
     Compact,
     /// As [`ServedFragment::Full`].
     Full,
+    /// As [`ServedFragment::Proof`]. Cover has no such form, so it is only for the later pages of a backlog.
+    Proof(ProofNonce),
 }
 
 /// An entry of a page, or a push.
@@ -128,6 +130,8 @@ pub enum ServedFragment {
     Full(Box<Fragment>),
     /// Padding of the length of the requested form.
     Cover(CoverFragment),
+    /// Earns a receipt without adding to the envelope.
+    Proof(PossessionProof),
 }
 
 impl FragmentForm {
@@ -136,6 +140,7 @@ impl FragmentForm {
         match self {
             Self::Compact => ServedFragment::Compact(CompactFragment::new(fragment, coding)),
             Self::Full => ServedFragment::Full(Box::new(fragment.clone())),
+            Self::Proof(nonce) => ServedFragment::Proof(PossessionProof::new(fragment, nonce)),
         }
     }
 

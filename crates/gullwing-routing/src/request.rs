@@ -93,10 +93,10 @@ impl RequestKind {
 
     /// Returns the share of a cell that one fragment of its page takes.
     pub fn get_fragment_length(self) -> usize {
-        if matches!(self, Self::Fetch { form: FragmentForm::Compact, .. }) {
-            MAX_CELL_LENGTH / 2
-        } else {
-            MAX_CELL_LENGTH
+        match self {
+            Self::Fetch { form: FragmentForm::Compact, .. } => MAX_CELL_LENGTH / 2,
+            Self::Fetch { form: FragmentForm::Proof(_), .. } => SHORT_RESPONSE_LENGTH,
+            _ => MAX_CELL_LENGTH,
         }
     }
 

@@ -50,7 +50,7 @@ async fn holders_whose_requests_failed_before_any_response_are_asked_again() {
 }
 
 /// Saves `message_count` messages, and returns their holders.
-async fn save_backlog(sender: &User, message_count: usize) -> Vec<RelayIndex> {
+pub async fn save_backlog(sender: &User, message_count: usize) -> Vec<RelayIndex> {
     let mut rng = StdRng::seed_from_u64(0);
     sender.import_tokens((1..message_count).map(|_| TOKEN_SIGNER.mint_token(&mut rng)).collect()).unwrap();
     join_all((1..message_count).map(|_| sender.send("bob", b"hello", TIMEOUT))).await;

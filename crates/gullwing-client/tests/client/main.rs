@@ -36,6 +36,7 @@ mod overload;
 mod pending_floods;
 mod poll_retries;
 mod poll_revocations;
+mod possession_proofs;
 mod possible_holders;
 mod privacy;
 mod pseudonyms;

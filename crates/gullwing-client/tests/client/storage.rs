@@ -25,6 +25,10 @@ pub enum StorageFault {
     /// Ends the ranges in the first quarter of the token ids with a refusal, as after read errors.
     RefusesLowRanges,
     CorruptsFragments,
+    /// Has kept only the shards of its first page.
+    CorruptsLaterPages,
+    /// Answers only for its first page and with proofs.
+    ServesOnlyProofs,
     /// Serves the right shard with another signature of the manifest and of the token.
     CorruptsSignatures,
     /// Serves its shard under the next index.
@@ -50,8 +54,9 @@ pub struct StorageState {
     /// The envelope that each relay first accepted for a token.
     pub spent_tokens: BTreeMap<(RelayIndex, TokenId), EnvelopeId>,
     pub fetch_count: usize,
-    /// The fragments in all pages.
+    /// The fragments in all pages, and how many of them were only proofs.
     pub served_count: usize,
+    pub proof_count: usize,
     /// The fetches that asked for manifests.
     pub full_fetch_count: usize,
     pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
@@ -170,6 +175,14 @@ impl Nodes {
         match self.storage.faults.get(&relay) {
             Some(StorageFault::ReturnsEmptyPages) => (page, next_start) = (Vec::new(), None),
             Some(StorageFault::CorruptsFragments) => page.iter_mut().for_each(|fragment| fragment.data[0] ^= 1),
+            Some(StorageFault::CorruptsLaterPages) if start != TokenPrefix::MIN => {
+                page.iter_mut().for_each(|fragment| fragment.data[0] ^= 1)
+            }
+            Some(StorageFault::ServesOnlyProofs)
+                if start != TokenPrefix::MIN && !matches!(form, FragmentForm::Proof(_)) =>
+            {
+                return Vec::new();
+            }
             Some(StorageFault::CorruptsSignatures) => page.iter_mut().for_each(|fragment| {
                 let manifest = &mut fragment.manifest.public;
                 (manifest.signature.0, manifest.token.signature) = ([1; _], [1; _]);
@@ -193,7 +206,9 @@ impl Nodes {
             }
             Some(StorageFault::RefusesFetches) => return vec![Response::Refused(Refusal::Overloaded)],
             Some(
-                StorageFault::DropsAcknowledgements
+                StorageFault::CorruptsLaterPages
+                | StorageFault::ServesOnlyProofs
+                | StorageFault::DropsAcknowledgements
                 | StorageFault::RefusesAcknowledgements
                 | StorageFault::RefusesLowRanges
                 | StorageFault::EvictsChannels,
@@ -210,6 +225,7 @@ impl Nodes {
         let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
         let coding = self.directory.parameters().coding;
         self.storage.served_count += page.len();
+        self.storage.proof_count += if matches!(form, FragmentForm::Proof(_)) { page.len() } else { 0 };
         let padding = cover.list_page_padding(page.len()).filter(|_| self.storage.serves_cover);
         let page = page.iter().map(|fragment| form.convert_fragment(fragment, coding));
         let page: Vec<_> =

@@ -1,11 +1,13 @@
 //! The stored tombstones and receipts that relays have yet to get.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::EnvelopeId;
-use gullwing_protocol::receipt::ReceiptRecord;
+use gullwing_protocol::fragment::{EnvelopeId, PublicManifest};
+use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
+use gullwing_protocol::signature::Signature;
 use gullwing_protocol::token::TokenId;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_runtime::store::Table;
 
 use super::address::AddressId;
@@ -16,6 +18,9 @@ pub(crate) const ACKNOWLEDGEMENTS: Table<(EnvelopeId, RelayIndex), Acknowledgeme
 
 /// Marks the assemblies and acknowledgements of cover envelopes. No hash has this value.
 pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);
+
+/// The signature of a tombstone or receipt that is signed when it is sent.
+const UNSIGNED: Signature = Signature([0; _]);
 
 /// What the client owes one relay for one envelope.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -30,16 +35,26 @@ pub(crate) struct Acknowledgement {
 }
 
 impl Acknowledgement {
-    /// Returns an acknowledgement without a receipt.
-    pub(super) fn new(envelope_id: EnvelopeId, relay: RelayIndex, address: AddressId, tombstone: &Tombstone) -> Self {
-        Self {
-            envelope_id,
-            relay,
-            address,
-            tombstone: tombstone.clone(),
-            receipt: None,
-            retry: RetrySchedule::default(),
-        }
+    /// Returns an unsigned acknowledgement without a receipt.
+    pub(super) fn new(envelope_id: EnvelopeId, relay: RelayIndex, address: AddressId, prefix: TokenPrefix) -> Self {
+        let tombstone = Tombstone { target: TombstoneTarget::new(prefix, envelope_id), signature: UNSIGNED };
+        Self { envelope_id, relay, address, tombstone, receipt: None, retry: RetrySchedule::default() }
+    }
+
+    /// Adds an unsigned receipt for the fragment at `index`.
+    pub(super) fn add_receipt(&mut self, manifest: &PublicManifest, index: u8) {
+        let (preimage, key) = (ReceiptPreimage([0; _]), ReceiptKey([0; _]));
+        let receipt = Receipt { index, preimage, key, signature: UNSIGNED };
+        self.receipt = Some(ReceiptRecord { manifest: manifest.clone(), receipt });
+    }
+
+    /// Returns the target of its tombstone. That of version 1 was only a token.
+    pub(super) fn get_target(&self) -> TombstoneTarget {
+        TombstoneTarget::new(self.tombstone.target.token_prefix(), self.envelope_id)
+    }
+
+    pub(super) fn is_signed(&self) -> bool {
+        self.tombstone.signature != UNSIGNED && self.tombstone.target == self.get_target()
     }
 
     pub(crate) fn key(&self) -> (EnvelopeId, RelayIndex) {

@@ -7,6 +7,7 @@ mod cursor;
 mod deferred_work;
 mod failure;
 mod paging;
+mod proofs;
 mod revocations;
 mod selection;
 mod source;
@@ -213,11 +214,12 @@ impl<'a> AddressFetch<'a> {
     }
 
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
-        let (mut saved_deferral, mut has_update_failed) = (None, false);
+        let (mut saved_deferral, mut has_update_failed, mut is_busy) = (None, false, false);
         let mut deferral_time =
             self.plan.deferral.as_ref().map(|deferral| Instant::now() + deferral.get_remaining_delay(self.receiver));
         loop {
             self.verify_compact_fragments().await?;
+            self.verify_proofs();
             if !has_update_failed && self.has_complete_envelope() {
                 has_update_failed = !Box::pin(self.update_revocations(limit.deadline)).await;
             }
@@ -228,7 +230,7 @@ impl<'a> AddressFetch<'a> {
             self.enforce_capacity();
             self.lock_backlog(limit.deadline).await;
             let (now, deadline) = (Instant::now(), limit.deadline);
-            self.submit_requests(now, deadline);
+            self.submit_requests(now, deadline, is_busy)?;
             if !self.expects_backlog() {
                 self.sink.end_listing();
             }
@@ -266,18 +268,19 @@ impl<'a> AddressFetch<'a> {
                 batch_time,
                 gate_check_time,
                 self.get_fallback_time(now, deadline),
+                is_busy.then_some(now),
             ];
             let wake_time = timers.into_iter().flatten().fold(deadline, Instant::min);
             match timeout_at(wake_time, self.wait_for_event()).await {
                 Ok(Some(event)) => self.handle_event(event),
+                Ok(None) if is_busy => {}
                 Ok(None) if batch_time.is_some() && !self.plan.is_subscription() => sleep_until(wake_time).await,
                 Ok(None) => break,
                 Err(_elapsed) => {}
             }
-            for _ in 1..MAX_BATCH_LENGTH {
-                let Some(Some(event)) = self.wait_for_event().now_or_never() else { break };
-                self.handle_event(event);
-            }
+            is_busy = (1..MAX_BATCH_LENGTH).all(|_| {
+                self.wait_for_event().now_or_never().flatten().map(|event| self.handle_event(event)).is_some()
+            });
         }
         self.acknowledgements.abandon_requests();
         self.commit_changes()?;
@@ -318,6 +321,7 @@ impl<'a> AddressFetch<'a> {
             (Destination::Relay(relay), EventKind::Fragment(fragment)) => match fragment {
                 ServedFragment::Compact(fragment) => self.handle_compact_fragment(relay, fragment),
                 ServedFragment::Full(fragment) => self.handle_fragment(relay, *fragment),
+                ServedFragment::Proof(proof) => self.handle_proof(relay, proof),
                 ServedFragment::Cover(fragment) => self.handle_cover_fragment(relay, &fragment),
             },
             (_, kind) => {
@@ -336,6 +340,7 @@ impl<'a> AddressFetch<'a> {
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok().map(Into::into));
+        source.has_verified_fragment = result.is_ok();
         source.has_unknown_key |= result == Err(Rejection::UnknownIssuerKey);
     }
 
@@ -380,7 +385,8 @@ impl<'a> AddressFetch<'a> {
         });
     }
 
-    fn submit_requests(&mut self, now: Instant, deadline: Instant) {
+    /// If `is_busy`, events are waiting for the CPU.
+    fn submit_requests(&mut self, now: Instant, deadline: Instant, is_busy: bool) -> Result<(), StoreError> {
         self.discard_incomplete_cover(now);
         self.request_passed_envelopes();
         self.select_sources(now);
@@ -400,9 +406,13 @@ impl<'a> AddressFetch<'a> {
         }
         self.acknowledge_assemblies(assemblies);
         let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
-        self.acknowledgements.submit_requests(&mut self.exchange, &self.plan, is_paging, now);
+        // Signing them takes a third of the CPU time of a backlog, so deliveries come first.
+        if !(is_paging && is_busy) {
+            self.acknowledgements.submit_requests(self.receiver, &mut self.exchange, &self.plan, is_paging, now)?;
+        }
         self.backlog_guard.take_if(|_| !is_paging && !self.acknowledgements.has_unsent_entries());
         self.request_next_pages();
+        Ok(())
     }
 
     /// Returns from when a poll counts as stalled, if only acknowledgements are outstanding. Those to holders that have

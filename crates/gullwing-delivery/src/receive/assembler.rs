@@ -213,7 +213,7 @@ impl Assembler {
         self.list_assemblies(prefix).find_map(|assembly| Some(&assembly.fragments.first()?.manifest))
     }
 
-    fn list_assemblies(&self, prefix: TokenPrefix) -> impl Iterator<Item = &Assembly> {
+    pub(crate) fn list_assemblies(&self, prefix: TokenPrefix) -> impl Iterator<Item = &Assembly> {
         let keys = (prefix, UNVERIFIED_ID)..=(prefix, EnvelopeId([u8::MAX; 32]));
         self.assemblies.range(keys).map(|(_, assembly)| assembly)
     }

@@ -8,9 +8,8 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::open_envelope;
 use gullwing_protocol::fragment::{EnvelopeId, Manifest};
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::receipt::{Receipt, ReceiptRecord, ReceiptSigner};
+use gullwing_protocol::receipt::ReceiptSigner;
 use gullwing_protocol::time::Epoch;
-use gullwing_protocol::tombstone::TombstoneTarget;
 use gullwing_runtime::store::{StoreError, Table, Transaction};
 
 use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
@@ -45,13 +44,21 @@ impl EnvelopeRecord {
         Self { epoch: address.epoch, receipt_signer, paid_relays: BTreeMap::new() }
     }
 
-    /// Returns the one receipt of `relay`, unless another relay was paid for `index`.
-    fn issue_receipt(&mut self, plan: &Plan, relay: RelayIndex, index: u8) -> Option<Receipt> {
-        let (signer, entry) = (self.receipt_signer.as_ref()?, plan.directory.get_relay(relay)?);
+    /// Returns the index of the one receipt of `relay`, unless another relay was paid for `index`.
+    fn assign_receipt(&mut self, relay: RelayIndex, index: u8) -> Option<u8> {
+        self.receipt_signer.as_ref()?;
         let paid_index = self.paid_relays.iter().find_map(|(index, paid)| (*paid == relay).then_some(*index));
         let index = paid_index.unwrap_or(index);
-        (*self.paid_relays.entry(index).or_insert(relay) == relay).then(|| signer.sign_receipt(index, &entry.node.id))
+        (*self.paid_relays.entry(index).or_insert(relay) == relay).then_some(index)
     }
+}
+
+/// Returns the signer of the receipts of the opened envelope `id`.
+pub(super) fn load_receipt_signer(
+    transaction: &mut dyn Transaction,
+    id: EnvelopeId,
+) -> Result<Option<ReceiptSigner>, StoreError> {
+    Ok(ENVELOPES.get(transaction, &id)?.and_then(|record| record.receipt_signer))
 }
 
 /// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
@@ -66,7 +73,7 @@ pub(crate) fn commit_assembly(
 ) -> Result<(), StoreError> {
     assembly.is_modified = false;
     let manifest_key = (plan.address, assembly.token_id.into());
-    if let Some(fragment) = assembly.fragments.first()
+    if let Some(fragment) = assembly.fragments.first().filter(|_| !assembly.is_opened())
         && !MANIFESTS.contains(transaction, &manifest_key)?
     {
         MANIFESTS.put(transaction, &manifest_key, &fragment.manifest)?;
@@ -87,16 +94,13 @@ pub(crate) fn commit_assembly(
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
     }
-    let tombstone = match assembly.acknowledgements.first() {
-        Some(entry) => entry.tombstone.clone(),
-        None => plan.key.sign_tombstone(TombstoneTarget::new(assembly.token_id.into(), assembly.id)),
-    };
     for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
-        let receipt = assembly.fragments.get(position).and_then(|fragment| {
-            let receipt = record.issue_receipt(plan, relay, fragment.index)?;
-            Some(ReceiptRecord { manifest: fragment.manifest.public.clone(), receipt })
-        });
-        let entry = Acknowledgement { receipt, ..Acknowledgement::new(assembly.id, relay, plan.address, &tombstone) };
+        let mut entry = Acknowledgement::new(assembly.id, relay, plan.address, assembly.token_id.into());
+        if let Some(fragment) = assembly.fragments.get(position)
+            && let Some(index) = record.assign_receipt(relay, fragment.index)
+        {
+            entry.add_receipt(&fragment.manifest.public, index);
+        }
         ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         assembly.acknowledgements.push(entry);
     }
@@ -131,7 +135,7 @@ fn open_assembly(
                 &related_mailbox_ids,
             )?;
             seals.retain(|seal| seal.envelope_id != id);
-            discard_seals(receiver, transaction, plan, &seals)?;
+            discard_seals(receiver, transaction, &seals)?;
             for (id, address) in
                 withheld_parts::record_part(transaction, plan.address, assembly.id, &envelope.part, has_delivered)?
             {
@@ -158,19 +162,17 @@ fn open_assembly(
 pub(super) fn discard_seals(
     receiver: &Receiver<'_>,
     transaction: &mut dyn Transaction,
-    plan: &Plan,
     seals: &[IncompleteSeal],
 ) -> Result<(), StoreError> {
     for &IncompleteSeal { address, envelope_id, token_id, ref relays, .. } in seals {
         // The queued acknowledgements of an envelope that has opened meanwhile carry receipts.
-        if is_envelope_committed(transaction, envelope_id)? {
+        if is_envelope_committed(transaction, envelope_id)?
+            || receiver.inbox.get_secrets(transaction, address.mailbox_id)?.is_none()
+        {
             continue;
         }
-        let Some(secrets) = receiver.inbox.get_secrets(transaction, address.mailbox_id)? else { continue };
         ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
-        let key = secrets.secret.derive_epoch_key(plan.directory.network_id(), address.epoch);
-        let tombstone = key.sign_tombstone(TombstoneTarget::new(token_id.into(), envelope_id));
-        for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, &tombstone)) {
+        for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, token_id.into())) {
             ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         }
     }

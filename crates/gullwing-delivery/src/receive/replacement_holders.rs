@@ -32,7 +32,7 @@ pub(super) fn redirect_acknowledgements(receiver: &Receiver<'_>) -> Result<(), S
             let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
             let placement = directory.get_placement(address.epoch, group);
             for &relay in placement.preference_list.iter().take(directory.parameters().coding.fragment_count.into()) {
-                let entry = Acknowledgement::new(envelope_id, relay, address, &tombstone);
+                let entry = Acknowledgement::new(envelope_id, relay, address, tombstone.target.token_prefix());
                 if !ACKNOWLEDGEMENTS.contains(transaction, &entry.key())? {
                     ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
                 }

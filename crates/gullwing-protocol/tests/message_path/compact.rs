@@ -1,12 +1,12 @@
 //! Fragments without a manifest.
 
 use gullwing_protocol::coding::validate_coding;
-use gullwing_protocol::compact::CompactFragment;
+use gullwing_protocol::compact::{CompactFragment, PossessionProof, ProofNonce};
 use gullwing_protocol::envelope::{UnverifiedEnvelope, open_compact_fragments};
-use gullwing_protocol::fragment::{Fragment, verify_put};
+use gullwing_protocol::fragment::{Fragment, verify_fragment, verify_put};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::request::FragmentForm;
+use gullwing_protocol::request::{FragmentForm, Response, ServedFragment};
 
 use crate::fixture::{EPOCH, Fixture, NETWORK_ID, list_subsets};
 
@@ -66,4 +66,21 @@ fn rejects_a_one_time_key_whose_signature_is_valid_for_every_manifest() {
     token[offset..][..key.len()].fill(0);
     fixture.token = borsh::from_slice(&token).unwrap();
     assert!(open_compact_forms(&fixture, &fixture.seal_part()).is_none());
+}
+
+#[test]
+fn a_proof_needs_the_shard_and_the_nonce_and_is_no_longer_than_a_page_summary() {
+    let (fixture, nonce) = (Fixture::new(), ProofNonce([1; _]));
+    let (coding, fragments) = (fixture.parameters.coding, fixture.seal_part());
+    let siblings =
+        Vec::from_iter(fragments[1..4].iter().map(|sibling| verify_fragment(sibling.clone(), coding).unwrap()));
+    for mut fragment in fragments {
+        let proof = PossessionProof::new(&fragment, nonce);
+        assert!(proof.rebuild_fragment(nonce, &siblings, coding).as_ref() == Some(&fragment));
+        assert!(proof.rebuild_fragment(ProofNonce([2; _]), &siblings, coding).is_none());
+        assert!(proof.rebuild_fragment(nonce, &siblings[..2], coding).is_none());
+        assert_eq!(encode_value(&Response::Fragment(ServedFragment::Proof(proof))).len(), 24);
+        fragment.data[100] ^= 1;
+        assert!(PossessionProof::new(&fragment, nonce).rebuild_fragment(nonce, &siblings, coding).is_none());
+    }
 }

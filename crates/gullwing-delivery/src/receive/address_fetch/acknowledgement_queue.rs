@@ -6,9 +6,10 @@ use std::time::Duration;
 use gullwing_protocol::cover::Padding;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_protocol::receipt::ReceiptSigner;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
-use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
+use gullwing_protocol::tombstone::Tombstone;
 use gullwing_routing::{EventKind, Exchange, Priority, RequestId, Router, RoutingError};
 use gullwing_runtime::store::{StoreError, Transaction};
 use gullwing_transport::cell::Destination;
@@ -17,7 +18,9 @@ use tokio::time::Instant;
 
 use super::source::submit_authorized_request;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
+use crate::receive::envelopes::load_receipt_signer;
 use crate::receive::plan::Plan;
+use crate::receive::receiver::Receiver;
 
 /// The most acknowledgements that await a response on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 2560;
@@ -31,12 +34,6 @@ const MAX_WAITING_COUNT: usize = 25_000;
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Acknowledgement {
-    /// Returns the stored tombstone, or replaces one of version 1, whose target is only a token.
-    fn build_tombstone(&self, plan: &Plan) -> Tombstone {
-        let target = TombstoneTarget::new(self.tombstone.target.token_prefix(), self.envelope_id);
-        if self.tombstone.target == target { self.tombstone.clone() } else { plan.key.sign_tombstone(target) }
-    }
-
     /// Returns `None` if the relay has left the directory.
     fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: RequestForm) -> Option<RequestId> {
         if self.is_cover() {
@@ -52,7 +49,7 @@ impl Acknowledgement {
         }
         let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
             RequestForm::Batch | RequestForm::Compact => {
-                Some(Request::AcknowledgeCompact(self.build_tombstone(plan), record.receipt.clone().into()))
+                Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into()))
             }
             RequestForm::WithAuthorization => None,
             RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
@@ -60,7 +57,7 @@ impl Acknowledgement {
         if let Some(request) = request_without_authorization {
             return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
         }
-        let tombstone = self.build_tombstone(plan);
+        let tombstone = self.tombstone.clone();
         let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
         submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| Request::Acknowledge {
             authorization,
@@ -81,6 +78,8 @@ pub(crate) struct AcknowledgementQueue {
     /// Absent until [`Self::start_batching`] or a retry.
     next_batch_at: Option<Instant>,
     retry_count: u32,
+    /// Those of the last envelope that was signed. Its entries are usually consecutive.
+    signing_keys: Option<(EnvelopeId, Tombstone, Option<ReceiptSigner>)>,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
     /// The keys of the entries that are not known to be completed, each with whether it is of cover.
@@ -135,21 +134,54 @@ impl AcknowledgementQueue {
         self.next_batch_at.filter(|&time| time > now && !self.waiting.is_empty() && !self.is_full())
     }
 
-    pub(crate) fn submit_requests(&mut self, exchange: &mut Exchange, plan: &Plan, is_paging: bool, now: Instant) {
+    fn sign_entry(
+        &mut self,
+        receiver: &Receiver<'_>,
+        plan: &Plan,
+        entry: &mut Acknowledgement,
+    ) -> Result<(), StoreError> {
+        let id = entry.envelope_id;
+        let (_, tombstone, signer) = match &mut self.signing_keys {
+            Some(keys) if keys.0 == id => keys,
+            keys => {
+                let signer = receiver.store().read(|transaction| load_receipt_signer(transaction, id))?;
+                keys.insert((id, plan.key.sign_tombstone(entry.get_target()), signer))
+            }
+        };
+        entry.tombstone = tombstone.clone();
+        if let (Some(record), Some(signer), Some(relay)) =
+            (&mut entry.receipt, signer, plan.directory.get_relay(entry.relay))
+        {
+            record.receipt = signer.sign_receipt(record.receipt.index, &relay.node.id);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn submit_requests(
+        &mut self,
+        receiver: &Receiver<'_>,
+        exchange: &mut Exchange,
+        plan: &Plan,
+        is_paging: bool,
+        now: Instant,
+    ) -> Result<(), StoreError> {
         self.has_backlog = is_paging || (self.has_backlog && !self.is_empty());
         if self.waiting.is_empty() || self.get_batch_time(now).is_some() {
-            return;
+            return Ok(());
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
         let max_count = if is_paging { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         while self.in_flight.len() < max_count
-            && let Some((entry, form)) = self.waiting.pop_front()
+            && let Some((mut entry, form)) = self.waiting.pop_front()
         {
+            if !entry.is_signed() {
+                self.sign_entry(receiver, plan, &mut entry)?;
+            }
             if self.has_backlog && form == RequestForm::Batch && entry.receipt.is_some() {
                 let batch = batches.entry(entry.relay).or_default();
                 batch.push(entry);
-                self.submit_batch_if_full(exchange, plan, batch);
+                self.submit_batch_if_full(exchange, batch);
             } else {
                 self.submit_entry(exchange, plan, entry, form);
             }
@@ -161,6 +193,7 @@ impl AcknowledgementQueue {
                 false => self.submit_entry(exchange, plan, entry, RequestForm::Compact),
             }
         }
+        Ok(())
     }
 
     fn submit_entry(&mut self, exchange: &mut Exchange, plan: &Plan, entry: Acknowledgement, form: RequestForm) {
@@ -171,11 +204,11 @@ impl AcknowledgementQueue {
     }
 
     /// Empties `batch`, whose entries have one relay, if it fills a request.
-    fn submit_batch_if_full(&mut self, exchange: &mut Exchange, plan: &Plan, batch: &mut Vec<Acknowledgement>) {
+    fn submit_batch_if_full(&mut self, exchange: &mut Exchange, batch: &mut Vec<Acknowledgement>) {
         let Some(entries) = batch.first_chunk() else { return };
         let request = Request::AcknowledgeBatch(Box::new(entries.each_ref().map(|entry| {
             let record = entry.receipt.as_ref().expect("a batch has only entries with receipts");
-            (entry.build_tombstone(plan), record.receipt.clone())
+            (entry.tombstone.clone(), record.receipt.clone())
         })));
         let request_id = exchange.submit(Destination::Relay(batch[0].relay), move |_| request.clone());
         let entries = batch.drain(..).enumerate();

@@ -21,7 +21,7 @@ use crate::receive::envelopes::MANIFESTS;
 use crate::receive::plan::Plan;
 
 /// With more unverified envelopes in memory, the relay that has served the most falls back to the full form.
-const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
+pub(super) const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
 /// The envelopes that are opened, in about 2 ms, before the link's task gets the thread. A fast link would otherwise
 /// overflow its socket's buffer, and the guard would take the loss for congestion.
 const ENVELOPES_PER_YIELD: usize = 8;
@@ -39,6 +39,7 @@ impl AddressFetch<'_> {
         let Some(source) = source.filter(|source| source.form == FragmentForm::Compact) else { return };
         if fragment.has_valid_shape(self.plan.coding()) {
             source.record_fragment(Some(fragment.token_prefix));
+            source.proofs.remove(&fragment.token_prefix);
             if source.arrival_times.len() < FIRST_PAGE_LENGTH.into() {
                 source.arrival_times.push(Instant::now());
             }
@@ -108,6 +109,9 @@ impl AddressFetch<'_> {
             let is_valid = fragment.attach_manifest(manifest, self.plan.coding()).is_some_and(|fragment| {
                 self.assembler.add_fragment(relay, fragment, key, directory, assembly.search_start).is_ok()
             });
+            if let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) {
+                source.has_verified_fragment = is_valid;
+            }
             suspect_relays.extend((!is_valid).then_some(relay));
         }
         suspect_relays
@@ -175,7 +179,7 @@ impl AddressFetch<'_> {
         assemblies.flat_map(|assembly| &assembly.relays).copied().collect()
     }
 
-    fn restart_sources(&mut self, relays: Vec<RelayIndex>) {
+    pub(super) fn restart_sources(&mut self, relays: Vec<RelayIndex>) {
         for source in &mut self.sources {
             if source.form == FragmentForm::Compact && relays.contains(&source.relay) {
                 source.form = FragmentForm::Full;

@@ -10,8 +10,7 @@ use crate::receive::failures::{FAILURES, FailurePeriod};
 use crate::receive::time_limit::TimeLimit;
 
 fn is_missed(source: &FetchSource) -> bool {
-    source.is_candidate
-        && (matches!(source.state, SourceState::Overloaded | SourceState::Failed) || !source.ranges.is_empty())
+    source.is_candidate && (matches!(source.state, SourceState::Overloaded | SourceState::Failed) || source.has_work())
 }
 
 impl AddressFetch<'_> {
@@ -37,7 +36,7 @@ impl AddressFetch<'_> {
 
     /// Continues the fetch with the relays that it has missed. The others are not asked again.
     pub(crate) async fn retry_missed_relays(&mut self, limit: TimeLimit) -> Result<(), StoreError> {
-        for source in self.sources.iter_mut().filter(|source| is_missed(source) && source.ranges.is_empty()) {
+        for source in self.sources.iter_mut().filter(|source| is_missed(source) && !source.has_work()) {
             source.state = SourceState::Unqueried;
         }
         self.sink.start_listing();

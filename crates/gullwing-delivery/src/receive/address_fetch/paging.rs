@@ -55,7 +55,7 @@ impl AddressFetch<'_> {
     /// Returns the indexes of the sources and ranges whose next page is due, in token order.
     fn list_due_pages(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
         let (required_count, mut pages) = (self.plan.coding().required_count.into(), Vec::new());
-        for (source_index, source) in self.sources.iter().enumerate() {
+        for (source_index, source) in self.sources.iter().enumerate().filter(|(_, source)| source.is_responsive()) {
             // An unopened envelope counts only for its holders, so invented ones pause no other relay.
             let is_counted = |assembly: &&Assembly| assembly.is_opened() || assembly.relays.contains(&source.relay);
             let has_memory = LazyCell::new(|| self.assembler.iter().filter(is_counted).count() < PAGING_WINDOW);

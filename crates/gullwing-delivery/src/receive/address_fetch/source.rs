@@ -1,8 +1,9 @@
 //! The storage relays of one fetch, and the paging of each.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::compact::{PossessionProof, ProofNonce, TokenPrefix};
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::{
@@ -15,12 +16,12 @@ use tokio::time::Instant;
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Plan;
 
-/// The number of fragments in each page after the first: 3 s of a 32 kbit/s link. It does not depend on the link, whose
+/// The most fragments in a page after the first: 3 s of a 32 kbit/s link. It does not depend on the link, whose
 /// rate could otherwise mark a client.
 pub(crate) const PAGE_LENGTH: u16 = 16;
 
 /// The most ranges of one relay that are fetched in parallel.
-pub(super) const MAX_RANGE_COUNT: usize = 32;
+pub(super) const MAX_RANGE_COUNT: usize = 64;
 
 /// The expected number of envelopes in each part of a divided range. Nine in ten such parts fit one page.
 const MIN_RANGE_LENGTH: f64 = 12.0;
@@ -79,6 +80,10 @@ impl TokenRange {
     fn new(start: TokenPrefix, last_byte: u8) -> Self {
         Self { start, last_byte, request_id: None, is_late: false, lowest_prefix: None }
     }
+
+    fn estimate_length(&self, density: f64) -> f64 {
+        density * (f64::from(self.last_byte) + 1.0 - get_position(self.start))
+    }
 }
 
 pub(crate) struct FetchSource {
@@ -121,8 +126,18 @@ pub(crate) struct FetchSource {
     pub page_count: usize,
     /// The fragments per first byte of a token id, in its last page that has announced another.
     density: f64,
-    /// The outstanding requests for single envelopes that are behind its listing.
-    lookups: Vec<(RequestId, TokenPrefix)>,
+    /// The outstanding requests for single envelopes that are behind its listing, each with whether it is late.
+    pub lookups: BTreeMap<TokenPrefix, (RequestId, bool)>,
+    /// Whether a request has become late since its last response. Its others may only be waiting for the window.
+    is_stalled: bool,
+    /// Whether the last fragment of this listing that could be checked was intact.
+    pub has_verified_fragment: bool,
+    /// Whether k other relays serve the backlog, so that its later pages are requested as proofs.
+    pub is_prover: bool,
+    /// The challenge of those pages.
+    pub proof_nonce: Option<ProofNonce>,
+    /// Those that are neither verified nor followed by their fragment yet, each with whether that has been requested.
+    pub proofs: BTreeMap<TokenPrefix, (PossessionProof, bool)>,
     /// When each compact fragment of its first page arrived.
     pub arrival_times: Vec<Instant>,
     invalid_page_count: u8,
@@ -162,7 +177,12 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         has_backlog: false,
         page_count: 0,
         density: 0.0,
-        lookups: Vec::new(),
+        lookups: BTreeMap::new(),
+        is_stalled: false,
+        has_verified_fragment: false,
+        is_prover: false,
+        proof_nonce: None,
+        proofs: BTreeMap::new(),
         arrival_times: Vec::new(),
         invalid_page_count: 0,
         has_refused_range: false,
@@ -182,19 +202,26 @@ impl FetchSource {
 
     fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {
         self.ranges.drain(..).filter_map(|range| range.request_id).for_each(|id| exchange.cancel(id));
-        self.state = state;
+        std::mem::take(&mut self.lookups).into_values().for_each(|(id, _)| exchange.cancel(id));
+        self.proofs.clear();
+        (self.state, self.is_stalled, self.has_verified_fragment) = (state, false, false);
     }
 
     /// Only the first page asks for cover and for a lease.
     pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan, range_index: usize) {
         let Some(range) = self.ranges.get_mut(range_index) else { return };
-        let (start, last_byte, form) = (range.start, range.last_byte, self.form);
+        let (start, last_byte) = (range.start, range.last_byte);
+        let form =
+            self.proof_nonce.filter(|_| self.is_prover && self.page_count > 0).map_or(self.form, FragmentForm::Proof);
         let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
+        // The link's window counts `limit` fragments, so the end of a range asks for few more than it probably has.
+        let expected_count = if self.page_count > 0 { range.estimate_length(self.density) } else { f64::MAX };
+        let limit = PAGE_LENGTH.min((1.5 * expected_count + 4.0) as u16);
         let (limit, lease_s, cover) = match form {
-            _ if start != TokenPrefix::MIN => (PAGE_LENGTH, 0, CoverRequest::default()),
+            _ if start != TokenPrefix::MIN => (limit, 0, CoverRequest::default()),
             FragmentForm::Compact => (FIRST_PAGE_LENGTH, lease_s, self.cover),
             // The relay still has the pushes that the compact request asked for.
-            FragmentForm::Full => (FIRST_PAGE_LENGTH, lease_s, self.cover.without_pushes()),
+            _ => (FIRST_PAGE_LENGTH, lease_s, self.cover.without_pushes()),
         };
         range.request_id = match self.is_renewal && form == FragmentForm::Compact {
             true => {
@@ -210,13 +237,13 @@ impl FetchSource {
         }
     }
 
-    /// Requests the fragment with `prefix`, which may have been put after the listing had passed it.
+    /// Requests the fragment with `prefix`, which the listing has passed.
     pub(crate) fn request_fragment(&mut self, exchange: &mut Exchange, plan: &Plan, prefix: TokenPrefix) {
         let (last_byte, cover, form) = (prefix.0[0], CoverRequest::default(), self.form);
         let request_id = submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| {
             Request::Fetch { authorization, start: prefix, last_byte, limit: 1, lease_s: 0, cover, form }
         });
-        self.lookups.extend(request_id.map(|id| (id, prefix)));
+        self.lookups.extend(request_id.map(|id| (prefix, (id, false))));
     }
 
     /// Divides each range that is not being fetched and probably exceeds a page, up to [`MAX_RANGE_COUNT`] ranges.
@@ -226,7 +253,7 @@ impl FetchSource {
         }
         for index in (0..self.ranges.len()).rev() {
             let TokenRange { start, last_byte, request_id, .. } = self.ranges[index];
-            let envelope_count = self.density * (f64::from(last_byte) + 1.0 - get_position(start));
+            let envelope_count = self.ranges[index].estimate_length(self.density);
             if request_id.is_none() && envelope_count > PAGE_LENGTH.into() {
                 let byte_count = usize::from(last_byte - start.0[0]) + 1;
                 let max_count = byte_count.min(MAX_RANGE_COUNT + 1 - self.ranges.len());
@@ -251,6 +278,7 @@ impl FetchSource {
     /// Records a fragment, with its token prefix if it is valid.
     pub(crate) fn record_fragment(&mut self, prefix: Option<TokenPrefix>) {
         self.is_final &= prefix.is_some();
+        self.is_stalled = false;
         if let Some(index) = prefix.and_then(|prefix| self.find_range(prefix)) {
             let lowest_prefix = &mut self.ranges[index].lowest_prefix;
             *lowest_prefix = lowest_prefix.iter().copied().chain(prefix).min();
@@ -262,10 +290,20 @@ impl FetchSource {
         if matches!(kind, EventKind::Completed(Response::Hint)) {
             self.hint_age = Some(Duration::ZERO);
         }
-        self.lookups.retain(|(id, _)| *id != request_id);
+        if let Some((&prefix, (_, is_late))) = self.lookups.iter_mut().find(|(_, lookup)| lookup.0 == request_id) {
+            match kind {
+                EventKind::Late => (*is_late, self.is_stalled) = (true, true),
+                EventKind::Completed(Response::FetchEnd { .. } | Response::Refused(Refusal::CatchingUp)) => {
+                    self.lookups.remove(&prefix);
+                    self.is_stalled = false;
+                }
+                _ => self.cancel_requests(exchange, SourceState::Failed),
+            }
+        }
         let Some(index) = self.ranges.iter().position(|range| range.request_id == Some(request_id)) else { return };
         let range = &mut self.ranges[index];
-        if matches!(kind, EventKind::Late) {
+        self.is_stalled = matches!(kind, EventKind::Late);
+        if self.is_stalled {
             range.is_late = true;
             return;
         }
@@ -316,9 +354,14 @@ impl FetchSource {
 
     /// Returns whether more of its listing is expected soon.
     pub(crate) fn is_responsive(&self) -> bool {
-        self.ranges.iter().any(|range| !range.is_late && range.request_id.is_some())
-            || (!self.ranges.is_empty() && self.ranges.iter().all(|range| !range.is_late))
-            || !self.lookups.is_empty()
+        let pages = self.ranges.iter().filter(|range| range.request_id.is_some()).map(|range| range.is_late);
+        let mut late_flags = pages.chain(self.lookups.values().map(|&(_, is_late)| is_late)).peekable();
+        self.has_work() && !self.is_stalled && (late_flags.peek().is_none() || late_flags.any(|is_late| !is_late))
+    }
+
+    /// Returns whether it has yet to serve a part of its listing.
+    pub(crate) fn has_work(&self) -> bool {
+        !(self.ranges.is_empty() && self.lookups.is_empty() && self.proofs.is_empty())
     }
 
     /// Returns whether it has listed everything or is expected to.
@@ -330,13 +373,13 @@ impl FetchSource {
         self.state == SourceState::Deferred
     }
 
-    /// Returns whether all its outstanding pages are overdue.
+    /// Returns whether its remaining pages are overdue.
     pub(crate) fn is_late(&self) -> bool {
-        !self.ranges.is_empty() && !self.is_responsive()
+        self.has_work() && !self.is_responsive()
     }
 
     pub(crate) fn is_finished(&self) -> bool {
-        self.state == SourceState::Asked && self.ranges.is_empty() && !self.has_unknown_key
+        self.state == SourceState::Asked && !self.has_work() && !self.has_unknown_key
     }
 
     pub(crate) fn has_final_response(&self) -> bool {
@@ -346,8 +389,13 @@ impl FetchSource {
     /// Returns whether its remaining pages may add a fragment to `assembly`.
     pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
         let prefix = assembly.token_id.into();
-        (self.find_range(prefix).is_some() || self.lookups.iter().any(|lookup| lookup.1 == prefix))
+        (self.find_range(prefix).is_some() || self.lookups.contains_key(&prefix) || self.proofs.contains_key(&prefix))
             && !assembly.relays.contains(&self.relay)
+    }
+
+    /// Returns whether the other holders can rely on it for the fragments of a backlog.
+    pub(crate) fn can_serve_backlog(&self) -> bool {
+        self.is_paging() && self.is_usable() && self.has_verified_fragment
     }
 
     /// Returns whether it has announced a second page, and has not failed.

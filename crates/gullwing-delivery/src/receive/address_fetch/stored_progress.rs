@@ -126,7 +126,7 @@ impl AddressFetch<'_> {
         let plan = &self.plan;
         let changes = self.receiver.store().write(|transaction| {
             let changes = record_pending_envelopes(transaction, plan.address, pending, is_envelope_committed)?;
-            discard_seals(self.receiver, transaction, plan, &changes.superseded_seals).map(|()| changes)
+            discard_seals(self.receiver, transaction, &changes.superseded_seals).map(|()| changes)
         })?;
         self.has_unreported_envelopes |= changes.is_truncated;
         for envelope in pending.iter() {

@@ -1,0 +1,88 @@
+//! The holders of a backlog that only prove that they have their fragments (`journal/possession-proofs.md`).
+//!
+//! k fragments rebuild an envelope, and with it the other shards. So the first k holders that respond serve theirs, and
+//! the others earn their receipts with a hash. A proof is like an unverified fragment: until it is verified or replaced
+//! by its fragment, the listing of its relay is unfinished.
+
+use gullwing_protocol::compact::{PossessionProof, ProofNonce, TokenPrefix};
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::request::FragmentForm;
+use rand::RngExt as _;
+
+use super::AddressFetch;
+use super::compact::MAX_UNVERIFIED_COUNT;
+use super::source::FetchSource;
+use crate::receive::assembler::Assembly;
+
+/// The most fragments that are being requested from one relay in place of its proofs.
+const MAX_LOOKUP_COUNT: usize = 256;
+
+impl AddressFetch<'_> {
+    pub(super) fn handle_proof(&mut self, relay: RelayIndex, proof: PossessionProof) {
+        let is_asked = |source: &&mut FetchSource| {
+            source.relay == relay && source.proof_nonce.is_some() && source.form == FragmentForm::Compact
+        };
+        if let Some(source) = self.sources.iter_mut().find(is_asked) {
+            source.record_fragment(Some(proof.token_prefix));
+            source.proofs.entry(proof.token_prefix).or_insert((proof, false));
+        }
+    }
+
+    /// Turns each proof into a verified fragment, or requests that if the other relays will not rebuild its envelope. A
+    /// relay falls back to the full form if it fails either.
+    pub(super) fn verify_proofs(&mut self) {
+        self.select_provers();
+        let mut suspect_relays = Vec::new();
+        for index in 0..self.sources.len() {
+            let prefixes: Vec<_> = self.sources[index].proofs.keys().copied().collect();
+            if prefixes.len() > MAX_UNVERIFIED_COUNT || !prefixes.iter().all(|prefix| self.check_proof(index, *prefix))
+            {
+                suspect_relays.push(self.sources[index].relay);
+            }
+        }
+        self.restart_sources(suspect_relays);
+    }
+
+    fn select_provers(&mut self) {
+        let mut server_count = 0;
+        for source in &mut self.sources {
+            let is_compact = source.form == FragmentForm::Compact;
+            source.is_prover = is_compact && source.has_backlog && server_count >= self.plan.coding().required_count;
+            server_count += u8::from(!source.is_prover && source.can_serve_backlog());
+            if source.is_prover {
+                source.proof_nonce.get_or_insert_with(|| ProofNonce(self.receiver.router().fork_rng().random()));
+            }
+        }
+    }
+
+    /// Returns false if the proof with `prefix` of the source at `index` has failed.
+    fn check_proof(&mut self, index: usize, prefix: TokenPrefix) -> bool {
+        let (source, coding) = (&self.sources[index], self.plan.coding());
+        let (relay, (proof, is_requested)) = (source.relay, &source.proofs[&prefix]);
+        if *is_requested {
+            return source.lookups.contains_key(&prefix);
+        }
+        let required_count = usize::from(coding.required_count);
+        let assembly = self.assembler.list_assemblies(prefix).max_by_key(|assembly| assembly.count_indexes());
+        let index_count = assembly.map_or(0, Assembly::count_indexes);
+        if let (Some(assembly), Some(nonce), true) = (assembly, source.proof_nonce, index_count >= required_count) {
+            let fragment = proof.rebuild_fragment(nonce, &assembly.fragments, coding);
+            self.sources[index].proofs.remove(&prefix);
+            let (key, directory) = (&self.plan.key, &self.plan.directory);
+            return fragment
+                .is_some_and(|fragment| self.assembler.add_fragment(relay, fragment, key, directory, None).is_ok());
+        }
+        let expected_count = self.count_sources(|other| {
+            (other.lookups.contains_key(&prefix) || (!other.is_prover && other.find_range(prefix).is_some()))
+                && other.relay != relay
+                && other.is_responsive()
+                && !assembly.is_some_and(|assembly| assembly.relays.contains(&other.relay))
+        });
+        let source = &mut self.sources[index];
+        if index_count + expected_count < required_count && source.lookups.len() < MAX_LOOKUP_COUNT {
+            source.proofs.entry(prefix).and_modify(|(_, is_requested)| *is_requested = true);
+            source.request_fragment(&mut self.exchange, &self.plan, prefix);
+        }
+        true
+    }
+}
