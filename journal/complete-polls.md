@@ -94,6 +94,24 @@ The cost: n − 1 departures that stay unconfirmed for 5 minutes stop a group's 
 What remains is one false listing, followed by n − k departures within 5 minutes. The envelope is then unrecoverable, as the fault model
 allows, and polls show it as pending only until its last honest holder leaves.
 
+### A second wrong guess: that this allowance caused 33 incomplete polls
+
+After that change, `--compression 4 --seed 2` had 33 incomplete full polls of 865, where it had had none. The guess was that four departures had stayed
+unconfirmed for 5 minutes. A log of every confirming scan refutes it: the allowance never applied, and the relays confirmed each departure
+at once. Sequences of four or six departures, 50 to 190 s apart, are confirmed too (15 gaps, 3 choices of members and 4 seeds on one group).
+
+Five relays of one phase left within 246 s, by chance. The next epoch of that phase opened 9,400 s later, and every poll of the two devices whose placement
+had all five was incomplete from then on. That is the client's rule on n joint departures. Departure times follow from the seed, but the ledger assigns
+the phases, so the earlier build probably had those five in different phases. Such an event is 256 times as likely per departure at this compression.
+
+| Option | Result |
+| --- | --- |
+| A window of 2 minutes in place of 5 | 39 times rarer by calculation. But a relay's directory may lag by four versions, so five relays that left 4 minutes apart can all still accept puts |
+| Relays with a stale directory refuse puts unless most members answer | Ends the doubt about later epochs. But people behind a partition could no longer write to each other |
+| The sender reports `pending` in that situation | Keeps that delivery, and would be sound. Not built: it must probe the whole list, and pays again in each epoch |
+| Require that a middle has left too, since a partitioned sender needs one | Among 3,000 relays one always has |
+| **Keep the rule** | Chosen. The client sees exactly what it sees when a partitioned sender has saved a message, so exit code 3 is true |
+
 ## The holder whose page is late
 
 A poll ended once an envelope was open, and anti-entropy then erased a late holder's fragment unpaid.

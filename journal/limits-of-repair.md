@@ -29,6 +29,13 @@ become holders: helpers cannot enforce the order of candidates, since they canno
 envelope's next two repairs, which at 5% churn an hour come within about eight hours. Only n − k ≥ 3 together with signed grants tolerates
 them. The test is `two_colluding_operators_cannot_block_a_repair`.
 
+## k indexes on fewer than k relays
+
+Simulator seed 3080 at 66b103de has 4-of-7 and a lying holder. One relay rebuilt an index of a pending envelope, and then got a second from the sender, which had
+no seventh relay. Three more holders lost their disks within 21 s, while the others were down. That makes four losses, where the coding tolerates three.
+The three honest relays still had four indexes, so the message was delivered, but the check expected a repair. A relay that sent two terms would count as two of the k
+operators whose separation protects the envelope, so the rule stays. The check was not changed either.
+
 ## Half of a group fails while the validators are down
 
 The rest see exactly what one side of an even partition sees, and a requester that reaches both sides would get an index from each.

@@ -11,7 +11,4 @@ Models found each of these. None has a fix, so none has a cost.
 - `a_relay_joins_a_founded_network_goes_silent_moves_and_retires` once saw a vote for a relay that did not listen on its new address. The run kept no log. By reading, its heartbeat
   overtook its change of address, so one validator probed the old address, where it still listened. A vote outlasts a change of address until probes fail. In the test the relay now leaves the old address too.
   Another model found that slightly weaker, so the relay then returns to the old address, and must still get no vote.
-- Of the seeds 0 to 7,399, on builds before the last fixes of version 0.4.0, 4503 meets the known limit of repair. 3080 has `unrepaired`: one relay holds two indexes, and four honest members none.
-  7213 has `unsaved` with "no guard relay is reachable". Neither is traced.
-- With the allowance for a false listing, `gullwing-bench completeness --compression 4 --seed 2` has 33 incomplete full polls of 865, and had none before. The guess is that four departures
-  that stay unconfirmed for 5 minutes stop a group's confirmations. The uncompressed runs were not repeated.
+- Seed 7213 had `unsaved` with "no guard relay is reachable" on a build before the last fixes of version 0.4.0. It passes at 66b103de, and was not traced.
