@@ -25,6 +25,7 @@ mod rpc;
 mod scheduler;
 mod server;
 mod tombstones;
+mod turns;
 pub mod wire;
 
 use std::sync::Arc;

@@ -126,6 +126,13 @@ impl<'a> GroupView<'a> {
         self.placement.members.iter().filter(|&&index| self.members.iter().all(|member| member.index != index)).count()
     }
 
+    /// Returns whether fewer than k members have more than twice this relay's fragments.
+    pub(crate) fn is_main_holder(&self) -> bool {
+        let local_count = self.node.build_summary(self.group).fragments.count;
+        let larger_peers = self.list_peers().filter(|peer| peer.summary.fragments.count / 2 > local_count);
+        larger_peers.count() < self.node.required_count()
+    }
+
     pub(crate) fn has_majority(&self) -> bool {
         self.members.len() > self.absent_count
     }

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::placement::Placement;
 use gullwing_protocol::time::Epoch;
 use tokio::time::{Instant, sleep_until};
 
@@ -85,7 +84,7 @@ pub(super) async fn recover_hints(group_view: &GroupView<'_>) {
     let is_first_choice = group_view
         .members
         .iter()
-        .any(|member| member.is_local && list_first_choices(node, &group_view.placement).contains(&member.index));
+        .any(|member| member.is_local && node.list_first_choices(&group_view.placement).contains(&member.index));
     let query_member = async |member: &Member| {
         if member.summary.fragments.count == 0 {
             node.hints.restore_hints(group, member.index, Some(&[]));
@@ -102,15 +101,11 @@ pub(super) async fn recover_hints(group_view: &GroupView<'_>) {
 pub(super) fn repeat_hints(node: &Node, requester: RelayIndex, group: GroupId) -> Option<Response> {
     let directory = node.get_directory();
     let placement = directory.get_placement(group.epoch, group.group);
-    let first_choices = list_first_choices(node, &placement);
+    let first_choices = node.list_first_choices(&placement);
     let is_displaced = !first_choices.contains(&directory.find_relay(&node.id)?.index);
     first_choices.contains(&requester).then(|| {
         Response::Hints(if is_displaced { list_mailboxes(node, group, Duration::MAX) } else { Some(Vec::new()) })
     })
-}
-
-fn list_first_choices<'a>(node: &Node, placement: &'a Placement) -> &'a [RelayIndex] {
-    &placement.preference_list[..placement.preference_list.len().min(node.fragment_count().into())]
 }
 
 fn compute_digest(node: &Node, group: GroupId) -> Digest {
@@ -124,7 +119,7 @@ fn list_targets(node: &Node, min_rank: u8) -> Vec<Target> {
     for group in node.replica().list_groups() {
         let placement = directory.get_placement(group.epoch, group.group);
         if placement.preference_list.iter().take(min_rank.into()).all(|&relay| relay != entry.index) {
-            targets.extend(list_first_choices(node, &placement).iter().map(|&relay| (group, relay)));
+            targets.extend(node.list_first_choices(&placement).iter().map(|&relay| (group, relay)));
         }
     }
     targets

@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use gullwing_protocol::directory::{DirectoryView, RelayEntry};
+use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::placement::Placement;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
@@ -24,6 +25,7 @@ use super::hint_table::HintTable;
 use super::repair::RepairLimiter;
 use super::repair_time::find_unconfirmed_loss;
 use super::rpc::Rpc;
+use super::turns::Turns;
 use super::wire::{Header, Summary};
 use super::{ReplicationContext, ReplicationMetrics};
 use crate::store::{EnvelopeKey, GroupId, Inventory, KeyRange, Replica, Store, StoreError};
@@ -73,6 +75,7 @@ pub(super) struct Node {
     pub retirement: CancellationToken,
     pub retirement_started_at: OnceLock<Instant>,
     pub hints: HintTable,
+    pub turns: Turns,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
     pub large_scan_permits: Semaphore,
@@ -104,6 +107,7 @@ impl Node {
             retirement: context.retirement.clone(),
             retirement_started_at: OnceLock::new(),
             hints: context.catch_up.hints().clone(),
+            turns: Turns::default(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
             large_scan_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SCANS),
@@ -156,6 +160,11 @@ impl Node {
         self.parameters.coding.fragment_count
     }
 
+    /// Returns the first n relays of the preference list.
+    pub(crate) fn list_first_choices<'a>(&self, placement: &'a Placement) -> &'a [RelayIndex] {
+        &placement.preference_list[..placement.preference_list.len().min(self.fragment_count().into())]
+    }
+
     /// Returns the numbers of the epochs that can have fragments now.
     pub(crate) fn get_live_epochs(&self) -> RangeInclusive<u32> {
         let (calendar, now) = (self.parameters.calendar, self.clock.now());
@@ -184,6 +193,7 @@ impl Node {
             has_unreadable_fragments: self.replica().may_have_unreadable_fragments(group.epoch),
             has_lost_store: find_unconfirmed_loss(self, &self.get_directory(), group).is_some(),
             repair_time: Some(self.replica().get_repair_time(group)).filter(|time| time.0 > 0),
+            relies_on_turns: self.turns.relies_on_turns(group),
         }
     }
 

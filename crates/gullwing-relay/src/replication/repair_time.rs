@@ -58,6 +58,10 @@ impl PartialEnvelopes {
         }
     }
 
+    pub(crate) fn has_abandoned_seal(&self) -> bool {
+        !self.abandoned_keys.is_empty()
+    }
+
     pub(crate) fn record_recoverable_envelope(&mut self, key: EnvelopeKey) {
         self.abandoned_keys.remove(&key);
     }

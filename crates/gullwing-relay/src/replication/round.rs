@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::audit::{audit_envelope, list_suspected_peers};
 use super::gaps::report_gaps;
-use super::group_view::{GroupView, has_departed};
+use super::group_view::{GroupView, Member, has_departed};
 use super::hints::recover_hints;
 use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
@@ -18,6 +18,7 @@ use super::probe::probe_envelope;
 use super::repair::{DefectTimes, repair_defects};
 use super::repair_time::{Confirmation, inherit_repair_time, list_lagging_successors};
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
+use super::turns::{CheckedDigests, list_due_holders};
 use super::wire::{Gap, Request};
 use crate::store::{EnvelopeKey, GroupId, KeyRange};
 
@@ -46,6 +47,10 @@ pub(super) struct GroupHistory {
     /// Whether the next scan lists every range. A lying member can choose its digests so that the sums are zero,
     /// so they are not trusted when there is other evidence of a loss.
     pub is_exhaustive: bool,
+    /// Whether the next round is this relay's [turn](super::turns).
+    pub has_turn: bool,
+    /// The periodic rounds that the turns of others have replaced since the last round.
+    pub skipped_round_count: u32,
     pub unfinished_round_count: u32,
     /// [`IndexScan::has_sole_copy`] of the last scan.
     pub has_sole_copy: bool,
@@ -54,6 +59,7 @@ pub(super) struct GroupHistory {
     confirmation: Confirmation,
     rounds_since_audit: u32,
     fetched_digests: FetchedDigests,
+    checked_digests: CheckedDigests,
     defect_times: DefectTimes,
     /// The fragment count of each counted member at the last scan.
     fragment_counts: Option<BTreeMap<RelayIndex, u32>>,
@@ -75,6 +81,12 @@ pub(super) struct RoundOutcome {
     pub is_finished: bool,
     /// Whether the scan waits for a silent member.
     pub is_postponed: bool,
+    /// Whether the next periodic round is expected to find nothing that another member's would not.
+    pub is_settled: bool,
+    /// The active members that have recently fallen silent.
+    pub silent_members: Vec<RelayIndex>,
+    /// Whether a peer relies on turns, if the round has asked.
+    pub has_relying_peer: Option<bool>,
     pub has_majority: bool,
     pub has_peer_fragments: bool,
 }
@@ -129,8 +141,27 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
             "retiring: a hand-over is waiting for other relays, at most until its epoch expires"
         );
     }
-    let has_peer_fragments = group_view.list_peers().any(|peer| peer.summary.fragments.count > 0);
-    RoundOutcome { is_finished, is_postponed, has_majority: group_view.has_majority(), has_peer_fragments }
+    let has_report = |member: &Member| !member.summary.suspects.is_empty() || !member.summary.gaps.is_empty();
+    let is_settled = is_finished
+        && group_view.absent_count == 0
+        && !group_view.members.iter().any(has_report)
+        && list_suspected_peers(&group_view).is_empty();
+    if std::mem::take(&mut history.has_turn) {
+        let holders = list_due_holders(&group_view, is_settled, &mut history.checked_digests).await;
+        send_round_requests(&group_view, holders.into_iter().map(|holder| (holder, false)).collect()).await;
+    }
+    // Only a holder's scans notice that the sender has completed a seal.
+    let watches_seal = history.confirmation.partial_envelopes.has_abandoned_seal()
+        && group_view.directory.timestamp() < node.parameters.calendar.get_put_cutoff(group.epoch);
+    RoundOutcome {
+        is_finished,
+        is_postponed,
+        is_settled: is_settled && !watches_seal,
+        has_relying_peer: Some(group_view.list_peers().any(|peer| peer.summary.relies_on_turns)),
+        has_majority: group_view.has_majority(),
+        has_peer_fragments: group_view.list_peers().any(|peer| peer.summary.fragments.count > 0),
+        silent_members: group_view.undecided_members.clone(),
+    }
 }
 
 impl GroupHistory {
@@ -185,10 +216,10 @@ impl GroupHistory {
         group_view.undecided_members.iter().any(|relay| is_new(relay) && self.may_hold_fragments(relay))
     }
 
-    /// The counts of a group that was still empty say nothing about its later holders.
+    /// The counts of a group that was still empty say nothing about its later holders, nor do old ones.
     fn may_hold_fragments(&self, relay: &RelayIndex) -> bool {
         let counts = self.fragment_counts.as_ref().filter(|counts| counts.values().any(|&count| count > 0));
-        counts.is_none_or(|counts| counts.get(relay) != Some(&0))
+        self.skipped_round_count > 0 || counts.is_none_or(|counts| counts.get(relay) != Some(&0))
     }
 
     /// Returns the number of members that failed during `scan`, and are not in their cooldown. They may have begun a
@@ -225,7 +256,8 @@ impl GroupHistory {
         let local_change =
             group_view.members.iter().find(|member| member.is_local).map_or(0, |member| get_change(&member.index));
         let is_large = |change: i64| change.unsigned_abs().min(change.abs_diff(local_change)) > threshold.into();
-        previous_counts.iter().any(|(relay, &count)| count > 0 && !counts.contains_key(relay))
+        let may_have_held = |count: u32| count > 0 || self.skipped_round_count > 0;
+        previous_counts.iter().any(|(relay, &count)| may_have_held(count) && !counts.contains_key(relay))
             || counts.keys().chain(previous_counts.keys()).map(get_change).any(is_large)
     }
 }
@@ -310,11 +342,13 @@ async fn run_due_audit(
     is_overdue: bool,
 ) -> Option<EnvelopeKey> {
     let suspected_peers = list_suspected_peers(group_view);
-    history.rounds_since_audit = history.rounds_since_audit.saturating_add(1);
+    // Skipped rounds count, except at a relay with only a few hedged puts. As many may be skipped again.
+    let skipped_count = std::mem::take(&mut history.skipped_round_count) * u32::from(group_view.is_main_holder());
+    history.rounds_since_audit = history.rounds_since_audit.saturating_add(1 + skipped_count);
     let is_audit_due = is_overdue
-        || history.rounds_since_audit >= MAX_AUDIT_INTERVAL_ROUNDS
+        || history.rounds_since_audit.saturating_add(skipped_count) >= MAX_AUDIT_INTERVAL_ROUNDS
         || !suspected_peers.is_empty()
-        || group_view.node.rng.lock().random_ratio(1, AUDIT_PERIOD);
+        || group_view.node.rng.lock().random_ratio(AUDIT_PERIOD.min(1 + skipped_count), AUDIT_PERIOD);
     let key = is_audit_due.then(|| select_audited_envelope(group_view, scan))??;
     history.rounds_since_audit = 0;
     let probe = probe_envelope(group_view.node, group_view.group, key).await;

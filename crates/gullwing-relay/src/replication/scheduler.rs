@@ -1,7 +1,8 @@
 //! The decision when each group has a round.
 //!
 //! The periodic rounds of all groups start together, so that their requests to one peer share packets. A relay that
-//! stores nothing sends nothing, except after a member's departure.
+//! stores nothing sends nothing, except after a member's departure. One that stores many groups leaves most periodic
+//! rounds to the [turns](super::turns) of other members.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,12 +21,17 @@ use super::catch_up::CatchUp;
 use super::node::Node;
 use super::repair_time::{has_confirmed_departure, needs_confirmation};
 use super::round::{GroupHistory, RoundOutcome, run_round};
+use super::turns::compute_slot;
 use crate::store::GroupId;
 
 /// The most concurrent rounds. One takes about 10 KB, apart from its defects.
 const MAX_CONCURRENT_ROUNDS: usize = 128;
 /// A group with tombstones but no fragments has one periodic round in this many round intervals.
 const TOMBSTONE_ROUND_PERIOD: u64 = 4;
+/// A relay with at most this many groups skips no round. With more, a peer's silence soon shows in one of them.
+const MAX_UNSHARED_GROUP_COUNT: usize = 4;
+/// One in this many periodic rounds is never skipped. It audits, and marks spare fragments.
+const UNSKIPPED_ROUND_PERIOD: u64 = 32;
 /// The least time between the rounds of a group is the retry interval divided by this. It bounds what peers' requests
 /// for rounds can cost.
 const ROUND_SPACING_DIVISOR: u32 = 3;
@@ -42,6 +48,7 @@ struct GroupSchedule {
     /// Moved into the round while one runs.
     history: GroupHistory,
     is_running: bool,
+    has_relying_peer: bool,
     last_started_at: Option<Instant>,
     due_at: Option<Instant>,
 }
@@ -51,6 +58,8 @@ pub(super) struct Scheduler<'a> {
     genesis_time: Timestamp,
     catch_up: CatchUp<'a>,
     groups: BTreeMap<GroupId, GroupSchedule>,
+    /// Whether the relay stores enough groups to rely on turns.
+    shares_rounds: bool,
     /// The groups that are due and not running.
     queue: BTreeSet<(Instant, GroupId)>,
     /// The rounds that were due at this time belong to the current batch.
@@ -71,6 +80,7 @@ impl<'a> Scheduler<'a> {
             genesis_time,
             catch_up,
             groups: BTreeMap::new(),
+            shares_rounds: false,
             queue: BTreeSet::new(),
             batch_time: Instant::now(),
             rounds: FuturesUnordered::new(),
@@ -85,7 +95,8 @@ impl<'a> Scheduler<'a> {
         let node = self.node;
         let mut next_tick = Instant::now() + node.timers.round_interval.mul_f64(node.rng.lock().random());
         // Relays that start together would otherwise have their tombstone rounds in the same minute.
-        let mut tick_count = node.rng.lock().random_range(0..TOMBSTONE_ROUND_PERIOD);
+        let mut tick_count = node.rng.lock().random_range(0..UNSKIPPED_ROUND_PERIOD);
+        let mut next_slot = Instant::now() + compute_slot(node).1;
         self.update_groups();
         while !self.finish_hand_over() {
             let deadlines = [self.start_due_rounds(), self.catch_up.poll_completion()];
@@ -94,13 +105,16 @@ impl<'a> Scheduler<'a> {
                 () = node.retirement.cancelled(), if self.hand_over_groups.is_none() => self.start_hand_over(),
                 Ok(()) = directory.changed() => self.update_groups(),
                 Some((group, history, outcome)) = self.rounds.next() => self.finish_round(group, history, &outcome),
-                () = sleep_until(deadlines.into_iter().flatten().fold(next_tick, Instant::min)) => {}
+                () = sleep_until(deadlines.into_iter().flatten().fold(next_tick.min(next_slot), Instant::min)) => {}
                 () = node.round_requested.notified() => self.schedule_requested_rounds(),
+            }
+            if next_slot <= Instant::now() {
+                next_slot = self.schedule_turns();
             }
             if next_tick <= Instant::now() {
                 next_tick = Instant::now() + node.timers.round_interval;
                 tick_count += 1;
-                self.schedule_periodic_rounds(tick_count.is_multiple_of(TOMBSTONE_ROUND_PERIOD));
+                self.schedule_periodic_rounds(tick_count);
             }
         }
     }
@@ -113,8 +127,10 @@ impl<'a> Scheduler<'a> {
         self.hand_over_groups.iter_mut().for_each(|groups| groups.retain(is_live));
         self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
         self.node.gaps.lock().remove_epochs_before(Epoch(*epochs.start()));
+        self.node.turns.remove_epochs_before(Epoch(*epochs.start()));
         let directory = self.node.get_directory();
         let stored_groups = if self.catch_up.is_complete() { self.list_stored_groups() } else { BTreeSet::new() };
+        self.shares_rounds = stored_groups.len() > MAX_UNSHARED_GROUP_COUNT;
         for &group in stored_groups.union(&self.list_member_groups(&directory)) {
             // If a group has anything for a relay that stores nothing of it, the holders ask for a round.
             let needs_round = !self.catch_up.is_complete() || stored_groups.contains(&group);
@@ -164,19 +180,54 @@ impl<'a> Scheduler<'a> {
         self.node.replica().list_groups().into_iter().filter(|group| epochs.contains(&group.epoch.0)).collect()
     }
 
-    fn schedule_periodic_rounds(&mut self, includes_tombstone_groups: bool) {
+    fn schedule_periodic_rounds(&mut self, tick_count: u64) {
         self.update_groups();
-        for group in self.list_stored_groups() {
-            if includes_tombstone_groups || self.node.build_summary(group).fragments.count > 0 {
+        let (node, directory, stored_groups) = (self.node, self.node.get_directory(), self.list_stored_groups());
+        for group in stored_groups {
+            let schedule = self.groups.entry(group).or_default();
+            let is_due =
+                tick_count.is_multiple_of(TOMBSTONE_ROUND_PERIOD) || node.build_summary(group).fragments.count > 0;
+            let may_skip = node.turns.may_skip_round(node, group)
+                && !(tick_count + u64::from(group.group.0)).is_multiple_of(UNSKIPPED_ROUND_PERIOD);
+            if is_due && !may_skip {
                 self.schedule_round(group, Duration::ZERO);
+            } else if is_due {
+                schedule.history.skipped_round_count += 1;
             }
         }
-        let directory = self.node.get_directory();
         for group in self.list_member_groups(&directory) {
             if self.can_confirm_repairs(&directory, group) {
                 self.schedule_round(group, Duration::ZERO);
             }
         }
+    }
+
+    /// Schedules this relay's turns of the current slot, and returns the time of the next.
+    fn schedule_turns(&mut self) -> Instant {
+        let (directory, (slot, delay)) = (self.node.get_directory(), compute_slot(self.node));
+        for group in self.list_stored_groups() {
+            let (turns, schedule) = (&self.node.turns, self.groups.entry(group).or_default());
+            let is_needed = schedule.has_relying_peer || turns.relies_on_turns(group);
+            if is_needed && turns.start_turn(self.node, &directory, group, slot) {
+                schedule.history.has_turn = true;
+                self.schedule_round(group, Duration::ZERO);
+            }
+        }
+        Instant::now() + delay
+    }
+
+    /// Ends the skipping of rounds in the groups of `silent_members`, and makes up for the last skipped one.
+    fn handle_silent_members(&mut self, silent_members: &[RelayIndex]) {
+        let mut skipped_groups = Vec::new();
+        for (&group, schedule) in &self.groups {
+            if silent_members.iter().any(|member| schedule.active_members.contains(member))
+                && self.node.turns.relies_on_turns(group)
+            {
+                self.node.turns.set_reliance(group, false);
+                skipped_groups.extend((schedule.history.skipped_round_count > 0).then_some(group));
+            }
+        }
+        skipped_groups.into_iter().for_each(|group| self.schedule_round(group, Duration::ZERO));
     }
 
     fn schedule_requested_rounds(&mut self) {
@@ -263,6 +314,9 @@ impl<'a> Scheduler<'a> {
 
     fn finish_round(&mut self, group: GroupId, mut history: GroupHistory, outcome: &RoundOutcome) {
         self.catch_up.record_round(group, outcome);
+        if !outcome.silent_members.is_empty() {
+            self.handle_silent_members(&outcome.silent_members);
+        }
         let timers = self.node.timers;
         let retry_delay = if outcome.is_postponed {
             timers.retry_interval / ROUND_SPACING_DIVISOR
@@ -273,7 +327,10 @@ impl<'a> Scheduler<'a> {
         };
         let schedule = self.groups.entry(group).or_default();
         history.is_exhaustive |= schedule.history.is_exhaustive;
+        history.has_turn |= schedule.history.has_turn;
         (schedule.history, schedule.is_running) = (history, false);
+        schedule.has_relying_peer = outcome.has_relying_peer.unwrap_or(schedule.has_relying_peer);
+        self.node.turns.set_reliance(group, self.shares_rounds && outcome.is_settled);
         if let Some(groups) = self.hand_over_groups.as_mut().filter(|_| schedule.history.has_sole_copy) {
             // A new holder has left while another group's hand-over was waiting.
             groups.extend(self.handed_over_groups.extract_if(.., |other| *other == group));

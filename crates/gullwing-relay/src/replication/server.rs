@@ -107,6 +107,9 @@ impl Server<'_> {
                 node.rpc.queue_message(peer, &Message::Response { id, response }, TrafficClass::Repair);
             })),
             request => {
+                if is_member && request == Request::GetSummary {
+                    node.turns.record_round(node, directory, group, peer);
+                }
                 let response = match request {
                     _ if !is_member => None,
                     Request::GetManifest(key) => read_granted_manifest(node, peer, group, key).map(Response::Manifest),

@@ -120,8 +120,10 @@ pub struct Summary {
     /// The digest of [`Inventory::Tombstones`].
     pub tombstones: Digest,
     /// The members that have repeatedly failed this relay's audits, or have claimed a gap.
+    #[borsh(serialize_with = "write_short_list", deserialize_with = "read_short_list")]
     pub suspects: Vec<RelayIndex>,
     /// A sample of the indexes that the relay's envelopes lack.
+    #[borsh(serialize_with = "write_short_list", deserialize_with = "read_short_list")]
     pub gaps: Vec<Gap>,
     /// Whether the relay may have further fragments, which its disk cannot read now.
     pub has_unreadable_fragments: bool,
@@ -129,6 +131,19 @@ pub struct Summary {
     pub has_lost_store: bool,
     /// The directory time up to which it knows the members' departures to be repaired.
     pub repair_time: Option<Timestamp>,
+    /// Whether it skips its periodic rounds while the turns of the first n relays reach it.
+    pub relies_on_turns: bool,
+}
+
+/// Writes the first 255 of `items` after a length of one byte. Most messages are summaries, whose lists are usually empty.
+fn write_short_list<T: BorshSerialize>(items: &[T], writer: &mut impl io::Write) -> io::Result<()> {
+    let length = u8::try_from(items.len()).unwrap_or(u8::MAX);
+    length.serialize(writer)?;
+    items[..length.into()].iter().try_for_each(|item| item.serialize(writer))
+}
+
+fn read_short_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| T::deserialize_reader(reader)).collect()
 }
 
 /// The result of a [`Request`].

@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{Directory, DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{Directory, DirectoryView, PlacementGroup, RelayIndex};
+use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_relay::replication::wire::{Header, Message, decode_packet, encode_packets};
@@ -108,6 +109,7 @@ pub struct Relay {
 pub struct Cluster {
     /// The running relays, by rank.
     pub relays: BTreeMap<usize, Relay>,
+    genesis: Arc<Genesis>,
     directory: watch::Sender<Arc<DirectoryView>>,
     clock: Arc<WorldClock>,
     links: Arc<Mutex<Links>>,
@@ -130,10 +132,31 @@ impl Cluster {
     }
 
     pub async fn start_with_seed(seed: u64) -> Self {
+        Self::start_network(Arc::clone(&GENESIS), seed).await
+    }
+
+    /// Starts the first `relay_count` ranks as the members of each of `group_count` groups. Their order in each is that of
+    /// [`Self::list_group_ranks`].
+    pub async fn start_with_groups(relay_count: usize, group_count: u32, seed: u64) -> Self {
+        let mut genesis = Genesis::clone(&GENESIS);
+        (genesis.parameters.group_count, genesis.parameters.preference_list_length) = (group_count, relay_count as u8);
+        let other_relays =
+            genesis.directory.relays.iter_mut().filter(|relay| RANKING[relay_count..].contains(&relay.index));
+        other_relays.for_each(|relay| relay.activity_changes.clear());
+        Self::start_network(Arc::new(genesis), seed).await
+    }
+
+    /// Returns the preference list of `group`.
+    pub fn list_group_ranks(&self, group: PlacementGroup) -> Vec<usize> {
+        self.directory.borrow().get_placement(EPOCH, group).preference_list.iter().copied().map(get_rank).collect()
+    }
+
+    async fn start_network(genesis: Arc<Genesis>, seed: u64) -> Self {
         let mut registry = Registry::default();
         let mut cluster = Self {
             relays: BTreeMap::new(),
-            directory: watch::Sender::new(DirectoryView::from_genesis(&GENESIS)),
+            directory: watch::Sender::new(DirectoryView::from_genesis(&genesis)),
+            genesis,
             clock: Arc::new(WorldClock::new(GENESIS.directory.timestamp)),
             links: Arc::default(),
             metrics: ReplicationMetrics::register(&mut registry),
@@ -145,8 +168,7 @@ impl Cluster {
     }
 
     async fn start_new_members(&mut self) {
-        let placement = self.directory.borrow().get_placement(EPOCH, GROUP.group);
-        for rank in placement.preference_list.iter().copied().map(get_rank) {
+        for rank in self.list_group_ranks(GROUP.group) {
             if !self.links.lock().inboxes.contains_key(&rank) {
                 self.start_relay(rank, MemoryDisk::default()).await;
                 if self.get_directory().version() > 0 {
@@ -168,7 +190,7 @@ impl Cluster {
         tokio::spawn(forward_packets(Arc::clone(&self.links), rank, outbox));
         let (catch_up, retirement) = (CatchUpStatus::default(), CancellationToken::new());
         let task = AbortOnDropHandle::new(tokio::spawn(run_replication(ReplicationContext {
-            genesis: Arc::clone(&GENESIS),
+            genesis: Arc::clone(&self.genesis),
             identity: derive_identity(RANKING[rank].0),
             store: Arc::clone(&store),
             clock: self.clock.clone(),

@@ -1,6 +1,6 @@
 //! A network definition, envelopes for it, and stores on memory disks.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, LazyLock};
 
 use gullwing_protocol::directory::PlacementGroup;
@@ -12,6 +12,7 @@ use gullwing_protocol::genesis::{
 use gullwing_protocol::identity::{Certificate, Credentials, SignedRoute};
 use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::message::{MessageKind, MessageSeed, split_message};
+use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
 use gullwing_protocol::signature::{AccountId, Signature, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
@@ -79,7 +80,12 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn seal(mailbox_number: u8, token: SpendableToken, rng: &mut StdRng) -> Self {
+        Self::seal_for_groups(mailbox_number, 1, token, rng)
+    }
+
+    fn seal_for_groups(mailbox_number: u8, group_count: u32, token: SpendableToken, rng: &mut StdRng) -> Self {
         let secret = MailboxSecret::from_bytes([mailbox_number; 32]);
+        let key = secret.derive_epoch_key(&NETWORK_ID, EPOCH);
         let coding = GENESIS.parameters.coding;
         let input = SealInput {
             part: &split_message(MessageSeed(rng.random()), MessageKind::TEXT, Timestamp(0), b"text", coding).unwrap()
@@ -88,7 +94,7 @@ impl Envelope {
             sender: &Credentials::from_mailbox(&secret),
             recipient: secret.keys(),
             epoch: EPOCH,
-            group: GROUP.group,
+            group: compute_placement_group(EPOCH, &key.address(), group_count),
             coding,
             sender_route: &SignedRoute::from_mailbox(secret.keys()),
             is_route_included: true,
@@ -96,10 +102,14 @@ impl Envelope {
             advertised_key: None,
             recipient_key: None,
         };
-        let (id, key) = (token.token().compute_id(), secret.derive_epoch_key(&NETWORK_ID, EPOCH));
+        let id = token.token().compute_id();
         let fragments = seal_envelope(&input, &token, rng).unwrap();
         let tombstone = key.sign_tombstone((&fragments[0].manifest.public).into());
         Self { token, id, address: key.address(), fragments, tombstone }
+    }
+
+    pub fn get_group(&self) -> PlacementGroup {
+        self.fragments[0].manifest.public.group
     }
 
     /// Returns a receipt of the right shape. The store does not verify receipts.
@@ -130,7 +140,7 @@ impl Envelope {
 
     /// Adds the recipient's tombstone and receipt, without a commit.
     pub fn acknowledge_at(&self, store: &dyn Store) -> Result<bool, StoreError> {
-        store.add_tombstone(EPOCH, GROUP.group, &self.tombstone, TombstoneSource::Owner(self.address))?;
+        store.add_tombstone(EPOCH, self.get_group(), &self.tombstone, TombstoneSource::Owner(self.address))?;
         store.add_receipt(&self.build_receipt())
     }
 }
@@ -139,6 +149,20 @@ impl Envelope {
 pub fn seal_envelopes(mailbox_number: u8, count: usize) -> Vec<Envelope> {
     let mut rng = StdRng::seed_from_u64(mailbox_number.into());
     (0..count).map(|_| Envelope::seal(mailbox_number, SIGNER.mint_token(&mut rng), &mut rng)).collect()
+}
+
+/// Returns `count` envelopes for each of `group_count` groups, in the order of the groups.
+pub fn seal_group_envelopes(group_count: u32, count: usize) -> Vec<Vec<Envelope>> {
+    let (mut rng, mut groups) = (StdRng::seed_from_u64(0), BTreeMap::new());
+    for mailbox_number in 0..=u8::MAX {
+        let address = MailboxSecret::from_bytes([mailbox_number; 32]).derive_epoch_key(&NETWORK_ID, EPOCH).address();
+        let seal_envelope =
+            |_| Envelope::seal_for_groups(mailbox_number, group_count, SIGNER.mint_token(&mut rng), &mut rng);
+        let group = compute_placement_group(EPOCH, &address, group_count);
+        groups.entry(group).or_insert_with(|| (0..count).map(seal_envelope).collect());
+    }
+    assert_eq!(groups.len(), group_count as usize);
+    groups.into_values().collect()
 }
 
 pub async fn open_limited_store(disk: &MemoryDisk, capacity_bytes: u64) -> Result<SlotStore, StoreError> {

@@ -16,3 +16,4 @@ mod store;
 mod survival;
 mod token_reuse;
 mod tombstones;
+mod turns;
