@@ -161,14 +161,15 @@ impl Context {
         let Some(link) = self.links.get_link_mut(link_id) else { return };
         let (guard, set, (round_trip_time, measured_at)) = (link.guard, link.set, link.last_round_trip);
         (link.silent_relays, self.has_changed) = (silent_relays, true);
-        let mut delay = Duration::from_millis(queueing_delay_ms.into());
-        if std::mem::take(&mut link.has_new_round_trip) {
+        let mut delay = Duration::from_millis(queueing_delay_ms.into()).min(Timers::MAX_REPORTED_DELAY);
+        if std::mem::take(&mut link.has_new_round_trip) && self.links.is_idle_since(measured_at - round_trip_time) {
             delay = delay.max(self.links.delay.measure_delay(round_trip_time, measured_at));
         }
         self.links.get_link_mut(link_id).into_iter().for_each(|link| link.latest_delay = delay);
         self.links.record_delay(guard, set, delay, self.now);
         if delay < Timers::LONG_QUEUEING_DELAY {
             self.links.budget.refill();
+            self.links.timely_status_at = Some(self.now);
         }
     }
 

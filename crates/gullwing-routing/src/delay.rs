@@ -8,14 +8,22 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_transport::cell::STATUS_LIFETIME;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use crate::guard_link::GuardLink;
 use crate::timers::Timers;
 
-/// A request and its response wait in up to six queues. The rest is a margin, since the delay varies.
-pub(crate) const QUEUEING_DELAY_FACTOR: u32 = 16;
+/// The most queues in which a request and its response wait.
+const QUEUE_COUNT: u32 = 6;
+/// The same with a margin, since the delay varies.
+const QUEUEING_DELAY_FACTOR: u32 = 16;
+
+/// Returns the extension of a timeout while each queue has `delay`.
+pub(crate) fn compute_allowance(delay: Duration) -> Duration {
+    (delay * QUEUEING_DELAY_FACTOR).min(delay * QUEUE_COUNT + Timers::MAX_QUEUEING_MARGIN)
+}
 
 struct DelayReport {
     guard: RelayIndex,
@@ -47,9 +55,16 @@ pub(crate) struct DelayEstimate {
 }
 
 impl DelayEstimate {
+    /// Holds a long `delay`. A short one halves the older reports of its `direction`.
     pub fn record_report(&mut self, guard: RelayIndex, direction: Direction, delay: Duration, now: Instant) {
+        if delay < Timers::SHORT_QUEUEING_DELAY {
+            self.reports
+                .iter_mut()
+                .filter(|report| report.direction == direction && now >= report.reported_at + STATUS_LIFETIME)
+                .for_each(|report| report.delay /= 2);
+        }
         self.reports.retain(|report| report.get_delay(now) >= Duration::from_millis(1));
-        if delay >= Timers::LONG_QUEUEING_DELAY && self.get_reported_delay(guard, now) < Some(delay) {
+        if delay >= Timers::LONG_QUEUEING_DELAY && self.get_reported_delay(guard, now) <= Some(delay) {
             self.reports.retain(|report| report.guard != guard);
             self.reports.push(DelayReport {
                 guard,

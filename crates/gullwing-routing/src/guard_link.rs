@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::{ClockReading, ClockSample};
-use crate::delay::QUEUEING_DELAY_FACTOR;
+use crate::delay::compute_allowance;
 use crate::guard_set::GuardSet;
 use crate::timers::{RoundTripEstimator, Timers};
 use crate::window::Window;
@@ -111,7 +111,7 @@ pub(crate) struct GuardLink {
     pub round_trip: RoundTripEstimator,
     /// That of the handshake or the last probe, and when it ended.
     pub last_round_trip: (Duration, Instant),
-    /// Whether that is new to the delay estimate, and includes neither a TCP handshake nor the device's own responses.
+    /// Whether that is new to the delay estimate. That of a TCP handshake never is, because a proxy may delay it.
     pub has_new_round_trip: bool,
     pub window: Window,
     /// `None` over TCP.
@@ -245,7 +245,7 @@ impl GuardLink {
     /// Returns the time after which a spare guard is asked for what this one should have served.
     pub fn get_download_hedge_delay(&self) -> Duration {
         let round_trip_time = self.round_trip.smoothed().min(Timers::MAX_STEP_TIMEOUT / 2);
-        Timers::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time + self.queueing_delay * QUEUEING_DELAY_FACTOR
+        Timers::DOWNLOAD_HEDGE_DELAY + 4 * round_trip_time + compute_allowance(self.queueing_delay)
     }
 
     /// Returns whether the link carries so little that its own queue cannot explain a timeout.
@@ -265,7 +265,7 @@ impl GuardLink {
 
     /// Returns the extension of the timers for the queues of the relays and of the device.
     fn get_queueing_allowance(&self) -> Duration {
-        self.queueing_delay * QUEUEING_DELAY_FACTOR
+        compute_allowance(self.queueing_delay)
             + Timers::MAX_SCHEDULING_ALLOWANCE.min(self.scheduling_delay * SCHEDULING_DELAY_FACTOR)
     }
 
@@ -351,7 +351,7 @@ impl GuardLink {
                 self.round_trip.add_sample(received_at.instant - probe.sent_at);
             }
             self.last_round_trip = (received_at.instant - probe.sent_at, received_at.instant);
-            self.has_new_round_trip = self.last_progress_at <= probe.sent_at && !self.is_downloading;
+            self.has_new_round_trip = true;
             probe.sent_at
         } else {
             self.handshake_started_at?

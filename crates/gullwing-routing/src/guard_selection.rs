@@ -22,6 +22,8 @@ use crate::timers::Timers;
 /// The multiple of the step timeout for a background operation's TCP handshake.
 const BACKGROUND_BACKOFF_FACTOR: u32 = 2;
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// The most by which silent links multiply the step timeout.
+const MAX_SILENCE_FACTOR: u32 = 16;
 /// More cells than the window allows.
 const QUEUE_CAPACITY: usize = 8192;
 
@@ -78,9 +80,16 @@ impl Context {
         let (now, deadline) = (self.now, self.get_query_deadline(query));
         self.links.update_delays(now);
         // The cause of an overdue probe may be a change of the device's network, so that guard is not marked as failed.
-        self.has_changed |= self
+        let is_overdue =
+            |link: &&GuardLink| link.get_probe_deadline().is_some_and(|time| now >= time + Timers::LINK_TIMEOUT);
+        let overdue_ids: Vec<_> = self
             .links
-            .close_matching(|link| link.get_probe_deadline().is_some_and(|time| now >= time + Timers::LINK_TIMEOUT));
+            .iter()
+            .filter(is_overdue)
+            .map(|link| link.id)
+            .filter(|&id| !self.links.is_awaited_longer(id, now))
+            .collect();
+        self.has_changed |= self.links.close_matching(|link| overdue_ids.contains(&link.id));
         let retry_time = self.refusals.get_record(query.set, now).map(|record| record.get_retry_time(query.priority));
         let selection = match retry_time.filter(|&time| now < time) {
             Some(time) if time >= deadline => return Err(RoutingError::Overloaded),
@@ -283,7 +292,11 @@ impl Context {
         let factor = OVERLOAD_BACKOFF_FACTOR.saturating_pow(exponent as u32).clamp(min_factor, MAX_BACKOFF_FACTOR);
         // Three guards rarely fail together, so each further silent one makes a long queue more likely.
         let silent_count = self.links.iter().filter(|link| !link.is_responsive(self.now)).count() as u32;
-        let factor = factor.max(2u32.pow(silent_count.saturating_sub(PRIMARY_GUARD_COUNT as u32).min(4)));
+        let factor = factor.max(
+            OVERLOAD_BACKOFF_FACTOR
+                .saturating_pow(silent_count.saturating_sub(PRIMARY_GUARD_COUNT as u32))
+                .min(MAX_SILENCE_FACTOR),
+        );
         let mut hedge_time = latest_step_time + self.links.get_step_timeout(self.now) * factor;
         // The backoff already limits a routine poll to three hellos.
         if query.priority != Priority::Background && awaited_links().count() >= PRIMARY_GUARD_COUNT {

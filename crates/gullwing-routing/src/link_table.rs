@@ -26,6 +26,8 @@ const MAX_SKIP_COUNT: u8 = 31;
 pub(crate) const MAX_HELLO_COUNT: usize = 3;
 /// The multiple of a handshake's timeouts if it is more likely queued at an overloaded guard than lost.
 pub(crate) const OVERLOAD_BACKOFF_FACTOR: u32 = 4;
+/// The links that are kept beyond their timeouts: those of a send and a poll, and one to confirm their delay.
+const MAX_AWAITED_LINK_COUNT: usize = 3;
 /// A handshake waits in two queues. The rest is a margin.
 const HANDSHAKE_DELAY_FACTOR: u32 = 4;
 
@@ -56,6 +58,8 @@ pub(crate) struct LinkTable {
     pub network: DeviceNetwork,
     pub budget: RetryBudget,
     pub delay: DelayEstimate,
+    /// When a guard last sent a status without a long delay.
+    pub timely_status_at: Option<Instant>,
     uses_datagrams: bool,
     /// Whether the device's last task waited for the CPU for at least [`Timers::LONG_QUEUEING_DELAY`].
     pub is_device_overloaded: bool,
@@ -71,6 +75,7 @@ impl LinkTable {
             network,
             budget: RetryBudget::default(),
             delay: DelayEstimate::default(),
+            timely_status_at: None,
             uses_datagrams,
             is_device_overloaded: false,
             push_requirement_count: 0,
@@ -114,6 +119,11 @@ impl LinkTable {
         self.update_delays(now);
     }
 
+    /// Returns whether the device's own traffic cannot have delayed a round trip that began at `start_time`.
+    pub fn is_idle_since(&self, start_time: Instant) -> bool {
+        self.iter().all(|link| link.is_lightly_loaded() && link.last_progress_at <= start_time.max(link.started_at))
+    }
+
     /// Applies the current estimate to the timeouts of each link.
     pub fn update_delays(&mut self, now: Instant) {
         for link in &mut self.links {
@@ -149,14 +159,30 @@ impl LinkTable {
     /// congestion all links share one short window.
     pub fn has_capacity(&self, id: LinkId, priority: Priority, own_length: usize, now: Instant) -> bool {
         let get_total_length = || self.links.iter().map(|link| link.window.get_reserved_length()).sum::<usize>();
-        self.get_link(id).is_some_and(|link| link.window.has_capacity(own_length))
-            && (!self.delay.is_congested(now) || get_total_length() < get_congested_length(priority))
+        let Some(link) = self.get_link(id) else { return false };
+        let is_congested = link.latest_delay >= Timers::LONG_QUEUEING_DELAY && self.delay.is_congested(now);
+        link.window.has_capacity(own_length) && (!is_congested || get_total_length() < get_congested_length(priority))
     }
 
     /// Returns the time allowed to open link `id`.
     pub fn get_connection_timeout(&self, id: LinkId, now: Instant) -> Duration {
         let extension = self.get_link(id).map(|link| link.get_timeout_extension(now));
         self.network.get_connection_timeout() + extension.unwrap_or_default()
+    }
+
+    /// Returns whether link `id`, which has timed out, is kept. While nothing arrives from any guard, its response may
+    /// be queued, and only that response can show the delay. A new connection would wait in the same queue.
+    pub fn is_awaited_longer(&self, id: LinkId, now: Instant) -> bool {
+        let get_wait_start =
+            |link: &GuardLink| link.opened_at.map_or(Some(link.started_at), |_| link.get_probe_deadline());
+        let Some(wait_start) = self.get_link(id).and_then(get_wait_start) else { return false };
+        let older_count = self
+            .iter()
+            .filter(|link| get_wait_start(link).is_some_and(|time| (time, link.id.0) < (wait_start, id.0)))
+            .count();
+        older_count < MAX_AWAITED_LINK_COUNT
+            && self.timely_status_at < Some(wait_start)
+            && now < wait_start + Timers::MAX_CONNECTION_TIMEOUT
     }
 
     /// Returns the time allowed to find a guard of `set`. A busy device postpones each hedge, and must still reach the
@@ -167,13 +193,12 @@ impl LinkTable {
     }
 
     /// Records a connection from `started_at` to `now`. If it shows that the connection timeout was too short, earlier
-    /// timeouts are cleared: they would otherwise move a send to the opposite half, or delay its dials.
+    /// timeouts are cleared: they would otherwise move a send to the opposite half.
     pub fn record_connection(&mut self, started_at: Instant, now: Instant) {
         let old_timeout = self.network.get_connection_timeout();
         self.network.record_connection(started_at, now);
         if (now - started_at).min(self.network.get_connection_timeout()) > old_timeout {
             self.histories.values_mut().for_each(|history| history.failed_at = None);
-            self.budget.refill();
         }
     }
 

@@ -20,6 +20,8 @@ impl Timers {
     pub const LINK_TIMEOUT: Duration = Duration::from_secs(10);
     /// The most time allowed for a connection, on a network whose connections are that slow.
     pub const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+    /// How often a dial that has timed out checks that it is still awaited.
+    pub const AWAITED_LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
     /// The longest timeout of a dial or a handshake. With its backoff, it leaves time for the fallback to TCP.
     pub const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(2);
     /// Without a recent round-trip time, only the primary guards are dialed for this long: the link may just be slow.
@@ -55,7 +57,13 @@ impl Timers {
     /// Bounds how much one guard can slow its own replacement by reporting a delay.
     pub const MAX_UNCONFIRMED_DELAY: Duration = Duration::from_millis(200);
     /// The same for several guards.
-    pub const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+    pub const MAX_REPORTED_DELAY: Duration = Duration::from_secs(1);
+    /// The same for guards whose responses really are that late.
+    pub const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(4);
+    /// The most by which the allowance for queues exceeds their expected total.
+    pub const MAX_QUEUEING_MARGIN: Duration = Duration::from_secs(5);
+    /// A report below this shows that the queues are empty.
+    pub const SHORT_QUEUEING_DELAY: Duration = Duration::from_millis(15);
     /// The delay that a refusal counts as.
     pub const REFUSAL_DELAY: Duration = Duration::from_millis(400);
     /// For how long the shortest round trip is the reference. The device may have moved to a slower network.
@@ -65,7 +73,7 @@ impl Timers {
     /// The window opens once after this time, so that guards which only claim a delay cannot stop the device.
     pub const MAX_CLOSED_WINDOW_DURATION: Duration = Duration::from_secs(60);
     /// For how long a reported delay is held, and the time in which it then decays to half.
-    pub const DELAY_HALF_LIFE: Duration = Duration::from_secs(15);
+    pub const DELAY_HALF_LIFE: Duration = Duration::from_secs(30);
 }
 
 /// Waiting for a response.

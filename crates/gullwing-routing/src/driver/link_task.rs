@@ -8,12 +8,13 @@ use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{Link, write_frames};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::connection::{Dialer, read_cell};
 use super::shared::Shared;
 use crate::context::Context;
 use crate::guard_link::{LinkId, LinkPlan};
+use crate::timers::Timers;
 
 pub(super) async fn run_link(
     shared: Arc<Shared>,
@@ -88,6 +89,10 @@ async fn wait_for_connection_timeout(shared: &Shared, id: LinkId) {
     let get_deadline = |context: &Context| started_at + context.links.get_connection_timeout(id, Instant::now());
     while let Some(deadline) = Some(shared.read_context(get_deadline)).filter(|&time| Instant::now() < time) {
         sleep_until(deadline).await;
+    }
+    shared.update_context(|context| context.links.budget.record_timeout());
+    while shared.update_context(|context| context.links.is_awaited_longer(id, context.now)) {
+        sleep(Timers::AWAITED_LINK_CHECK_INTERVAL).await;
     }
 }
 

@@ -35,6 +35,8 @@ impl RequestTable {
         let (set, priority) = (self.circuit_id.guard_set, self.priority);
         let query = LinkQuery { set, priority, started_at, parallel_count: set.get_dial_count(), excluded_guards };
         match context.select_link(&query) {
+            // An exchange that has begun is completed: its acknowledgements spare later polls the same fragments.
+            Ok(LinkSelection::Ready(link_id)) if self.has_response => self.transmit_requests(link_id, context),
             Ok(LinkSelection::Ready(link_id)) => {
                 match context.links.check_queueing_delay(link_id, priority, context.now) {
                     None => self.transmit_requests(link_id, context),
