@@ -83,3 +83,8 @@ Of the 25 reproduction scripts about moves, recovery and tip lines, 17 hold unch
 - **An unread notice of an earlier release.** Such a move changed the identity. The mover's store is the same whether the contact has read the notice or it has expired, and an envelope has one identity, so one of the two
   contacts sees a stranger. A proof from the former identity would help only while its secret is not erased, and would give its thief a move that no revocation ends. One link reconnects them.
 - **Simultaneous revocations.** A holder of two links sees both entries. Delaying one leaves that identity to the thief, and hides little.
+
+## Size
+
+The goal was fewer than the 19,273 lines of a67b550, and it is missed: the client and the delivery crate had 22,762 before the last fixes of identities and streams, which added about 450.
+A search for functions without a caller, and a reading of the identity, conversation and migration code, found under 100 lines of duplicates and dead code. The migrations alone have 1,800 lines, and the streams 1,600.
