@@ -184,6 +184,8 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (None, Population::AbsentFollowing, false),
         (None, Population::Mailboxes, false),
         (None, Population::MailboxesFollowing, false),
+        (None, Population::Rollover, false),
+        (None, Population::Rollover, true),
         (Some(Rule::AvoidOverlaps), Population::Mailboxes, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, false),
         (Some(Rule::OneClassPerOperator), Population::Polling, true),

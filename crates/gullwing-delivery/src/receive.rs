@@ -23,6 +23,7 @@ mod failures;
 mod key_cache;
 mod old_epochs;
 mod poll_gate;
+mod preparation;
 mod progress;
 mod receiver;
 mod reply_phase;

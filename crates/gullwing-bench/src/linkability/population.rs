@@ -64,6 +64,9 @@ pub enum Population {
     Mailboxes,
     /// Like `following`, with two such mailboxes.
     MailboxesFollowing,
+    /// Like `polling`, with a grace that is long enough for phones to prepare the next address and to pause the last one.
+    /// They wake when `draw_poll_delay` says, and so early after a failure.
+    Rollover,
 }
 
 impl Population {
@@ -159,7 +162,10 @@ pub(super) fn plan_world(
     seed: u64,
 ) -> WorldPlan {
     let epoch_duration = population.get_epoch_duration();
-    let calendar = Calendar::new(Timestamp(0) + epoch_duration, epoch_duration.as_millis() as u64);
+    let mut calendar = Calendar::new(Timestamp(0) + epoch_duration, epoch_duration.as_millis() as u64);
+    if population == Population::Rollover {
+        calendar.grace_ms = calendar.epoch_ms / 3;
+    }
     let group_count = relay_count.saturating_mul(3);
     let parameters = Parameters { group_count, directory_interval_ms: 60_000, ..Parameters::new(calendar) };
     let mut plan = WorldPlan::new(seed, parameters, relay_count, 2 * pair_count);
@@ -314,7 +320,12 @@ impl User {
                     if self.get_absence().is_none_or(|absence| !absence.contains(&Instant::now())) {
                         let _report = self.client.poll(self.population.get_poll_mode(), TIMEOUT).await;
                     }
-                    poll_time = self.draw_time(MEAN_POLL_INTERVAL_S);
+                    poll_time = match self.population {
+                        Population::Rollover => {
+                            Instant::now() + self.client.draw_poll_delay(Duration::from_secs_f64(MEAN_POLL_INTERVAL_S))
+                        }
+                        _ => self.draw_time(MEAN_POLL_INTERVAL_S),
+                    };
                 }
             }
             if is_polling {

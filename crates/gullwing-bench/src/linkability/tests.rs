@@ -49,6 +49,26 @@ fn timing_links_a_catch_up_only_if_clients_do_not_avoid_overlaps() {
 }
 
 #[test]
+fn the_preparation_and_the_late_closing_of_an_address_link_nothing() {
+    let options = LinkabilityOptions { pair_count: 16, ..build_small_options(Population::Rollover, 24) };
+    let experiment = Experiment { removed_rule: None, population: Population::Rollover, is_active: false };
+    let records = run_simulation(1, record_population(&options, experiment, 1)).unwrap();
+    // An epoch has 48 minutes. Without those timings, polls ask it from minute -2 to their first after minute 64.
+    let (mut prepared_count, mut paused_count) = (0, 0);
+    for (subject, trace) in records.iter().flatten() {
+        let observer::Subject::Address(epoch, _) = subject else { continue };
+        let minutes = trace.times_ms.iter().map(|time_ms| (time_ms / 60_000) as i64 - 48 * i64::from(epoch.0));
+        prepared_count += usize::from(minutes.clone().any(|minute| minute < -2));
+        paused_count += usize::from(minutes.filter(|minute| (53..64).contains(minute)).dedup().count() == 1);
+    }
+    assert!(prepared_count > 200 && paused_count > 200, "prepared_count={prepared_count}, paused_count={paused_count}");
+    for ((goal, method), tally) in run_attempts(&records, 1) {
+        let finding = Finding::new(experiment, goal, method, tally.summarize());
+        assert!(!finding.is_violation, "{finding:?}");
+    }
+}
+
+#[test]
 fn an_onion_key_dates_a_request_only_if_it_can_change() {
     let options = LinkabilityOptions { pair_count: 16, ..build_small_options(Population::Polling, 24) };
     let rules @ [_, immutable_key] = [None, Some(Rule::ImmutableOnionKey)];

@@ -38,6 +38,7 @@ mod poll_retries;
 mod poll_revocations;
 mod possession_proofs;
 mod possible_holders;
+mod preparation;
 mod privacy;
 mod pseudonyms;
 mod receive;

@@ -41,6 +41,8 @@ pub(super) const EXPIRY_MARGIN_EPOCHS: u32 = 2;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Poll(PollMode),
+    /// The [preparation](super::preparation) of a circuit.
+    Prepare,
     Follow {
         /// The time until the next round, for which pushes are received.
         interval: Duration,

@@ -15,6 +15,7 @@ use super::address::AddressId;
 use super::backlog_locks::BacklogLocks;
 use super::key_cache::KeyCache;
 use super::poll_gate::PollGate;
+use super::preparation::Preparations;
 use crate::inbox::{Inbox, Mailbox, MailboxId};
 
 /// The state that outlasts a poll. A client has one.
@@ -26,6 +27,7 @@ pub struct ReceiveState {
     pub(super) poll_gate: PollGate,
     pub(super) backlog_locks: BacklogLocks,
     pub(super) key_cache: KeyCache,
+    pub(super) preparations: Mutex<Preparations>,
     /// When a round last asked other guards for a newer directory.
     pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
     /// Each has a receiver for every deferred fetch that is running for its address.
@@ -36,6 +38,7 @@ impl ReceiveState {
     /// Creates the state of a client with `router` and `store`.
     pub fn new(router: Router, store: Arc<dyn Store>) -> Self {
         Self {
+            preparations: Mutex::new(Preparations::new(router.now())),
             router,
             store,
             followers: Arc::default(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::time::Timestamp;
 use gullwing_routing::Priority;
@@ -27,6 +27,9 @@ use super::time_limit::TimeLimit;
 /// The directory intervals between two comparisons of a stale directory, as during an outage of the validators.
 const STALE_COMPARISON_INTERVAL_COUNT: u32 = 60;
 
+/// The longest time by which a preparation can prolong its poll.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3);
+
 pub(super) struct FetchRound<'a> {
     receiver: &'a Receiver<'a>,
     purpose: Purpose,
@@ -37,6 +40,8 @@ pub(super) struct FetchRound<'a> {
     /// Whether it omits the listing of an open address.
     has_paused_address: bool,
     fetches: Vec<AddressFetch<'a>>,
+    /// A fetch that only prepares a circuit, and whose result does not matter.
+    preparation: Option<Box<AddressFetch<'a>>>,
     /// The addresses, fetched or not, at which inactive relays may hide a message.
     departed_addresses: Vec<AddressId>,
 }
@@ -78,7 +83,29 @@ impl<'a> FetchRound<'a> {
                 defer_relays(receiver, &mut fetch.plan, relays)?;
             }
         }
+        if purpose == Purpose::Poll(PollMode::Routine) {
+            round.open_preparation()?;
+        }
         Ok(round)
+    }
+
+    /// Adds a fetch of the next epoch if one is due, and no relay could then have two roles.
+    fn open_preparation(&mut self) -> Result<(), StoreError> {
+        let (receiver, router, calendar) = (self.receiver, self.receiver.router(), self.receiver.parameters().calendar);
+        let Some(epoch) = receiver.preparations.lock().record_poll(calendar, self.planned_at, || router.fork_rng())
+        else {
+            return Ok(());
+        };
+        if self.fetches.iter().any(|fetch| fetch.plan.address.epoch + 1 != epoch)
+            || router.find_substitute_phase(calendar.get_forwarding_phase(self.planned_at), epoch).is_some()
+        {
+            return Ok(());
+        }
+        let mailboxes = receiver.list_mailboxes()?;
+        let address = receiver.preparations.lock().take_address(epoch, &mailboxes);
+        let plan = load_plans(receiver, Purpose::Prepare, |other| Some(*other) == address)?.pop();
+        self.preparation = plan.map(|plan| Box::new(AddressFetch::open(receiver, plan, None, ReplyPhase::default())));
+        Ok(())
     }
 
     /// Plans a fetch to `address` alone, which asks its deferred relays.
@@ -123,6 +150,7 @@ impl<'a> FetchRound<'a> {
                 opened_at: Instant::now(),
                 has_paused_address,
                 fetches: Vec::with_capacity(plans.len()),
+                preparation: None,
                 departed_addresses,
             },
             plans,
@@ -144,7 +172,11 @@ impl<'a> FetchRound<'a> {
                 fetch.receive_pushes(active_fetches.closed()).await
             }
         });
-        try_join_all(fetches).await?;
+        let preparation = self.preparation.take().map(|mut fetch| {
+            let limit = TimeLimit::new(limit.get_remaining_time().min(PREPARATION_TIMEOUT), false);
+            Box::pin(async move { fetch.fetch_messages(limit).await })
+        });
+        try_join(try_join_all(fetches), try_join_all(preparation)).await?;
         Ok(self.end_attempt())
     }
 
