@@ -152,9 +152,10 @@ async fn fast_relays_save_no_message_under_an_epoch_that_only_accepts_puts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_routine_poll_asks_the_next_epoch_only_in_the_last_two_minutes() {
+async fn a_routine_poll_asks_the_next_epoch_only_to_prepare_it_and_in_the_last_two_minutes() {
     let (network, _, bob) = create_phones(0, -3000).await;
-    for (offset_s, is_asked) in [(-2999, false), (-125, false), (-115, true)] {
+    for (offset_s, is_asked) in [(-2999, false), (-2105, false), (-1500, true), (-125, false), (-115, true)] {
+        network.lock().nodes.storage.fetched_epochs.clear();
         wait_for_offset(&network, offset_s).await;
         bob.poll_messages().await;
         let epochs = network.lock().nodes.storage.fetched_epochs.clone();
