@@ -202,7 +202,8 @@ impl Fleet {
                 compute_placement_group(epoch, &mailbox.derive_address(directory.network_id(), epoch), group_count);
             directory.get_placement(epoch, group)
         };
-        [now - 2 * calendar.grace(), now + calendar.grace() + STORAGE_LEAD_TIME].map(get_placement)
+        // A phone closes the last epoch up to three hours after its cutoff, and one poll interval later.
+        [now - 5 * calendar.grace(), now + calendar.grace() + STORAGE_LEAD_TIME].map(get_placement)
     }
 
     fn list_storage(&self, mailbox: &MailboxKeys) -> Vec<RelayIndex> {

@@ -125,6 +125,18 @@ async fn a_day_offline_adds_few_wake_ups_and_does_not_delay_the_next_retry() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lasting_failure_costs_each_poll_of_a_phone_at_most_two_retries() {
+    let (network, bob) = create_faulty_conversation(Fault::HoldersRefuse, 2).await;
+    for index in 0..8 {
+        network.lock().nodes.storage.fetch_count = 0;
+        bob.poll(Routine, POLL_TIMEOUT).await.unwrap();
+        let fetch_count = network.lock().nodes.storage.fetch_count;
+        assert!(index == 0 || fetch_count <= 3 * 5, "index={index}, fetch_count={fetch_count}");
+        sleep(PHONE_POLL_INTERVAL).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn frequent_polls_take_over_the_retries_of_earlier_ones() {
     let (network, bob) = create_faulty_conversation(Fault::HoldersRefuse, 2).await;
     let polls = (0..24).map(async |index| {

@@ -20,9 +20,6 @@ pub(super) const FAILURES: Table<AddressId, FailurePeriod> = Table::local("fetch
 /// The delay of a wake-up, as a multiple of the time since the first failure.
 const WAKE_DELAY_FACTOR: Range<f64> = 0.5..1.5;
 
-/// After this time without an attempt, the network may have changed, and the backoff starts again.
-const BACKOFF_MEMORY: Duration = Duration::from_mins(1);
-
 /// Once in each such interval of failures, a routine poll has the priority of an explicit one. That bounds for how long
 /// overloaded or dishonest guards can refuse it.
 const PROMOTION_INTERVAL: Duration = Duration::from_mins(5);
@@ -34,18 +31,19 @@ pub(crate) struct FailurePeriod {
     pub start: Timestamp,
     /// The start of the last.
     last_attempt: Timestamp,
-    /// How many have followed each other within [`BACKOFF_MEMORY`].
+    /// How many there were since the device last returned to the network.
     pub recent_count: u32,
+    /// Whether the last reached no guard.
+    was_offline: bool,
 }
 
 impl FailurePeriod {
-    /// Adds a fetch that started at `time` to `period`, which starts again if the clock has been set back.
-    pub(super) fn add_failure(period: Option<Self>, time: Timestamp) -> Self {
+    /// Adds a fetch that started at `time` to `period`. The backoff starts again if the device has returned to the network.
+    pub(super) fn add_failure(period: Option<Self>, time: Timestamp, is_offline: bool) -> Self {
         let start = period.map_or(time, |period| period.start.min(time));
-        let recent_period =
-            period.filter(|period| period.last_attempt.0.abs_diff(time.0) < BACKOFF_MEMORY.as_millis() as u64);
+        let recent_period = period.filter(|period| is_offline || !period.was_offline);
         let recent_count = recent_period.map_or(1, |period| period.recent_count.saturating_add(1));
-        Self { start, last_attempt: time, recent_count }
+        Self { start, last_attempt: time, recent_count, was_offline: is_offline }
     }
 
     /// Returns the priority of a routine fetch at `now`. A clock that was set back promotes it too.
@@ -73,18 +71,18 @@ mod tests {
 
     #[test]
     fn promotes_one_of_many_failing_polls_in_each_interval() {
-        let (mut period, mut promotion_count) = (FailurePeriod::add_failure(None, Timestamp(0)), 0);
+        let (mut period, mut promotion_count) = (FailurePeriod::add_failure(None, Timestamp(0), false), 0);
         for now in (1..=720).map(|index| Timestamp(index * 5_000)) {
             promotion_count += usize::from(period.get_priority(now) == Priority::Foreground);
-            period = FailurePeriod::add_failure(Some(period), now);
+            period = FailurePeriod::add_failure(Some(period), now, false);
         }
         assert_eq!((promotion_count, period.recent_count), (12, 721));
     }
 
     #[test]
     fn a_clock_that_is_set_back_promotes_one_poll_and_restarts_the_period() {
-        let (period, now) = (FailurePeriod::add_failure(None, Timestamp(1_000_000)), Timestamp(1_000));
+        let (period, now) = (FailurePeriod::add_failure(None, Timestamp(1_000_000), false), Timestamp(1_000));
         assert_eq!(period.get_priority(now), Priority::Foreground);
-        assert_eq!(FailurePeriod::add_failure(Some(period), now), FailurePeriod::add_failure(None, now));
+        assert_eq!(FailurePeriod::add_failure(Some(period), now, false).get_priority(now), Priority::Background);
     }
 }

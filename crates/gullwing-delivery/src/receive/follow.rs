@@ -124,7 +124,8 @@ impl<'a> Follower<'a> {
             let round_time = receiver.router().now();
             let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
             subscribed_epoch = (!needs_retry).then_some(newest_epoch);
-            failure_period = needs_retry.then(|| FailurePeriod::add_failure(failure_period, round_time));
+            failure_period =
+                needs_retry.then(|| FailurePeriod::add_failure(failure_period, round_time, round.is_offline()));
             let retry_delay = match failure_period {
                 // A newer directory may be all that the round lacked.
                 Some(_) if round.has_old_directory() => CHECK_INTERVAL,

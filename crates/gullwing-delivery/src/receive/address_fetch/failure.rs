@@ -39,6 +39,7 @@ impl AddressFetch<'_> {
         for source in self.sources.iter_mut().filter(|source| is_missed(source) && !source.has_work()) {
             source.state = SourceState::Unqueried;
         }
+        self.is_offline = false;
         self.sink.start_listing();
         self.run_until_idle(limit).await
     }
@@ -51,7 +52,8 @@ impl AddressFetch<'_> {
                 if !has_failed {
                     return FAILURES.delete(transaction, address).map(|_| None);
                 }
-                let period = FailurePeriod::add_failure(FAILURES.get(transaction, address)?, start_time);
+                let period =
+                    FailurePeriod::add_failure(FAILURES.get(transaction, address)?, start_time, self.is_offline);
                 FAILURES.put(transaction, address, &period).map(|()| Some(period))
             })?;
         }
