@@ -47,7 +47,8 @@ async fn sends_one_cell_for_an_empty_routine_poll_and_widens_after_a_gap() {
     assert_eq!(count_routine_fetches(&network, &bob).await, 3);
     assert_eq!(network.lock().nodes.observations.len(), 1);
     sleep(12 * HOUR - 2 * TIMEOUT).await;
-    assert_eq!(count_routine_fetches(&network, &bob).await, 10);
+    // At 23:56 the poll also prepares the next address.
+    assert_eq!(count_routine_fetches(&network, &bob).await, 10 + 3);
     assert_eq!(count_routine_fetches(&network, &bob).await, 3);
 }
 
