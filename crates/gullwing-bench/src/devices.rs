@@ -4,6 +4,7 @@ mod access;
 mod byte_counters;
 mod device;
 mod dishonest;
+mod poll_admission;
 mod resumption;
 mod trace;
 
@@ -22,6 +23,7 @@ pub(crate) use self::access::{
 };
 use self::byte_counters::ByteCounters;
 use self::device::Device;
+use self::poll_admission::PollAdmission;
 pub(crate) use self::resumption::ResumptionControl;
 use crate::affinity::enter_partition;
 use crate::channel::Channel;
@@ -61,7 +63,9 @@ struct Worker {
     access: Arc<NetworkAccess>,
     directory_cache: Arc<DirectoryCache>,
     records: Mutex<Records>,
-    lag: Mutex<Histogram>,
+    send_lag: Mutex<Histogram>,
+    poll_lag: Mutex<Histogram>,
+    poll_admission: PollAdmission,
     byte_counters: ByteCounters,
     /// The direction of each founding relay, by its address.
     directions: HashMap<String, Direction>,
@@ -71,7 +75,8 @@ struct Worker {
 }
 
 impl Worker {
-    fn record_poll(&self) {
+    fn record_poll(&self, scheduled_time: Time) {
+        self.poll_lag.lock().record_latency(Some(self.emulator.clock.now() - scheduled_time));
         let mut records = self.records.lock();
         records.poll_count += 1;
         records.load_series.get_interval(self.emulator.clock.now()).poll_count += 1;
@@ -81,7 +86,8 @@ impl Worker {
     fn take_records(&self, previous_flush_time: Time, usage: &mut Usage) -> Records {
         let drain_end = self.emulator.plan.workload.get_drain_end();
         let mut records = Records {
-            lag_buckets: std::mem::take(&mut *self.lag.lock()).to_buckets(),
+            send_lag_buckets: self.send_lag.lock().take_buckets(),
+            poll_lag_buckets: self.poll_lag.lock().take_buckets(),
             device_usage: Usage::read(std::process::id()).map(|reading| usage.advance_to(reading)).unwrap_or_default(),
             ..std::mem::take(&mut *self.records.lock())
         };
@@ -116,7 +122,9 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
         directory_cache: DirectoryCache::new(Arc::clone(&access.genesis)),
         access,
         records: Mutex::default(),
-        lag: Mutex::default(),
+        send_lag: Mutex::default(),
+        poll_lag: Mutex::default(),
+        poll_admission: PollAdmission::new(),
         save_count: AtomicU64::new(0),
         trace_counts: Mutex::default(),
     });

@@ -25,12 +25,13 @@ impl Histogram {
         self.add_buckets(&[(value_us.unwrap_or(INFINITE_US), 1)]);
     }
 
-    /// Returns the microseconds and count of each nonempty bucket.
-    pub fn to_buckets(&self) -> Vec<(u64, u64)> {
-        self.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    /// Returns the microseconds and count of each nonempty bucket, and empties the histogram.
+    pub fn take_buckets(&mut self) -> Vec<(u64, u64)> {
+        let histogram = std::mem::take(self).0;
+        histogram.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
     }
 
-    /// Merges the result of [`Self::to_buckets`].
+    /// Merges the result of [`Self::take_buckets`].
     pub fn add_buckets(&mut self, buckets: &[(u64, u64)]) {
         for &(value_us, count) in buckets {
             self.0.record_n(value_us.min(INFINITE_US), count).expect("the histogram resizes up to INFINITE_US");
@@ -57,7 +58,7 @@ mod tests {
         assert_eq!(part.compute_percentiles(), Percentiles::default());
         (1..=1000).for_each(|rank| part.record_latency((rank <= 990).then(|| Duration::from_micros(rank))));
         let mut merged = Histogram::default();
-        merged.add_buckets(&part.to_buckets());
+        merged.add_buckets(&part.take_buckets());
         assert_eq!(
             merged.compute_percentiles(),
             Percentiles { count: 1000, p50: Some(0.5), p99: Some(0.99), p999: None, max: None }

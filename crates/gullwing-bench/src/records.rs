@@ -19,8 +19,10 @@ pub(crate) struct Records {
     pub complete_polls: Vec<CompletePoll>,
     /// The fragments of each relay that runs at the end of the drain.
     pub inventories: Vec<Inventory>,
-    /// Histogram buckets of the actual start minus the scheduled time.
-    pub lag_buckets: Vec<(u64, u64)>,
+    /// Histogram buckets of the sends' actual start minus their scheduled time.
+    pub send_lag_buckets: Vec<(u64, u64)>,
+    /// The same for polls.
+    pub poll_lag_buckets: Vec<(u64, u64)>,
     /// The schedule index of each send that resumed a session.
     pub resumed_sends: Vec<u32>,
     /// The link events of slow operations, as JSON lines.
@@ -77,7 +79,8 @@ impl Records {
         self.deliveries.extend(batch.deliveries);
         self.complete_polls.extend(batch.complete_polls);
         self.inventories.extend(batch.inventories);
-        self.lag_buckets.extend(batch.lag_buckets);
+        self.send_lag_buckets.extend(batch.send_lag_buckets);
+        self.poll_lag_buckets.extend(batch.poll_lag_buckets);
         self.resumed_sends.extend(batch.resumed_sends);
         self.traces.extend(batch.traces);
         self.poll_count += batch.poll_count;

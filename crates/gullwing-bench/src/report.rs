@@ -71,6 +71,10 @@ pub struct Details {
     pub lost_machine_count: u64,
     /// The machines whose own `schedule_lag_p99_ms` is above 50.
     pub overloaded_machine_count: u64,
+    /// The actual start of the sends minus their scheduled time.
+    pub send_lag_ms: Percentiles,
+    /// The same for polls, which wait while their process is short of CPU time.
+    pub poll_lag_ms: Percentiles,
     /// The longest time for which any machine did not run its otherwise idle agent.
     pub longest_machine_stall_ms: u64,
     /// The messages excluded from the latencies because the machine of their sender had failed.

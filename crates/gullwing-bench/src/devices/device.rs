@@ -173,7 +173,7 @@ impl Device {
                 if self.undelivered_count.load(Ordering::Relaxed) <= 0 && !self.has_rollback() => {}
             Operation::Poll(kind) => {
                 let name = if kind == PollKind::Drain { "explicit_poll" } else { "routine_poll" };
-                return self.spawn_request(name, time, Arc::clone(self).poll_mailbox(kind));
+                return self.spawn_request(name, time, Arc::clone(self).poll_mailbox(kind, time));
             }
             Operation::Send(message) => {
                 return self.spawn_request("send", time, Arc::clone(self).send_message(message));
@@ -202,7 +202,6 @@ impl Device {
         let trace = self.trace.clone();
         tokio::spawn(async move {
             let _operation = trace.as_ref().map(|trace| trace.start_operation(name, time));
-            worker.lag.lock().record_latency(Some(worker.emulator.clock.now() - time));
             if let Some(Err(error)) = request.await {
                 let failure = format!("device {index}, operation scheduled at {} s: {error:#}", time.as_seconds());
                 worker.records.lock().failures.push(failure);
@@ -213,6 +212,7 @@ impl Device {
 
     async fn send_message(self: Arc<Self>, message: ScheduledMessage) -> anyhow::Result<()> {
         let Emulator { plan, clock, .. } = &**self.emulator();
+        self.worker.send_lag.lock().record_latency(Some(clock.now() - message.time));
         self.worker.records.lock().load_series.get_interval(clock.now()).send_count += 1;
         let recipient = derive_mailbox(plan.workload.seed, message.recipient);
         let payload = build_payload(plan.workload.seed, message.index, message.length);
@@ -233,8 +233,9 @@ impl Device {
         Ok(())
     }
 
-    async fn poll_mailbox(self: Arc<Self>, kind: PollKind) -> anyhow::Result<()> {
-        self.worker.record_poll();
+    async fn poll_mailbox(self: Arc<Self>, kind: PollKind, time: Time) -> anyhow::Result<()> {
+        let _permit = self.worker.poll_admission.acquire_permit().await;
+        self.worker.record_poll(time);
         let mode = if kind == PollKind::Drain { PollMode::Full } else { PollMode::Routine };
         if self.emulator().is_active(Endpoint::Device(self.index), EventKind::DuplicateReceipts) {
             tokio::spawn(Box::pin(self.prepare_duplicate_receipts()).await?);

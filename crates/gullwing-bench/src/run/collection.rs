@@ -26,7 +26,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct Collection {
     pub(super) records: Records,
+    /// Of all operations, of the sends, and of the polls.
     pub(super) lag: Histogram,
+    pub(super) send_lag: Histogram,
+    pub(super) poll_lag: Histogram,
     /// The faults that the workload does not determine.
     pub(super) events: Vec<Event>,
     /// The number of agents that ended or stayed unreachable, whose devices' histories are cut short.
@@ -82,8 +85,13 @@ async fn collect_machine(
             break;
         };
         let mut collection = collection.lock();
-        lag.add_buckets(&progress.records.lag_buckets);
-        collection.lag.add_buckets(&std::mem::take(&mut progress.records.lag_buckets));
+        let Records { send_lag_buckets, poll_lag_buckets, .. } = &mut progress.records;
+        collection.send_lag.add_buckets(send_lag_buckets);
+        collection.poll_lag.add_buckets(poll_lag_buckets);
+        for buckets in [send_lag_buckets, poll_lag_buckets].map(std::mem::take) {
+            lag.add_buckets(&buckets);
+            collection.lag.add_buckets(&buckets);
+        }
         collection.records.merge(progress.records);
         if progress.is_resumed && !std::mem::replace(&mut is_lost, true) {
             collection.add_lost_machine(share, last_contact, clock.now());

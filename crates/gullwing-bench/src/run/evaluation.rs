@@ -61,7 +61,8 @@ impl Coordinator<'_> {
         credit: &CreditTally,
     ) -> Report {
         let (workload, machines) = (&self.emulator.plan.workload, &self.emulator.layout.machines);
-        let Collection { mut records, lag, events, lost_machine_count, overloaded_machine_count } = collection;
+        let Collection { mut records, lag, send_lag, poll_lag, events, lost_machine_count, overloaded_machine_count } =
+            collection;
         let history = records.take_history(workload.seed, messages);
         let verdict = self.compute_verdict(&history, events, directory);
         let warmup_end = Time::from_seconds(workload.warmup_s);
@@ -113,6 +114,8 @@ impl Coordinator<'_> {
                 machine_count: self.agents.len(),
                 lost_machine_count,
                 overloaded_machine_count,
+                send_lag_ms: send_lag.compute_percentiles(),
+                poll_lag_ms: poll_lag.compute_percentiles(),
                 longest_machine_stall_ms: records.load_series.get_longest_stall_ms(),
                 ineligible_message_count: verdict.ineligible_count,
                 busiest_relay_cpu_ratio: peak_load.and_then(|load| Some(load.find_busiest_relay()?.1)),
