@@ -5,7 +5,9 @@ mod byte_counters;
 mod device;
 mod dishonest;
 mod poll_admission;
+mod poll_thread;
 mod resumption;
+mod schedule;
 mod trace;
 
 use std::collections::{BTreeMap, HashMap};
@@ -24,7 +26,9 @@ pub(crate) use self::access::{
 use self::byte_counters::ByteCounters;
 use self::device::Device;
 use self::poll_admission::PollAdmission;
+use self::poll_thread::start_poll_thread;
 pub(crate) use self::resumption::ResumptionControl;
+use self::schedule::spawn_schedule;
 use crate::affinity::enter_partition;
 use crate::channel::Channel;
 use crate::emulation::Emulator;
@@ -113,6 +117,7 @@ impl Worker {
 pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     let WorkerSetup { plan, access, first_device, loads } = channel.receive_message().await?;
     enter_partition(plan.relay_core_count, false)?;
+    let poll_runtime = start_poll_thread(Duration::from_secs_f64(plan.workload.device_rtt_ms / 1e3))?;
     let mint = TokenMint::new(&access)?;
     let founders = access.genesis.directory.relays.iter();
     let worker = Arc::new(Worker {
@@ -130,7 +135,11 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     });
     for (index, load) in (first_device..).zip(loads) {
         let tokens = mint.mint_tokens(&count_tokens(&worker.emulator.plan, &load.sends))?;
-        tokio::spawn(Device::create(Arc::clone(&worker), index, load.incoming_count, tokens)?.run(load.sends));
+        spawn_schedule(
+            Device::create(Arc::clone(&worker), index, load.incoming_count, tokens)?,
+            load.sends,
+            &poll_runtime,
+        );
         tokio::task::yield_now().await;
     }
     channel.send_message(&()).await?;

@@ -18,6 +18,8 @@ use std::sync::{Arc, OnceLock};
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
 use gullwing_transport::host::Host;
+use parking_lot::Mutex;
+use tokio::runtime;
 use tokio::time::Instant;
 
 pub(crate) use self::delay_line::DelayLine;
@@ -47,7 +49,8 @@ pub(crate) struct Emulator {
     /// The input of the [`DelayLine`] of this process's relay.
     pub delay_line_address: OnceLock<SocketAddr>,
     servers_by_address: HashMap<String, Server>,
-    outbound_queue: OnceLock<device_channel::OutboundQueue>,
+    /// Each runtime delays its own datagrams, so that none waits for another.
+    outbound_queues: Mutex<HashMap<runtime::Id, device_channel::OutboundQueue>>,
 }
 
 impl Emulator {
@@ -66,7 +69,7 @@ impl Emulator {
             layout,
             clock: RunClock::default(),
             delay_line_address: OnceLock::new(),
-            outbound_queue: OnceLock::new(),
+            outbound_queues: Mutex::default(),
         }))
     }
 

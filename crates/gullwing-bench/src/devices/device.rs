@@ -1,8 +1,7 @@
-//! One device's sends, polls and disconnections.
+//! One device's client, and its sends and polls.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use gullwing_client::store::{MemoryStore, Store};
@@ -16,36 +15,26 @@ use super::{ResumptionControl, Worker, build_environment, derive_mailbox, send_p
 use crate::emulation::{EmulatedSockets, Emulator};
 use crate::history::{CompletePoll, Delivery, Save};
 use crate::plan::Defect;
-use crate::schedule::{PollKind, ScheduledMessage, build_payload, draw_polls};
+use crate::schedule::{PollKind, ScheduledMessage, build_payload};
 use crate::time::Time;
 use crate::timeline::Endpoint;
 use crate::workload::EventKind;
 
 /// How long a suspended app runs after a send or poll, which is also the timeout of every poll.
-const SUSPENSION_DELAY: Duration = Duration::from_secs(30);
-/// The least wall-clock time for which it runs while the calendar is fast.
-const MIN_SUSPENSION_DELAY: Duration = Duration::from_secs(10);
+pub(super) const SUSPENSION_DELAY: Duration = Duration::from_secs(30);
 const SAVES_PER_PROBE: u64 = 1000;
-
-#[derive(Debug, Clone, Copy)]
-enum Operation {
-    Disconnect,
-    Reconnect,
-    TakeBackup { rollback_index: usize },
-    RestoreBackup { rollback_index: usize },
-    Send(ScheduledMessage),
-    Poll(PollKind),
-}
 
 pub(super) struct Device {
     pub(super) worker: Arc<Worker>,
     pub(super) index: u32,
     store: Arc<MemoryStore>,
     client: Client,
-    sockets: Arc<EmulatedSockets>,
+    pub(super) sockets: Arc<EmulatedSockets>,
     resumption: Arc<ResumptionControl>,
     trace: Option<Arc<DeviceTrace>>,
     undelivered_count: Arc<AtomicI64>,
+    /// Whether a poll of each [`PollKind`] waits for its admission.
+    has_waiting_poll: [AtomicBool; 2],
     /// Ends the running sends and polls, as the death of the app's process would.
     termination: CancellationToken,
 }
@@ -96,11 +85,12 @@ impl Device {
             resumption,
             trace,
             undelivered_count,
+            has_waiting_poll: Default::default(),
             termination: CancellationToken::new(),
         }))
     }
 
-    fn restart(&self, store: MemoryStore) -> anyhow::Result<Arc<Self>> {
+    pub(super) fn restart(&self, store: MemoryStore) -> anyhow::Result<Arc<Self>> {
         self.termination.cancel();
         self.client.suspend();
         self.sockets.disconnect();
@@ -115,71 +105,29 @@ impl Device {
         &self.worker.emulator
     }
 
-    /// Starts each operation at its scheduled time, without waiting for earlier ones.
-    pub(super) async fn run(mut self: Arc<Self>, sends: Vec<ScheduledMessage>) {
-        let emulator = Arc::clone(self.emulator());
-        let Emulator { plan, timeline, clock, calendar_speed, .. } = &*emulator;
-        let schedule = draw_polls(&plan.workload, timeline, self.index);
-        let mut operations = Vec::with_capacity(schedule.polls.len() + sends.len());
-        for interval in timeline.list_offline_intervals(self.index) {
-            operations.extend([(interval.start, Operation::Disconnect), (interval.end, Operation::Reconnect)]);
-        }
-        for (rollback_index, interval) in timeline.list_rollbacks(Endpoint::Device(self.index)).enumerate() {
-            operations.push((interval.start, Operation::TakeBackup { rollback_index }));
-            operations.push((interval.end, Operation::RestoreBackup { rollback_index }));
-        }
-        operations.extend(sends.into_iter().map(|message| (message.time, Operation::Send(message))));
-        operations.extend(schedule.polls.into_iter().map(|poll| (poll.time, Operation::Poll(poll.kind))));
-        operations.sort_by_key(|(time, _)| *time);
-
-        let (mut suspension_time, mut backups) = (None, BTreeMap::new());
-        for (time, operation) in operations {
-            if let Some(suspension_time) = suspension_time.take_if(|suspension_time| *suspension_time <= time) {
-                clock.wait_until(suspension_time).await;
-                self.client.suspend();
-            }
-            clock.wait_until(time).await;
-            match operation {
-                Operation::TakeBackup { rollback_index } => {
-                    drop(backups.insert(rollback_index, MemoryStore::clone(&self.store)))
-                }
-                Operation::RestoreBackup { rollback_index } => match self.restart(backups[&rollback_index].clone()) {
-                    Ok(device) => {
-                        self = device;
-                        if !timeline.is_online(self.index, &time.to_interval()) {
-                            self.sockets.disconnect();
-                        }
-                    }
-                    Err(error) => {
-                        return self.worker.records.lock().failures.push(format!("device {}: {error:#}", self.index));
-                    }
-                },
-                _ => {}
-            }
-            if self.start_operation(time, operation) && schedule.is_suspended_app {
-                let calendar_end = calendar_speed.find_time(calendar_speed.compute_elapsed(time) + SUSPENSION_DELAY);
-                suspension_time = Some(calendar_end.max(time + MIN_SUSPENSION_DELAY));
-            }
-        }
+    pub(super) fn copy_store(&self) -> MemoryStore {
+        MemoryStore::clone(&self.store)
     }
 
-    /// Returns whether a send or poll was started.
-    fn start_operation(self: &Arc<Self>, time: Time, operation: Operation) -> bool {
-        match operation {
-            Operation::Disconnect => self.sockets.disconnect(),
-            Operation::Reconnect => self.sockets.reconnect(),
-            Operation::TakeBackup { .. } | Operation::RestoreBackup { .. } => {}
-            Operation::Poll(PollKind::Drain)
-                if self.undelivered_count.load(Ordering::Relaxed) <= 0 && !self.has_rollback() => {}
-            Operation::Poll(kind) => {
-                let name = if kind == PollKind::Drain { "explicit_poll" } else { "routine_poll" };
-                return self.spawn_request(name, time, Arc::clone(self).poll_mailbox(kind, time));
+    pub(super) fn suspend(&self) {
+        self.client.suspend();
+    }
+
+    pub(super) fn start_send(self: &Arc<Self>, message: ScheduledMessage) {
+        self.spawn_request("send", message.time, Arc::clone(self).send_message(message));
+    }
+
+    /// Returns false if the poll that is scheduled at `time` is skipped.
+    pub(super) fn start_poll(self: &Arc<Self>, kind: PollKind, time: Time) -> bool {
+        let name = match kind {
+            PollKind::Routine => "routine_poll",
+            PollKind::Drain if self.undelivered_count.load(Ordering::Relaxed) <= 0 && !self.has_rollback() => {
+                return false;
             }
-            Operation::Send(message) => {
-                return self.spawn_request("send", time, Arc::clone(self).send_message(message));
-            }
-        }
-        false
+            PollKind::Drain => "explicit_poll",
+        };
+        self.spawn_request(name, time, Arc::clone(self).poll_mailbox(kind, time));
+        true
     }
 
     /// Returns whether the device may repeat a delivery, which makes `undelivered_count` too low.
@@ -193,7 +141,7 @@ impl Device {
         name: &'static str,
         time: Time,
         request: impl Future<Output = anyhow::Result<()>> + Send + 'static,
-    ) -> bool {
+    ) {
         let (worker, index, request) = (
             Arc::clone(&self.worker),
             self.index,
@@ -207,7 +155,6 @@ impl Device {
                 worker.records.lock().failures.push(failure);
             }
         });
-        true
     }
 
     async fn send_message(self: Arc<Self>, message: ScheduledMessage) -> anyhow::Result<()> {
@@ -234,7 +181,13 @@ impl Device {
     }
 
     async fn poll_mailbox(self: Arc<Self>, kind: PollKind, time: Time) -> anyhow::Result<()> {
+        // A waiting poll starts after `time`, so it replaces this one, as the client would merge the two.
+        let has_waiting_poll = &self.has_waiting_poll[kind as usize];
+        if has_waiting_poll.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
         let _permit = self.worker.poll_admission.acquire_permit().await;
+        has_waiting_poll.store(false, Ordering::Relaxed);
         self.worker.record_poll(time);
         let mode = if kind == PollKind::Drain { PollMode::Full } else { PollMode::Routine };
         if self.emulator().is_active(Endpoint::Device(self.index), EventKind::DuplicateReceipts) {

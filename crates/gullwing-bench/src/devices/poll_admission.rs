@@ -1,7 +1,7 @@
 //! Keeps a worker's run queue short by delaying the start of polls.
 //!
-//! Thousands of simulated phones share one thread, so without a limit a send would wait behind other phones' polls at
-//! each of its steps, which no real phone does. A delayed poll's latency still counts from its scheduled time.
+//! In a long queue the responses to running polls would wait until their clients retry, which no real phone causes
+//! another to do. A delayed poll's latency still counts from its scheduled time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The time in the run queue above which the worker lags.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(5);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// After each interval of uninterrupted lag, the limit falls to this fraction of the running polls.
 const DECREASE_FACTOR: f64 = 0.8;
 const DECREASE_INTERVAL: Duration = Duration::from_millis(50);
@@ -81,13 +81,13 @@ mod tests {
     fn limits_polls_only_after_a_lasting_lag_and_until_the_limit_has_grown() {
         let (mut limit, start) = (PollLimit::default(), Instant::now());
         for (time_ms, running_count, queue_delay_ms, expected) in [
-            (0, 100_000, 5, true),
+            (0, 100_000, 20, true),
             (100, 1000, 100, true),
             (110, 1000, 0, true),
-            (200, 1000, 6, true),
-            (250, 1000, 6, false),
-            (260, 790, 6, true),
-            (300, 790, 6, false),
+            (200, 1000, 21, true),
+            (250, 1000, 21, false),
+            (260, 790, 21, true),
+            (300, 790, 21, false),
             (1300, 1300, 0, false),
             (1300, 1200, 0, true),
             (2000, 3, 1000, true),

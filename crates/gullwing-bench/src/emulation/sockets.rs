@@ -23,7 +23,7 @@ use tokio_util::sync::{CancellationToken, PollSender};
 
 use super::Emulator;
 use super::datagrams::EmulatedDatagramSocket;
-use super::device_channel::{DeviceChannel, spawn_outbound_queue};
+use super::device_channel::{DeviceChannel, OutboundQueue, spawn_outbound_queue};
 use super::device_counters::DeviceCounters;
 use super::path::{LocalEndpoint, Path};
 use super::tcp_flow::{TcpFlow, Write, transmit_syn};
@@ -106,6 +106,11 @@ impl EmulatedSockets {
         *self.connectivity.lock() = CancellationToken::new();
     }
 
+    fn get_outbound_queue(&self) -> OutboundQueue {
+        let mut queues = self.local.emulator.outbound_queues.lock();
+        queues.entry(tokio::runtime::Handle::current().id()).or_insert_with(spawn_outbound_queue).clone()
+    }
+
     async fn open_stream(&self, address: &str, connectivity: CancellationToken) -> io::Result<Box<dyn ByteStream>> {
         let server = self.local.emulator.servers_by_address.get(address).ok_or(io::ErrorKind::HostUnreachable)?;
         let paths = self.local.build_paths(Some(server.endpoint));
@@ -158,7 +163,7 @@ impl Sockets for EmulatedSockets {
         Ok(Box::new(DeviceChannel {
             socket: connect_udp(self.local.endpoint, server.resolve_address(address).await?).await?.into(),
             outbound,
-            outbound_queue: self.local.emulator.outbound_queue.get_or_init(spawn_outbound_queue).clone(),
+            outbound_queue: self.get_outbound_queue(),
             inbound,
             inbound_queue: Default::default(),
             disconnection: Box::pin(connectivity.clone().cancelled_owned()),

@@ -1,0 +1,32 @@
+//! The thread on which a worker's devices poll.
+//!
+//! Thousands of simulated phones share a process. A send must not wait behind the polls of other phones, which no real
+//! one does, so sends keep the main thread, which is nearly idle.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+
+/// The thread waits for input at most once in this fraction of the devices' round trip, and in [`MAX_BATCH_INTERVAL`].
+/// Waking costs more than most of what a wake-up does. The wait counts in the polls' latency (`journal/device-cpu.md`).
+const BATCH_INTERVAL_DIVISOR: u32 = 15;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Starts a runtime that runs until the process exits.
+pub(super) fn start_poll_thread(round_trip_time: Duration) -> io::Result<Handle> {
+    let (interval, next_batch_time) =
+        (MAX_BATCH_INTERVAL.min(round_trip_time / BATCH_INTERVAL_DIVISOR), Mutex::new(Instant::now()));
+    let wait_for_batch = move || {
+        let mut next_batch_time = next_batch_time.lock();
+        std::thread::sleep(next_batch_time.saturating_duration_since(Instant::now()));
+        *next_batch_time = Instant::now() + interval;
+    };
+    let runtime = Builder::new_current_thread().enable_all().on_thread_park(wait_for_batch).build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name("bench-polls".to_owned())
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
+}
