@@ -1,4 +1,4 @@
-//! The worker process that simulates a range of devices with the production client.
+//! The worker process that simulates a share of the devices with the production client.
 
 mod access;
 mod byte_counters;
@@ -56,9 +56,8 @@ pub(crate) struct DeviceLoad {
 pub(crate) struct WorkerSetup {
     pub plan: RunPlan,
     pub access: Arc<NetworkAccess>,
-    /// The index of the device with the first of `loads`.
-    pub first_device: u32,
-    pub loads: Vec<DeviceLoad>,
+    /// The index and load of each device.
+    pub loads: Vec<(u32, DeviceLoad)>,
 }
 
 /// What the devices of one process share.
@@ -115,7 +114,7 @@ impl Worker {
 
 /// Runs the devices that the agent assigns, until the end of the drain.
 pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
-    let WorkerSetup { plan, access, first_device, loads } = channel.receive_message().await?;
+    let WorkerSetup { plan, access, loads } = channel.receive_message().await?;
     enter_partition(plan.relay_core_count, false)?;
     let poll_runtime = start_poll_thread(Duration::from_secs_f64(plan.workload.device_rtt_ms / 1e3))?;
     let mint = TokenMint::new(&access)?;
@@ -133,7 +132,7 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
         save_count: AtomicU64::new(0),
         trace_counts: Mutex::default(),
     });
-    for (index, load) in (first_device..).zip(loads) {
+    for (index, load) in loads {
         let tokens = mint.mint_tokens(&count_tokens(&worker.emulator.plan, &load.sends))?;
         spawn_schedule(
             Device::create(Arc::clone(&worker), index, load.incoming_count, tokens)?,

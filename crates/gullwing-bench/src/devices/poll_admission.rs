@@ -6,16 +6,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-/// The time in the run queue above which the worker lags.
+/// The work in the run queue above which the worker lags. It is CPU time, because fewer polls cannot shorten the wait
+/// for other processes.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// After each interval of uninterrupted lag, the limit falls to this fraction of the running polls.
 const DECREASE_FACTOR: f64 = 0.8;
 const DECREASE_INTERVAL: Duration = Duration::from_millis(50);
 /// Otherwise the limit doubles in this time, without bound. So polls that wait for dead relays delay no others.
 const DOUBLING_TIME: Duration = Duration::from_secs(1);
-const MIN_POLL_LIMIT: f64 = 16.0;
+const MIN_POLL_LIMIT: f64 = 64.0;
+
+fn read_thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
 
 /// The most polls that may run at once.
 #[derive(Default)]
@@ -62,10 +68,10 @@ impl PollAdmission {
         let mut limit = self.limit.lock().await;
         loop {
             // The task resumes after those that are ready, so a poll also starts after them.
-            let start = Instant::now();
+            let start = read_thread_time();
             tokio::task::yield_now().await;
-            let now = Instant::now();
-            if limit.admit_poll(Arc::strong_count(&self.permit) - 1, now - start, now) {
+            let queue_delay = read_thread_time().saturating_sub(start);
+            if limit.admit_poll(Arc::strong_count(&self.permit) - 1, queue_delay, Instant::now()) {
                 return Arc::clone(&self.permit);
             }
             tokio::time::sleep(Duration::from_millis(1)).await;

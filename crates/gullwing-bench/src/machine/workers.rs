@@ -25,8 +25,8 @@ struct Worker {
 }
 
 impl Worker {
-    async fn start(setup: WorkerSetup) -> anyhow::Result<Self> {
-        let name = format!("devices-{}", setup.first_device);
+    async fn start(worker_index: usize, setup: WorkerSetup) -> anyhow::Result<Self> {
+        let name = format!("devices-{worker_index}");
         let (child, mut channel) = spawn_child(ChildKind::Devices, name.clone())?;
         channel.send_message(&setup).await?;
         channel.receive_message::<()>().await.with_context(|| format!("{name} ended during setup"))?;
@@ -60,20 +60,21 @@ fn build_setups(machine: &MachineState) -> Vec<WorkerSetup> {
         }
     }
     let worker_size = devices.len().div_ceil(count_cores()).clamp(MIN_DEVICES_PER_WORKER, MAX_DEVICES_PER_WORKER);
-    let build_setup = |(first_device, loads): (u32, &[DeviceLoad])| WorkerSetup {
-        plan: emulator.plan.clone(),
-        access: Arc::clone(&assignment.access),
-        first_device,
-        loads: loads.to_vec(),
-    };
-    devices.step_by(worker_size).zip(loads.chunks(worker_size)).map(build_setup).collect()
+    // Workers take turns, so that an event's device range loads them all equally.
+    let create_setup =
+        || WorkerSetup { plan: emulator.plan.clone(), access: Arc::clone(&assignment.access), loads: Vec::new() };
+    let worker_count = devices.len().div_ceil(worker_size);
+    let mut setups: Vec<_> = std::iter::repeat_with(create_setup).take(worker_count).collect();
+    devices.zip(loads).for_each(|(device, load)| setups[device as usize % worker_count].loads.push((device, load)));
+    setups
 }
 
 /// Starts the workers and waits until they are ready. The returned future gathers their records.
 pub(super) async fn start_workers(machine: &Arc<MachineState>) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let [machine, state] = [machine; 2].map(Arc::clone);
     let setups = tokio::task::spawn_blocking(move || build_setups(&state)).await?;
-    let workers = try_join_all(setups.into_iter().map(Worker::start)).await?;
+    let workers =
+        try_join_all(setups.into_iter().enumerate().map(|(index, setup)| Worker::start(index, setup))).await?;
     Ok(async move {
         let machine = &machine;
         join_all(workers.into_iter().map(|mut worker| async move {
