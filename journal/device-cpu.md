@@ -64,3 +64,31 @@ These save a phone nothing.
 
 - That TLB misses explain the flat profile. Huge pages removed little.
 - That wake-ups explain most of it. Device processes that were starved, and so never slept, used only a quarter less.
+
+## After the client's redesign
+
+The target was 0.70 of 5404910's device CPU in the rollover window. A profile of the poll thread in a cold window, after hints survived restarts (14,000 devices, no LTO, a busy machine):
+
+| Share, % | Work |
+| --- | --- |
+| about 18 | X25519 for new channels and handshakes |
+| about 7 | Authorizations, and the key of the new epoch |
+| 6; 3.7 | Reads of the store with their decoding, of which 1.2 is the decompression of a root key; writes |
+| about 5 | The emulated network: sockets, queues and the clock |
+| 2.3 | `memmove` |
+| at most 1.1 each | Expected contacts, erasing an expired epoch, the guard sample, scanning timeouts, and a long tail |
+
+Large futures and assembly truncate the stacks, so inclusive shares are lower bounds. No function of the client outside cryptography has more than 1.2%, and I changed none.
+The large items are the first polls of new addresses, which only the protocol can remove.
+
+The one change is to the generator, and saves a phone nothing. Batches were rejected above because they delayed sends, which now have a thread of their own (`load-generator.md`). Two
+alternated runs each; the machine's speed drifted, so the relays' CPU time of the same run is the reference:
+
+| Variant | Device CPU, s | Divided by the relays' | Poll to delivered p50, ms |
+| --- | --- | --- | --- |
+| One thread | 46.0, 44.3 | 1.37, 1.41 | 549, 535 |
+| Two threads | 44.8, 43.4 | 1.45, 1.47 | 540, 528 |
+| Two threads, and the poll thread wakes at most every 10 ms | 41.7, 44.0 | 1.38, 1.37 | 563, 561 |
+
+So the batches gain about 6%, which pays for the second thread. The machine's cores were never idle, so a wake-up was cheaper than on a quiet one.
+Not built: reading the devices' sockets without wake-ups, by kernel timestamps, and sharing their ports. Sockets are about 2% of the profile.

@@ -64,3 +64,26 @@ With other jobs on the machine (load average 24 to 84), all 119,777 messages wer
 run, which ended at a load average of 145, saves stopped for a minute (about 700 in 60 s) while 700 messages a second
 were still delivered, and the run ended with 74,147 saved and 1 `lost`. Fragments were stored, but their senders did not
 get five acknowledgements. The cause is not established: late acknowledgements and a slow shared disk both fit.
+
+## Sends before polls
+
+In the fleet run, 93% of the slow sends came from machines whose devices lagged. Thousands of phones shared one thread and one FIFO run queue, so a send waited behind
+other phones' polls at each of its steps. I confined 8,000 devices and the services to one core, about half of what their rollover of 30 s needs. One run each, on a busy machine:
+
+| Variant | Send p50 / p99, ms | Poll to delivered p50 / p99, s | Lag p99 of sends, ms | Violations |
+| --- | --- | --- | --- | --- |
+| One thread, as before | 9,208 / 16,826 | 9.4 / 18.6 | 1,441 | 4 |
+| A limit on concurrent polls | 726 / 1,243 | 10.6 / 15.3 | 260 | 0 |
+| A thread for sends | 454 / 657 | 15.3 / 24.9 | 39 | 54 |
+| Both | 459 / 688 | 14.5 / unfinished | 36 | 329 |
+| **Both, and polls in batches** (`device-cpu.md`) | 453 / 634 | 12.8 / 16.8 | 36 | 1 |
+
+Without overload that build's sends took 430 / 590 ms. The second thread gives the sends to the kernel's scheduler, which prefers a thread that mostly sleeps. The limit is
+still needed, because responses that wait in a long queue cause retries. I kept only the violations' sum; the drain of 20 s began with up to 20 s of polls still waiting.
+
+Three changes followed those runs:
+
+- A device's waiting polls were each executed, although the client merges overlapping ones. They are now merged before they start.
+- The limit first followed the wall-clock delay of the run queue. At a load average of 130, three fault tests then failed with lags of 5 to 11 s. Their sends took 3 s too, so the
+  limit may not have been the cause, but fewer polls cannot shorten a wait for other processes. It now follows the thread's CPU time.
+- Each process had a consecutive range of devices, so the third that returns in `return-from-shutdown.toml` loaded two of six. Processes now take turns.

@@ -49,6 +49,7 @@ RSA-PSS signatures are randomized, so the coordinator signs them, and not each m
 - The first stores lacked their intact epoch, which only maintenance writes. Each relay then took its store for the replacement of a lost one, and gave no final
   response. Half an hour after the cutoff every poll still made 15 fetches in place of 3. No violation showed that; the `fetches` counter did.
 - I took the 275 `UnknownIssuerKey` refusals of a window for failed sends. They are the validators' forwarding probes, which put unpaid fragments.
+- At 55 times, sends took 2.4 s while the calendar ran fast, and were normal afterwards. Probably the guards' revocation heads, which are refreshed in wall-clock time, looked stale. I did not trace it.
 - A hint's age is monotonic. While a relay's start counted as a hint, relays looked minutes old however far the calendar had run.
 
 ## The rehearsal
