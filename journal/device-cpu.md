@@ -92,3 +92,30 @@ alternated runs each; the machine's speed drifted, so the relays' CPU time of th
 
 So the batches gain about 6%, which pays for the second thread. The machine's cores were never idle, so a wake-up was cheaper than on a quiet one.
 Not built: reading the devices' sockets without wake-ups, by kernel timestamps, and sharing their ports. Sockets are about 2% of the profile.
+
+### What was added since 5404910
+
+At full size on a quiet machine, 5c0ba3c6 took 299 s against 225, in one run each. **The target is missed by a factor of 1.9.** Side by side on a busy machine, with 6,000 devices and
+no LTO, the ratio was 1.16. These are samples of the window, in percent of 5404910's total:
+
+| Code | 5404910 | 5c0ba3c6 |
+| --- | --- | --- |
+| Edwards arithmetic | 10.8 | 15.4 |
+| B-trees, `memcmp` and the store's tables | 4.8 | 8.6 |
+| The allocator and `alloc` | 11.1 | 14.3 |
+| Client, delivery and routing | 7.7 | 10.5 |
+| `core`, Tokio and `futures` | 16.8 | 19.7 |
+
+So the redesign added no large item, but more records per poll and per delivery, and a point decompression for each one that holds a mailbox's keys. The candidates, by their share of a call graph
+with the window's backlog, none of which I built:
+
+| Share, % | Candidate | Obstacle |
+| --- | --- | --- |
+| 2.2 | `deserialize_trusted` decompresses the root key of every stored secret, route and peer | It turns a damaged record into an error in place of a panic. Blinding would have to return errors |
+| 2.0 | `load_plans` runs again in `check_staleness` and `may_have_unknown_holders` | The plans depend on the directory and the time |
+| 1.3 | `Certificate::from_mailbox` blinds the same key for each route and seal | Needs a cache per mailbox |
+| 1.3 | `get_overlap` takes the router's lock and both clocks for each relay of each request | A privacy test depends on the fresh time |
+| 1.2 | `save_polled_operators` writes after a round | |
+| about 4 | The memory store allocates each key that it looks up, and compares table names | Helps only the generator |
+
+Together they are an eighth. The rest of the gap needs fewer fetches, sessions and new channels in the window.

@@ -85,5 +85,7 @@ Three changes followed those runs:
 
 - A device's waiting polls were each executed, although the client merges overlapping ones. They are now merged before they start.
 - The limit first followed the wall-clock delay of the run queue. At a load average of 130, three fault tests then failed with lags of 5 to 11 s. Their sends took 3 s too, so the
-  limit may not have been the cause, but fewer polls cannot shorten a wait for other processes. It now follows the thread's CPU time.
+  limit may not have been the cause, but fewer polls cannot shorten a wait for other processes. It now follows the thread's CPU time. Two of them failed again at a load average of
+  150 to 230, in which the device process got 6 s of CPU time and needs 11. So did one of three runs of `faults/mixed.toml` near 100, with a lag of 4 s. In the other two, the
+  earlier generator ran beside it: neither had a violation, and the lag's p99 was 574 and 735 ms against 366 and 447.
 - Each process had a consecutive range of devices, so the third that returns in `return-from-shutdown.toml` loaded two of six. Processes now take turns.
