@@ -214,8 +214,12 @@ impl FetchSource {
         let form =
             self.proof_nonce.filter(|_| self.is_prover && self.page_count > 0).map_or(self.form, FragmentForm::Proof);
         let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
-        // The link's window counts `limit` fragments, so the end of a range asks for few more than it probably has.
-        let expected_count = if self.page_count > 0 { range.estimate_length(self.density) } else { f64::MAX };
+        // The link's window counts `limit` fragments, so a page asks for few more than it probably has.
+        let expected_count = match self.page_count {
+            0 if self.is_first_choice => PAGE_LENGTH.into(),
+            0 => 0.0,
+            _ => range.estimate_length(self.density),
+        };
         let limit = PAGE_LENGTH.min((1.5 * expected_count + 4.0) as u16);
         let (limit, lease_s, cover) = match form {
             _ if start != TokenPrefix::MIN => (limit, 0, CoverRequest::default()),
