@@ -112,3 +112,18 @@ async fn concurrent_fetches_download_a_backlog_once() {
         assert!(served_count <= 5 * 240, "delay_ms={delay_ms}: served_count={served_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn each_pending_envelope_of_a_backlog_costs_one_manifest() {
+    let (network, alice, bob) = create_conversation();
+    let holders = save_backlog(&alice, 100).await;
+    let fragments = network.lock().nodes.fragments[&holders[0]][..5].to_vec();
+    for (index, fragment) in fragments.into_iter().enumerate() {
+        for relay in holders.iter().cycle().skip(index).take(3) {
+            network.lock().nodes.fragments.get_mut(relay).unwrap().retain(|other| other.manifest != fragment.manifest);
+        }
+    }
+    let report = bob.run_poll(Routine).await;
+    assert_eq!((report.delivered.len(), report.pending.len()), (95, 5));
+    assert_eq!(network.lock().nodes.storage.full_fetch_count, 5);
+}

@@ -10,11 +10,13 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::{UnverifiedEnvelope, open_compact_fragments};
 use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm};
+use gullwing_routing::Exchange;
 use gullwing_runtime::store::StoreError;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::paging::PAGING_WINDOW;
+use super::source::FetchSource;
 use super::{AddressFetch, get_search_start};
 use crate::receive::assembler::Assembly;
 use crate::receive::envelopes::MANIFESTS;
@@ -27,7 +29,8 @@ pub(super) const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
 const ENVELOPES_PER_YIELD: usize = 8;
 /// The most subsets of k fragments that are tried after each new fragment of an envelope: all of them up to 4 of 7.
 const MAX_SUBSET_COUNT: usize = 35;
-/// The most envelopes of one relay that are being requested again from others. It bounds what invented ones cost.
+/// The most envelopes of one relay that are being requested again from others, and the most whose manifests it is asked
+/// for singly. It bounds what invented ones cost.
 const MAX_LOOKUP_COUNT: usize = 64;
 /// While the first pages arrive with shorter gaps, the link is slow, and a fallback would only queue behind them.
 const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(1);
@@ -142,7 +145,7 @@ impl AddressFetch<'_> {
             assembly.relays.iter().for_each(|&relay| *lookup_counts.entry(relay).or_default() += 1);
             for source in self.sources.iter_mut().filter(|source| source.is_paging() && source.is_usable()) {
                 if !assembly.relays.contains(&source.relay) && !source.may_serve(assembly) {
-                    source.request_fragment(&mut self.exchange, &self.plan, assembly.token_id.into());
+                    source.request_fragment(&mut self.exchange, &self.plan, assembly.token_id.into(), source.form);
                 }
             }
         }
@@ -151,16 +154,24 @@ impl AddressFetch<'_> {
     /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover
     /// of a page is included, or a middle could recognize it by withholding the responses of some relays.
     pub(super) fn request_missing_manifests(&mut self, now: Instant, deadline: Instant) {
-        let is_incomplete = |assembly: &Assembly| {
-            let expected_count =
-                self.count_sources(|source| (source.is_responsive() || source.is_late()) && source.may_serve(assembly));
-            assembly.count_indexes() + expected_count < self.plan.coding().required_count.into()
-                && (assembly.is_requested_again || !(assembly.is_unverified() && self.has_backlog()))
-        };
-        self.restart_sources(self.list_holders(|assembly| {
-            self.compute_fallback_time(assembly, deadline)
-                .is_some_and(|time| time <= now || (assembly.search_start <= Some(now) && is_incomplete(assembly)))
-        }));
+        let (has_backlog, mut relays) = (self.has_backlog(), Vec::new());
+        for assembly in self.assembler.iter() {
+            let Some(fallback_time) = self.compute_fallback_time(assembly, deadline) else { continue };
+            let expected_count = self.count_sources(|source| source.has_work() && source.may_serve(assembly));
+            let is_incomplete = assembly.search_start <= Some(now)
+                && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into();
+            let is_lookup_possible = has_backlog && assembly.is_unverified() && fallback_time > now;
+            let needs_fallback = match is_lookup_possible {
+                true => {
+                    is_incomplete
+                        && assembly.is_requested_again
+                        && !request_manifest(&mut self.sources, &mut self.exchange, &self.plan, assembly)
+                }
+                false => is_incomplete || fallback_time <= now,
+            };
+            relays.extend(assembly.relays.iter().filter(|_| needs_fallback));
+        }
+        self.restart_sources(relays);
     }
 
     /// Returns when [`Self::request_missing_manifests`] must next be called if no event arrives.
@@ -198,4 +209,21 @@ impl AddressFetch<'_> {
         let idle_times = self.sources.iter().filter_map(|source| Some(*source.arrival_times.last()? + MAX_ARRIVAL_GAP));
         Some(idle_times.fold(start + deadline.saturating_duration_since(start) / 2, Instant::max))
     }
+}
+
+/// Asks one holder of `assembly` for its full form, once, which spares all of them the repetition of a backlog. Returns
+/// whether that request is outstanding.
+fn request_manifest(sources: &mut [FetchSource], exchange: &mut Exchange, plan: &Plan, assembly: &Assembly) -> bool {
+    let prefix = assembly.token_id.into();
+    if let Some(holder) = sources.iter().find(|source| source.manifest_lookups.contains(&prefix)) {
+        return holder.lookups.contains_key(&prefix);
+    }
+    let mut holders = sources.iter_mut().filter(|source| assembly.relays.contains(&source.relay));
+    let Some(holder) = holders.find(|source| source.is_usable() && source.manifest_lookups.len() < MAX_LOOKUP_COUNT)
+    else {
+        return false;
+    };
+    holder.manifest_lookups.push(prefix);
+    holder.request_fragment(exchange, plan, prefix, FragmentForm::Full);
+    true
 }

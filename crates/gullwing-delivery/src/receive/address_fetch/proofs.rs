@@ -81,7 +81,7 @@ impl AddressFetch<'_> {
         let source = &mut self.sources[index];
         if index_count + expected_count < required_count && source.lookups.len() < MAX_LOOKUP_COUNT {
             source.proofs.entry(prefix).and_modify(|(_, is_requested)| *is_requested = true);
-            source.request_fragment(&mut self.exchange, &self.plan, prefix);
+            source.request_fragment(&mut self.exchange, &self.plan, prefix, source.form);
         }
         true
     }

@@ -128,6 +128,8 @@ pub(crate) struct FetchSource {
     density: f64,
     /// The outstanding requests for single envelopes that are behind its listing, each with whether it is late.
     pub lookups: BTreeMap<TokenPrefix, (RequestId, bool)>,
+    /// The envelopes that it has been asked for singly in the full form.
+    pub manifest_lookups: Vec<TokenPrefix>,
     /// Whether a request has become late since its last response. Its others may only be waiting for the window.
     is_stalled: bool,
     /// Whether the last fragment of this listing that could be checked was intact.
@@ -178,6 +180,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         page_count: 0,
         density: 0.0,
         lookups: BTreeMap::new(),
+        manifest_lookups: Vec::new(),
         is_stalled: false,
         has_verified_fragment: false,
         is_prover: false,
@@ -242,8 +245,14 @@ impl FetchSource {
     }
 
     /// Requests the fragment with `prefix`, which the listing has passed.
-    pub(crate) fn request_fragment(&mut self, exchange: &mut Exchange, plan: &Plan, prefix: TokenPrefix) {
-        let (last_byte, cover, form) = (prefix.0[0], CoverRequest::default(), self.form);
+    pub(crate) fn request_fragment(
+        &mut self,
+        exchange: &mut Exchange,
+        plan: &Plan,
+        prefix: TokenPrefix,
+        form: FragmentForm,
+    ) {
+        let (last_byte, cover) = (prefix.0[0], CoverRequest::default());
         let request_id = submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| {
             Request::Fetch { authorization, start: prefix, last_byte, limit: 1, lease_s: 0, cover, form }
         });
