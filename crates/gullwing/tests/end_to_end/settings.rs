@@ -1,6 +1,7 @@
 //! A setting that protects the user applies at once, or fails.
 
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::os::unix::process::CommandExt as _;
 use std::process::{Command, Stdio};
 
 use gullwing::ports::PortAllocator;
@@ -144,11 +145,24 @@ fn a_send_to_a_list_skips_a_blocked_member() {
     assert_eq!(bob.receive_texts(), ["before", "daemon", "command"]);
 }
 
+/// Under `nohup`, `command` would otherwise inherit an ignored SIGHUP.
+#[allow(unsafe_code, reason = "the standard library cannot set a child's signal disposition")]
+fn reset_hangup_signal(command: &mut Command) {
+    // SAFETY: `signal` is async-signal-safe, and the closure uses no memory of the parent.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGHUP, libc::SIG_DFL);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_running_daemon_names_an_invalid_configuration_file_and_stops_on_sighup() {
     let network = TestNetwork::start(&[]);
     let ((alice, bob), log_path) = (network.create_contacts(), network.path().join("daemon.log"));
     let mut command = alice.build_command(&["daemon"]);
+    reset_hangup_signal(&mut command);
     let mut daemon = BackgroundProcess::spawn(command.stderr(std::fs::File::create(&log_path).unwrap()));
     let socket_path = std::path::PathBuf::from(daemon.read_record()["socket"].as_str().unwrap());
     std::fs::write(alice.data_directory.join("config.toml"), "socks5_proxy = 127.0.0.1:9050").unwrap();
