@@ -17,6 +17,8 @@ use crate::revocations::RevocationService;
 
 /// The least time between the statuses of one connection that a change causes.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// This multiple of the last reported delay adds to it, because a long queue varies, and each update lengthens it.
+const UPDATE_DELAY_FACTOR: u32 = 4;
 /// The delay has changed if it has grown or shrunk by half, and by this.
 const MIN_DELAY_CHANGE_MS: u16 = 30;
 
@@ -34,7 +36,8 @@ impl StatusSummary {
         let (age, delays_ms) = (current.sent_at - self.sent_at, [self.queueing_delay_ms, current.queueing_delay_ms]);
         let has_changed = self.addition_count != current.addition_count
             || delays_ms[0].abs_diff(delays_ms[1]) >= MIN_DELAY_CHANGE_MS.max(delays_ms[0] / 2);
-        age >= if has_changed { MIN_UPDATE_INTERVAL } else { STATUS_LIFETIME }
+        let min_age = MIN_UPDATE_INTERVAL + UPDATE_DELAY_FACTOR * Duration::from_millis(self.queueing_delay_ms.into());
+        age >= STATUS_LIFETIME || (has_changed && age >= min_age)
     }
 }
 
@@ -98,5 +101,26 @@ impl StatusSource {
             }
             Ok(status.encode())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_delay_is_reported_less_often_the_longer_it_was() {
+        let start = Instant::now();
+        for (delays_ms, expected_age_s) in
+            [([0, 20], 10), ([0, 900], 1), ([500, 1000], 3), ([500, 600], 10), ([4000, 0], 10)]
+        {
+            let build_summary = |index: usize, age_s| StatusSummary {
+                sent_at: start + Duration::from_secs(age_s),
+                queueing_delay_ms: delays_ms[index],
+                addition_count: 0,
+            };
+            let age_s = (0..).find(|&age_s| build_summary(0, 0).is_outdated(&build_summary(1, age_s)));
+            assert_eq!(age_s, Some(expected_age_s), "delays_ms={delays_ms:?}");
+        }
     }
 }
