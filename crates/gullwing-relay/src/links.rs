@@ -392,14 +392,15 @@ mod tests {
     use gullwing_protocol::signature::SigningKey;
     use gullwing_runtime::config::NodeAddresses;
     use gullwing_testnet::network::{Machine, SimulatedNetwork};
+    use gullwing_transport::cell::Cell;
     use gullwing_transport::onion::build_descriptor;
     use rand::SeedableRng as _;
 
     use super::*;
     use crate::test_fixture::build_test_genesis;
 
-    #[tokio::test(start_paused = true)]
-    async fn refused_connections_do_not_use_up_the_retry_budget() {
+    /// Returns the links of a relay, and a peer that does not listen.
+    async fn start_links() -> (Links, NodeDescriptor) {
         let (hosts, mut rng) = (Arc::new(SimulatedNetwork::default()), StdRng::seed_from_u64(0));
         let [(network, local), (_, peer)] = [0, 1].map(Machine::Relay).map(|machine| {
             let identity = SigningKey::generate(&mut rng);
@@ -410,7 +411,29 @@ mod tests {
         let (config, incoming) =
             (RelayConfig::new(NodeAddresses::from_address(&local.address)), futures::stream::pending().boxed());
         let metrics = Arc::new(Metrics::register(&mut Default::default()));
-        let mut links = Links::new(local.id, network, incoming, Some(endpoint), &config, metrics, rng);
+        (Links::new(local.id, network, incoming, Some(endpoint), &config, metrics, rng), peer)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_peers_share_the_dials_of_an_empty_budget() {
+        let ((mut links, _), directory) = (start_links().await, DirectoryView::from_genesis(&build_test_genesis()));
+        let (relays, mut dials) = (&directory.directory().relays[..6], BTreeMap::new());
+        for _ in 0..4 * 1800 {
+            for relay in relays {
+                links.send_request(&relay.node, Cell::StatusRequest).ok();
+                dials.extend(links.peers.get_link(&relay.node.id).map(|id| (id, relay.index)));
+            }
+            links.flush_cells(&directory, Instant::now());
+            tokio::time::advance(TICK_INTERVAL).await;
+            links.handle_tick(&directory, Duration::ZERO, Instant::now());
+        }
+        assert!((50..=70).contains(&dials.len()), "dial_count={} in 30 minutes", dials.len());
+        assert_eq!(BTreeSet::from_iter(dials.values().skip(16)).len(), relays.len());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_connections_do_not_use_up_the_retry_budget() {
+        let (mut links, peer) = start_links().await;
         let directory = DirectoryView::from_genesis(&build_test_genesis());
         for _ in 0..100 {
             let (id, mut events) = (links.open_link(&peer, Retry::ProbeDial).unwrap(), Vec::new());

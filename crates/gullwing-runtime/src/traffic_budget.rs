@@ -263,6 +263,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn admits_a_burst_and_then_a_constant_rate_of_each_kind_without_a_response() {
+        let cases =
+            [(Retry::Request, 64, 30), (Retry::Hello, 10, 3), (Retry::CellDial, 16, 2), (Retry::ProbeDial, 4, 2)];
+        for (retry, expected_burst_count, expected_count_per_minute) in cases {
+            let (budget, mut counts) = (TrafficBudget::default(), Vec::new());
+            for _ in 0..=60 {
+                counts.push((0..100).filter(|_| budget.admit_retry(retry)).count());
+                advance(SECOND).await;
+            }
+            assert_eq!(
+                (counts[0], counts[1..].iter().sum()),
+                (expected_burst_count, expected_count_per_minute),
+                "{retry:?}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn repair_yields_to_a_queue_without_stopping_and_resumes_after_it() {
         let (budget, mut request_counts) = (TrafficBudget::default(), Vec::new());
         for round_trip_ms in [50, 900, 900, 50, 50, 50] {

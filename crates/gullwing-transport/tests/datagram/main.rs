@@ -318,6 +318,29 @@ async fn sends_no_copy_while_either_end_or_the_link_has_a_queueing_delay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn measures_a_queueing_delay_from_ordinary_responses_once_most_peers_are_late() {
+    let (mut initiator, frames) = (Node::start(1, 2).await, build_frames(1, 9));
+    for (seed, expected_delay_ms) in [(2, 0), (3, 0), (4, 900), (5, 900)] {
+        let mut responder = Node::start(seed, 1).await;
+        initiator.peer = Node::start(1, seed).await.peer;
+        initiator.try_send(&[]);
+        initiator.deliver_frames(&mut responder);
+        assert!(initiator.try_send(&frames));
+        let requests = initiator.take_datagrams();
+        initiator.advance_time(1).await;
+        responder.receive_frames(requests);
+        // The time for which the responder holds the request is no delay of the network.
+        tokio::time::advance(Duration::from_millis(640)).await;
+        assert!(responder.try_send(&frames));
+        initiator.receive_frames(responder.take_datagrams());
+        initiator.advance_time(0).await;
+        assert!(initiator.endpoint.get_queueing_delay().as_millis().abs_diff(expected_delay_ms) <= 1, "seed={seed}");
+    }
+    initiator.advance_time(10).await;
+    assert_eq!(initiator.endpoint.get_queueing_delay(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeats_a_failed_handshake_every_minute_unless_a_link_is_open() {
     for (has_open_link, expected_counts) in [(false, 30..=40), (true, 8..=12)] {
         let (mut initiator, mut hello_count) = (Node::start(1, 2).await, 0);
