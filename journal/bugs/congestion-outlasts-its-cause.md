@@ -75,3 +75,7 @@ failover by as much. After a full queue, the best minute of any combination had 
 - Result, in five seeds each: at 1.75 Mbit/s nine in ten calls succeed again in the third minute instead of the fourth, and at 1.2 Mbit/s in the sixth or seventh instead of the eighth or later.
 - Cost: in those 10 minutes, a recovery whose first two sources are silent takes 60 s longer, and 5 s more for each further silent one. A new process has had no status, so it is not limited.
 - Tests: `directory_recoveries_do_not_prolong_congestion_into_the_third_minute` and `a_recovery_after_a_recent_status_dials_two_sources_at_a_time_and_still_reaches_a_mirror`.
+
+## The sixth attempt
+
+[One budget](../traffic-budget.md) replaced the relays' limits above, and the test of the link that is two thirds full passes.

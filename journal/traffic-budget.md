@@ -1,0 +1,80 @@
+# One delay estimate and one retry budget per relay
+
+## Problem
+
+A link that was two thirds full congested by itself and never recovered. [Five attempts](bugs/congestion-outlasts-its-cause.md) had each added a limit: a dial
+budget, a probe budget, two pacers in the transport, another in replication, turns among peers, and three separate round-trip medians. The target was a
+link that is stable at 90% load, and normal within a minute of any congestion. **It is met at 50%. At 70 and 90% the link no longer collapses, but calls fail.**
+
+All figures are from `gullwing-bench/tests/clients/congestion.rs`: 36 relays behind one link, 40 followers that also send and poll, on simulated time. A
+run is deterministic, but any change of the code changes its course, so differences under about 15 points are noise. The devices' side changed on the same day.
+
+## What grew under delay
+
+The link now counts its bytes by cause. At 800 kbit/s, without any trigger, in kbit/s:
+
+| Cause | Uncongested | First 10 s | Seconds 10 to 60 | After the change, at 90% load |
+| --- | --- | --- | --- | --- |
+| Relays' TCP dials | 0 | 89 | 82 to 139 | 0 to 52 |
+| Relays' probes and acknowledgements | 49 to 64 | 133 | 25 to 54 | 1 to 57 |
+| Statuses between relays | 13 to 21 | 73 | 14 to 37 | 10 to 17 |
+| Replication, after a full queue | under 10 | | up to 430, on a faster link | 2 to 46 |
+| Devices' TCP dials | 1 | 125 | 247 to 308 | 0 to 309 |
+
+The failure detector caused the onset. Its timeouts were capped at 1.1 and 1.5 s, and a relay learned of a queue only from probes that it had already repeated.
+The figures of the first column are from a link of 1.75 Mbit/s.
+
+## Design
+
+[Relay links](../docs/relay-links.md#congestion) has the rules. These were the choices.
+
+- **Silence grows more slowly under delay,** instead of each timeout having its own extension. One factor replaced the special cases for congested sessions and
+  for the relay's own queue.
+- **Every acknowledgement is a sample.** Six spare bits of the header carry the time for which the peer held the request, so no probe is needed.
+- **Two estimates, by who chose the peer.** A client with four relays can fill the fast one, so it only postpones retries. Refusing clients needs the
+  guard's probes of random operators. Repair follows its own requests.
+- **The repair window is a rate, not bytes in flight.** Requests to one dead member would otherwise hold it for 2 s each.
+- **The five guaranteed sessions shrink with the network's delay.** Each guard here gets under one session a second, so admission control had never refused one.
+- **A guard sends its status unasked,** because a follower otherwise learns of a queue only by a probe that is already late.
+
+A link carries one class of traffic in practice, since a forwarder serves one direction and replication runs between storage relays. A priority queue inside each link
+would therefore order nothing, and was not built. A session's own window is still driven by loss.
+
+## Steps
+
+Percent of the calls that succeed in three minutes without a trigger, and then in two minutes from 90 s after the queue was filled to 30 s. Cumulative.
+
+| Change | 70% load, seed 1 | 90% load, seed 3 |
+| --- | --- | --- |
+| Slower silence, repair window, and a budget of 200 bytes a second with an overdraft | 11, 0, 0; 0, 0 | 7, 0, 0; 0, 0 |
+| Samples from every acknowledgement; a floor for each kind of retry; no scheduled probe of a peer that is being probed | 49, 44, 69; 2, 31 | 12, 0, 0; 0, 0 |
+| Only timely samples refill; unanswered probes count at a guard; **and** devices' timeouts follow the delay | 94, 97, 100; 67, 89 | 18, 26, 60; 10, 37 |
+| Several peers that fall silent together count as a queue; other changes to devices | 100, 100, 100; 63, 84 | 51, 46, 53; 34, 53 |
+| Polls without a probe, late links kept, shared replication rounds | 78, 84, 89; 63, 95 | 21, 3, 68; 56, 57 |
+
+**The last row is worse before the trigger, and I did not trace which of its changes did that.** With the relays' side alone, nine in ten calls succeeded
+again in the second minute in place of the third, on links of 1.75 Mbit/s and of five sites.
+
+| Load, at the end | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| 50% | 100, 100, 100; 97, 100 | 100, 100, 100; 96, 96 | 100, 100, 100; 96, 97 |
+| 60%, one revision earlier | 100, 100, 100; 89, 98 | 95, 98, 93; 78, 99 | 83, 94, 100; 75, 94 |
+| 70% | 78, 79, 89; 70, 88 | 89, 68, 91; 65, 92 | not run |
+| 90% | 36, 55, 70; 64, 70 | 69, 46, 63; 53, 75 | 21, 3, 63; 54, 56 |
+
+## Wrong guesses
+
+- **A small constant rate is harmless.** With a bounded overdraft, each relay dialed about every 3 s. That was 320 kbit/s for 36 relays, and kept the queue full.
+- **Any response may refill the budget.** A storage relay has no estimate, so late responses paid for further retries.
+- **Copies refill the link whenever the queue empties.** Forgetting the loss rate after congestion left three of six runs' first minutes unchanged, and
+  improved none beyond the noise. Not kept.
+- **Guards should react sooner, or refuse more sends.** Faster probes at the onset changed nothing measurable. Halving sends' guarantee 2.5 times as fast, with a slower
+  halving for polls, lowered the last minute at 90% from 61–70 to 30–34%. Neither was kept.
+
+The status update first waited for the response even while a segment was unacknowledged. The retransmission timer then expired without a packet, and the event loop spun.
+
+## What remains
+
+Load is the mean of one minute, and single intervals of 10 s are up to 1.4 times that. From a queue of 0.5 s the model also doubles every TCP frame. Together these fill the link
+at 70%. Relays' retries are then under 3% of it. The rest is devices' dials in the first 20 s, polls and pushes that carry the same fragments, and a validator's
+repeated address probes, in bursts of 70 to 160 kbit/s. At 90%, the sends of the outage alone need about 45 s of the spare capacity (calculated).
