@@ -47,19 +47,19 @@ Percent of the calls that succeed in three minutes without a trigger, and then i
 | Change | 70% load, seed 1 | 90% load, seed 3 |
 | --- | --- | --- |
 | Slower silence, repair window, and a budget of 200 bytes a second with an overdraft | 11, 0, 0; 0, 0 | 7, 0, 0; 0, 0 |
-| Samples from every acknowledgement; a floor for each kind of retry; no scheduled probe of a peer that is being probed | 49, 44, 69; 2, 31 | 12, 0, 0; 0, 0 |
+| Samples from every acknowledgement; a floor for each kind of retry; no scheduled probe of a peer that is being probed; **and** devices' dial budget | 49, 44, 69; 2, 31 | 12, 0, 0; 0, 0 |
 | Only timely samples refill; unanswered probes count at a guard; **and** devices' timeouts follow the delay | 94, 97, 100; 67, 89 | 18, 26, 60; 10, 37 |
 | Several peers that fall silent together count as a queue; other changes to devices | 100, 100, 100; 63, 84 | 51, 46, 53; 34, 53 |
 | Polls without a probe, late links kept, shared replication rounds | 78, 84, 89; 63, 95 | 21, 3, 68; 56, 57 |
 
-**The last row is worse before the trigger, and I did not trace which of its changes did that.** With the relays' side alone, nine in ten calls succeeded
+**The last row is worse before the trigger, and I did not trace which of its changes did that.** With the first two rows, nine in ten calls succeeded
 again in the second minute in place of the third, on links of 1.75 Mbit/s and of five sites.
 
 | Load, at the end | Seed 1 | Seed 2 | Seed 3 |
 | --- | --- | --- | --- |
 | 50% | 100, 100, 100; 97, 100 | 100, 100, 100; 96, 96 | 100, 100, 100; 96, 97 |
 | 60%, one revision earlier | 100, 100, 100; 89, 98 | 95, 98, 93; 78, 99 | 83, 94, 100; 75, 94 |
-| 70% | 78, 79, 89; 70, 88 | 89, 68, 91; 65, 92 | not run |
+| 70% | 78, 79, 89; 70, 88 | 89, 68, 91; 65, 92 | 54, 82, 95; 64, 90, in a close variant |
 | 90% | 36, 55, 70; 64, 70 | 69, 46, 63; 53, 75 | 21, 3, 63; 54, 56 |
 
 ## Wrong guesses
