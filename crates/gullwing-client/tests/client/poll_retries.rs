@@ -85,6 +85,18 @@ async fn a_phone_that_restarts_for_each_poll_does_not_wait_for_its_next_period()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_incomplete_envelope_causes_no_early_poll_of_another_mailbox() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "text").await;
+    network.lock().nodes.fragments.retain(|relay, _| holders[..2].contains(relay));
+    network.set_silent_relays(&holders[4..]);
+    assert_eq!(bob.poll(Routine, POLL_TIMEOUT).await.unwrap().pending.len(), 1);
+    assert!(bob.draw_poll_delay(DAY * 1000) < 2 * POLL_TIMEOUT);
+    bob.create_mailbox("second").unwrap();
+    assert!(bob.draw_poll_delay(DAY * 1000) > PHONE_POLL_INTERVAL);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_phone_wakes_early_for_acknowledgements_that_have_failed() {
     let (network, alice, bob) = create_conversation();
     let (holders, faulty_network) = (alice.save_text("bob", "text").await, network.clone());

@@ -35,6 +35,8 @@ pub(crate) struct FailurePeriod {
     pub recent_count: u32,
     /// Whether the last reached no guard.
     was_offline: bool,
+    /// Whether the last lacked only fragments of an envelope. A sender can cause that beside one silent relay.
+    pub lacks_only_fragments: bool,
 }
 
 impl FailurePeriod {
@@ -43,7 +45,7 @@ impl FailurePeriod {
         let start = period.map_or(time, |period| period.start.min(time));
         let recent_period = period.filter(|period| is_offline || !period.was_offline);
         let recent_count = recent_period.map_or(1, |period| period.recent_count.saturating_add(1));
-        Self { start, last_attempt: time, recent_count, was_offline: is_offline }
+        Self { start, last_attempt: time, recent_count, was_offline: is_offline, lacks_only_fragments: false }
     }
 
     /// Returns the priority of a routine fetch at `now`. A clock that was set back promotes it too.

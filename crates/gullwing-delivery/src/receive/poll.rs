@@ -52,7 +52,11 @@ impl Receiver<'_> {
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         // The next poll reports a failure of the store.
         let fetch_delays = self.list_deferred_fetches().unwrap_or_default().into_iter().map(|fetch| fetch.delay);
-        let failures = self.store().read(|transaction| FAILURES.list(transaction)).unwrap_or_default();
+        let mut failures = self.store().read(|transaction| FAILURES.list(transaction)).unwrap_or_default();
+        // A sender must not set the time at which the relays of another mailbox are asked.
+        failures.retain(|(_, period)| {
+            !period.lacks_only_fragments || self.list_mailboxes().is_ok_and(|all| all.len() == 1)
+        });
         // One draw serves all addresses, or the delay would show a guard their number.
         let period = failures.into_iter().map(|(_, period)| period).max_by_key(|period| period.start);
         let delays = fetch_delays.chain(period.map(|period| period.draw_wake_delay(self.router())));

@@ -52,8 +52,9 @@ impl AddressFetch<'_> {
                 if !has_failed {
                     return FAILURES.delete(transaction, address).map(|_| None);
                 }
-                let period =
+                let mut period =
                     FailurePeriod::add_failure(FAILURES.get(transaction, address)?, start_time, self.is_offline);
+                period.lacks_only_fragments = self.has_enough_responses() && !self.has_failed_acknowledgements();
                 FAILURES.put(transaction, address, &period).map(|()| Some(period))
             })?;
         }
