@@ -87,11 +87,15 @@ struct CommandLine {
 }
 
 impl CommandLine {
-    fn build_command(&self, identity: &str, arguments: &[&str]) -> Command {
+    fn build_command_without_identity(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command.current_dir(&self.directory).env("GULLWING_PASSPHRASE", "benchmark").stdin(Stdio::null());
-        command.args(["--json", "--data-dir", identity]).args(arguments);
+        command.arg("--json").args(arguments);
         command
+    }
+
+    fn build_command(&self, identity: &str, arguments: &[&str]) -> Command {
+        self.build_command_without_identity(&[&["--data-dir", identity], arguments].concat())
     }
 
     async fn run_command(&self, identity: &str, arguments: &[&str]) -> anyhow::Result<Vec<Value>> {
@@ -106,7 +110,8 @@ pub async fn measure_daemon(options: &DaemonOptions) -> anyhow::Result<DaemonRep
     let binary = options.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("gullwing"));
     let cli = CommandLine { binary: std::path::absolute(binary)?, directory: tempfile::tempdir()? };
     let network =
-        Server::start(&mut cli.build_command(".", &["localnet", "start", "--dir", "network"]), "ready").await?;
+        Server::start(&mut cli.build_command_without_identity(&["localnet", "start", "--dir", "network"]), "ready")
+            .await?;
     let voucher = std::fs::read_to_string(cli.directory.path().join("network").join(VOUCHER_FILE_NAME))?;
     for identity in ["sender", "recipient"] {
         cli.run_command(
