@@ -127,3 +127,18 @@ async fn each_pending_envelope_of_a_backlog_costs_one_manifest() {
     assert_eq!((report.delivered.len(), report.pending.len()), (95, 5));
     assert_eq!(network.lock().nodes.storage.full_fetch_count, 5);
 }
+
+/// Fragments that have waited for half of the remaining time are verified, so that they can be stored.
+#[tokio::test(start_paused = true)]
+async fn a_slow_holder_makes_no_other_repeat_its_backlog() {
+    let (network, alice, bob) = create_conversation();
+    let holders = save_backlog(&alice, 40).await;
+    let mut fragments = network.lock().nodes.fragments[&holders[0]].clone();
+    fragments.sort_by_key(|fragment| fragment.manifest.public.token.compute_id());
+    for relay in &holders[..2] {
+        network.lock().nodes.fragments.get_mut(relay).unwrap().retain(|other| other.manifest != fragments[0].manifest);
+    }
+    network.lock().faults.storage_delays.insert(holders[4], Duration::from_secs(4));
+    assert_eq!(bob.poll(Routine, Duration::from_secs(6)).await.unwrap().delivered.len(), 40);
+    assert_eq!(network.lock().nodes.storage.full_fetch_count, 1);
+}

@@ -160,14 +160,12 @@ impl AddressFetch<'_> {
             let expected_count = self.count_sources(|source| source.has_work() && source.may_serve(assembly));
             let is_incomplete = assembly.search_start <= Some(now)
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into();
-            let is_lookup_possible = has_backlog && assembly.is_unverified() && fallback_time > now;
-            let needs_fallback = match is_lookup_possible {
+            let needs_fallback = match has_backlog && assembly.is_unverified() {
                 true => {
-                    is_incomplete
-                        && assembly.is_requested_again
+                    (fallback_time <= now || (is_incomplete && assembly.is_requested_again))
                         && !request_manifest(&mut self.sources, &mut self.exchange, &self.plan, assembly)
                 }
-                false => is_incomplete || fallback_time <= now,
+                false => fallback_time <= now || is_incomplete,
             };
             relays.extend(assembly.relays.iter().filter(|_| needs_fallback));
         }
