@@ -176,6 +176,8 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (None, Population::Polling, true),
         (None, Population::Following, false),
         (None, Population::Following, true),
+        (None, Population::Connected, false),
+        (None, Population::Connected, true),
         (None, Population::Intermittent, false),
         (None, Population::Explicit, false),
         (None, Population::Absent, false),

@@ -30,6 +30,7 @@ const SECOND_NAME: &str = "second";
 const TIMEOUT: Duration = Duration::from_secs(25);
 const MEAN_POLL_INTERVAL_S: f64 = 180.0;
 const PHONE_POLL_INTERVAL_S: f64 = 900.0;
+const CONNECTED_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MEAN_REPLY_DELAY_S: f64 = 15.0;
 /// Gives conversations of four messages on average.
 const REPLY_PROBABILITY: f64 = 0.75;
@@ -50,6 +51,8 @@ pub enum Population {
     Polling,
     /// Clients that stay connected for pushes. All lose their network at once, twice.
     Following,
+    /// Like `following`, but the clients poll every 5 s.
+    Connected,
     /// Like `polling`, but each phone has its own offline periods.
     Intermittent,
     /// Like `polling`, but every poll is a full one, as `gullwing receive` makes it.
@@ -72,7 +75,7 @@ pub enum Population {
 impl Population {
     /// Shorter than a day to bound the run time. No timer of the clients is shortened.
     fn get_epoch_duration(self) -> Duration {
-        Duration::from_mins(if self.is_following() { 16 } else { 48 })
+        Duration::from_mins(if self.is_following() || self == Self::Connected { 16 } else { 48 })
     }
 
     fn is_following(self) -> bool {
@@ -304,6 +307,10 @@ impl User {
         let is_polling = !self.population.is_following();
         let conversation_gap_s = self.population.get_epoch_duration().as_secs_f64() / CONVERSATIONS_PER_EPOCH;
         let (mut poll_time, mut send_time) = (self.draw_time(MEAN_POLL_INTERVAL_S), self.draw_time(conversation_gap_s));
+        let is_connected = self.population == Population::Connected;
+        if is_connected {
+            poll_time = self.draw_time(MEAN_REPLY_DELAY_S);
+        }
         loop {
             // A failed send or poll is part of the experiment: the next poll retries what is pending.
             tokio::select! {
@@ -324,11 +331,12 @@ impl User {
                         Population::Rollover => {
                             Instant::now() + self.client.draw_poll_delay(Duration::from_secs_f64(MEAN_POLL_INTERVAL_S))
                         }
+                        Population::Connected => Instant::now().max(poll_time + CONNECTED_POLL_INTERVAL),
                         _ => self.draw_time(MEAN_POLL_INTERVAL_S),
                     };
                 }
             }
-            if is_polling {
+            if is_polling && !is_connected {
                 self.client.suspend();
             }
         }
