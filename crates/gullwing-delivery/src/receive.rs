@@ -26,6 +26,7 @@ mod poll_gate;
 mod preparation;
 mod progress;
 mod receiver;
+mod recent_listings;
 mod reply_phase;
 mod report;
 mod retry_schedule;

@@ -125,7 +125,7 @@ mod tests {
 
     #[test]
     fn a_guard_cannot_tell_cover_from_real_deliveries() {
-        for population in [Population::Polling, Population::Following] {
+        for population in [Population::Polling, Population::Following, Population::Connected] {
             let options = SharedGuardOptions {
                 seed_count: 2,
                 relay_count: 24,

@@ -16,6 +16,7 @@ mod delivery;
 mod device;
 mod failover;
 mod fixtures;
+mod frequent_polls;
 mod future_epochs;
 mod gap_searches;
 mod guard_samples;

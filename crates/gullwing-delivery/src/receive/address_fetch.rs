@@ -9,6 +9,7 @@ mod failure;
 mod paging;
 mod proofs;
 mod revocations;
+mod rotation;
 mod selection;
 mod source;
 mod stored_progress;
@@ -154,10 +155,13 @@ impl<'a> AddressFetch<'a> {
         let cursor = self.receiver.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
         self.cursor = cursor.unwrap_or(TokenPrefix::MIN);
         self.sources = list_sources(&self.exchange, &self.plan, self.cursor);
+        self.omit_recent_sources();
         self.assign_cover()?;
         let entries = mem::take(&mut self.plan.acknowledgements);
         self.queue_stored_acknowledgements(entries);
-        self.run_until_idle(limit).await
+        self.run_until_idle(limit).await?;
+        self.record_listings();
+        Ok(())
     }
 
     pub(super) fn build_report(&self) -> FetchReport {
@@ -310,6 +314,7 @@ impl<'a> AddressFetch<'a> {
             self.active_relays.insert(destination);
         }
         self.has_failure |= matches!(kind, EventKind::Late | EventKind::Failed(_));
+        self.end_omissions_after_failure();
         self.is_offline |= matches!(kind, EventKind::Failed(RoutingError::NoGuard | RoutingError::Version(_)));
         self.needs_newer_directory |= matches!(kind, EventKind::Failed(RoutingError::NoMiddle));
         if matches!(&kind, EventKind::Failed(error) if error.is_guard_failure()) {
@@ -468,11 +473,12 @@ impl<'a> AddressFetch<'a> {
         })
     }
 
-    /// Returns whether an honest holder of every saved envelope has listed all its fragments, or is deferred.
+    /// Returns whether an honest holder of every saved envelope has listed all its fragments, now or recently, or is deferred.
     fn has_enough_responses(&self) -> bool {
         match self.plan.scope {
             Scope::Top(relay_count) => {
-                self.count_sources(FetchSource::is_finished) >= self.limit_top_count(relay_count)
+                self.count_sources(FetchSource::is_finished) + self.count_omitted_sources()
+                    >= self.limit_top_count(relay_count)
             }
             Scope::All => self.count_unlisted_candidates() < self.plan.coding().required_count.into(),
         }

@@ -16,6 +16,7 @@ use super::backlog_locks::BacklogLocks;
 use super::key_cache::KeyCache;
 use super::poll_gate::PollGate;
 use super::preparation::Preparations;
+use super::recent_listings::RecentListings;
 use crate::inbox::{Inbox, Mailbox, MailboxId};
 
 /// The state that outlasts a poll. A client has one.
@@ -28,6 +29,7 @@ pub struct ReceiveState {
     pub(super) backlog_locks: BacklogLocks,
     pub(super) key_cache: KeyCache,
     pub(super) preparations: Mutex<Preparations>,
+    pub(super) recent_listings: RecentListings,
     /// When a round last asked other guards for a newer directory.
     pub(super) directories_compared_at: Mutex<Option<Timestamp>>,
     /// Each has a receiver for every deferred fetch that is running for its address.
@@ -45,6 +47,7 @@ impl ReceiveState {
             poll_gate: PollGate::default(),
             backlog_locks: BacklogLocks::default(),
             key_cache: KeyCache::default(),
+            recent_listings: RecentListings::default(),
             directories_compared_at: Mutex::default(),
             running_fetches: Mutex::default(),
         }

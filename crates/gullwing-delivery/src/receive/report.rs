@@ -8,6 +8,9 @@ pub enum PollMode {
     /// As few as reveal a saved message, in one cell per address. The poll widens by itself when it finds a
     /// fragment, after a long gap, and a few times per epoch. It leaves the deferred relays that are not due within
     /// its timeout to a later poll, which `draw_poll_delay` schedules.
+    ///
+    /// Polls under 10 s apart on one connection ask one of those relays each, in rotation. Relays that lie or lack
+    /// their fragment can then hide a message from two polls, but from none that starts 15 s after its save.
     Routine,
     /// Every relay that may hold a fragment, after updating the clock and the directory. It waits for the deferred
     /// relays, which can take 10 minutes, and reports that with a `Waiting` event.

@@ -33,10 +33,11 @@ impl AddressFetch<'_> {
                 let replaced_count =
                     self.plan.failure_period.map_or(0, |_| coding.fragment_count - coding.required_count);
                 let overloaded_count = self.count_sources(|source| source.state == SourceState::Overloaded);
-                let asked_count =
-                    self.count_sources(FetchSource::is_usable) + overloaded_count.saturating_sub(replaced_count.into());
+                let asked_count = self.count_sources(FetchSource::is_usable)
+                    + self.count_omitted_sources()
+                    + overloaded_count.saturating_sub(replaced_count.into());
                 let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
-                self.query_sources(missing_count, |source| source.is_candidate);
+                self.query_sources(missing_count, |source| source.is_candidate && !source.is_omitted);
             }
         }
         self.search_for_holders(now);

@@ -97,6 +97,8 @@ pub(crate) struct FetchSource {
     pub overlap: Option<Overlap>,
     /// Whether it is among the first n relays, which hold every envelope that was not hedged.
     pub is_first_choice: bool,
+    /// Whether its listing in an earlier poll counts as its response, unless it is asked again.
+    pub is_omitted: bool,
     /// Whether it was recently late or unreachable.
     pub is_silent: bool,
     /// Whether it is worth asking only to give it a receipt and a tombstone.
@@ -164,6 +166,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         is_postponed: plan.is_postponed(relay),
         overlap: None,
         is_first_choice: rank < fragment_count && is_active(relay),
+        is_omitted: false,
         is_silent: exchange.is_silent(relay),
         is_likely_holder: rank < fragment_count + HEDGE_DEPTH && is_active(relay) && !exchange.is_silent(relay),
         may_earn_receipt: false,

@@ -1,0 +1,83 @@
+//! The listings that let frequent routine polls ask one holder each, in rotation (`journal/frequent-polls.md`).
+//!
+//! **At the end of a routine poll, n - k + 1 first choices have listed the address since [`MAX_LISTING_AGE`] before
+//! its start.** One of them is an honest holder of every envelope that was saved before that time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::time::Timestamp;
+use parking_lot::Mutex;
+
+use super::address::AddressId;
+
+/// For how long a listing replaces a request, and so the most by which lying holders delay a message.
+const MAX_LISTING_AGE: Duration = Duration::from_secs(15);
+
+/// After a longer time without a listing of an address, a poll omits none of its holders.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// For how long a holder that was late is not asked alone. Routing attributes the silence of a single request to the
+/// middle for 2 minutes, so with a shorter time a holder could move the circuit through its whole middle sample.
+const LATENESS_MEMORY: Duration = Duration::from_mins(3);
+
+/// What the recent fetches of one address have shown.
+///
+/// Times are the starts of fetches by the calendar, which unlike the monotonic clock advances while the device sleeps.
+#[derive(Default)]
+pub(super) struct AddressHistory {
+    /// The last listing by each first choice, oldest first.
+    listings: Vec<(RelayIndex, Timestamp)>,
+    late_times: BTreeMap<RelayIndex, Timestamp>,
+    updated_at: Timestamp,
+}
+
+impl AddressHistory {
+    pub(super) fn record_listing(&mut self, relay: RelayIndex, time: Timestamp) {
+        self.listings.retain(|&(other, _)| other != relay);
+        self.listings.push((relay, time));
+    }
+
+    pub(super) fn record_lateness(&mut self, relay: RelayIndex, time: Timestamp) {
+        self.late_times.insert(relay, time);
+    }
+
+    /// Makes the next poll omit no relay.
+    pub(super) fn clear_listings(&mut self) {
+        self.listings.clear();
+    }
+
+    /// Returns the relays whose listings count for a poll at `now`, newest first.
+    pub(super) fn list_recent_relays(&self, now: Timestamp) -> impl Iterator<Item = RelayIndex> {
+        // A clock that was set back to before a listing makes it too old.
+        let is_within = move |time: Timestamp, duration| (time..time + duration).contains(&now);
+        let is_frequent = self.listings.iter().any(|&(_, time)| is_within(time, MAX_POLL_INTERVAL));
+        let listings = self.listings.iter().rev();
+        listings.filter(move |&&(_, time)| is_frequent && is_within(time, MAX_LISTING_AGE)).map(|&(relay, _)| relay)
+    }
+
+    pub(super) fn was_late(&self, relay: RelayIndex, now: Timestamp) -> bool {
+        self.late_times.get(&relay).is_some_and(|&time| now < time + LATENESS_MEMORY)
+    }
+}
+
+/// The histories of the addresses that were fetched within [`LATENESS_MEMORY`] of the last fetch.
+#[derive(Default)]
+pub(super) struct RecentListings(Mutex<BTreeMap<AddressId, AddressHistory>>);
+
+impl RecentListings {
+    /// Calls `use_history` with the history of `address`, for a fetch that starts at `time`.
+    pub(super) fn update_history<T>(
+        &self,
+        address: AddressId,
+        time: Timestamp,
+        use_history: impl FnOnce(&mut AddressHistory) -> T,
+    ) -> T {
+        let mut histories = self.0.lock();
+        histories.retain(|_, history| time < history.updated_at + LATENESS_MEMORY);
+        let history = histories.entry(address).or_default();
+        history.updated_at = time;
+        use_history(history)
+    }
+}
