@@ -166,6 +166,7 @@ async fn one_relay_that_refuses_causes_one_retry_and_no_early_wake_up() {
     let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "text").await;
     bob.run_poll(Routine).await;
+    bob.suspend();
     network.set_storage_fault(&holders[..1], StorageFault::RefusesFetches);
     network.lock().nodes.storage.fetch_count = 0;
     assert_eq!(bob.run_poll(Routine).await.retry_deadline, None);

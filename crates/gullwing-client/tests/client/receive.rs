@@ -35,7 +35,9 @@ pub async fn save_daily_texts(alice: &User, day_count: usize) -> Vec<String> {
     texts
 }
 
+/// Returns the fetches of a routine poll on a new connection, which omits no recently asked holder.
 async fn count_routine_fetches(network: &TestNetwork, user: &User) -> usize {
+    user.suspend();
     network.lock().nodes.storage.fetch_count = 0;
     assert!(user.run_poll(Routine).await.retry_deadline.is_none());
     network.lock().nodes.storage.fetch_count
