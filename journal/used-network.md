@@ -56,3 +56,4 @@ RSA-PSS signatures are randomized, so the coordinator signs them, and not each m
 
 `print-hosts` deals operators out by class. Four consecutive operators per machine would give some machines two of the class that forwards every poll, and others none.
 It was run on loopback with 31 agents, 72 relays and a shortened `fleet.toml`, by this version and by 5404910 from the same two files. Both delivered all 744 messages.
+This version also ran the real layout of 101 agents and 240 relays, with 5,000 devices, and delivered all 834 messages. Neither has run on several machines.
