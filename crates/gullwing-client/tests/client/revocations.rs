@@ -129,21 +129,18 @@ async fn the_directory_updates_of_a_receive_guard_keep_the_log_confirmed() {
     device.router.synchronize().await.unwrap();
     for minute in 0..6 {
         sleep(MINUTE).await;
-        network.certify_revocations(if minute == 3 { &[CONTACT_ID] } else { &[] });
+        network.certify_revocations(&[]);
         device.router.synchronize().await.unwrap();
-        sleep(DEVICE_ROUND_TRIP_TIME * 2).await;
         assert!(device.router.is_revocation_log_confirmed(), "minute={minute}");
-        assert_eq!(device.get_status(CONTACT_ID), if minute < 3 { NotRevoked } else { Revoked });
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_directory_or_one_with_withheld_entries_confirms_nothing() {
+async fn a_late_directory_or_one_with_new_entries_confirms_nothing() {
     for (ids, delay) in [(&[][..], Duration::from_secs(80)), (&[CONTACT_ID], Duration::ZERO)] {
         let network = create_network(100);
         let device = Device::with_contact(&network, 0).await;
         device.router.synchronize().await.unwrap();
-        network.set_fault_everywhere(&LogFault::Silent);
         sleep(2 * MINUTE).await;
         network.certify_revocations(ids);
         sleep(delay).await;

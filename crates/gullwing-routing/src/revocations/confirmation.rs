@@ -129,26 +129,22 @@ impl Context {
         self.has_recent_suffix(scope) && !self.needs_spare_suffix(scope)
     }
 
-    /// Keeps the log confirmed with the directory that link `link_id` has just served, which certifies the log's end. A
-    /// device that stays connected thus requests a suffix only after a new entry, and its sends wait for none.
+    /// Renews the confirmation if the directory that link `link_id` has just served certifies that the log has no new
+    /// entry. A device that stays connected gets no greeting, so each of its sends would otherwise wait for a suffix.
     pub fn confirm_log_by_directory(&mut self, link_id: LinkId) {
-        let (time, timestamp) = (self.get_clock_reading(), self.directory.timestamp());
-        // A directory does not state that nothing is newer, so it must not start a period that counts without a proof.
-        let is_recent =
-            self.get_time().saturating_duration_since(timestamp) + MAX_UNPROVEN_CONFIRMATION_AGE < MAX_HEAD_AGE;
-        let (Some(link), Some(summary)) = (self.links.get_link_mut(link_id), &self.directory.directory().revocations)
+        let (Some(link), Some(summary)) = (self.links.get_link(link_id), &self.directory.directory().revocations)
         else {
             return;
         };
-        let (scope, head) =
-            (link.set.into(), LogHead { timestamp, end: summary.end, upgrade_epoch: summary.upgrade_epoch });
-        match self.revocations.get_state(scope).head {
-            Some(old_head) if !is_recent || old_head.timestamp >= timestamp => {}
-            Some(old_head) if head == (LogHead { timestamp, ..old_head }) => {
-                self.revocations.record_response(scope, time, Some(head))
-            }
-            _ if self.revocations.download_task.is_none() => link.request_suffix(self.now),
-            _ => {}
+        let (scope, timestamp) = (link.set.into(), self.directory.timestamp());
+        let head = LogHead { timestamp, end: summary.end, upgrade_epoch: summary.upgrade_epoch };
+        // A directory does not state that nothing is newer, so it must not start a period that counts without a proof.
+        let is_recent =
+            self.get_time().saturating_duration_since(timestamp) + MAX_UNPROVEN_CONFIRMATION_AGE < MAX_HEAD_AGE;
+        if is_recent
+            && self.revocations.get_state(scope).head.is_some_and(|old_head| head == LogHead { timestamp, ..old_head })
+        {
+            self.revocations.record_response(scope, self.get_clock_reading(), Some(head));
         }
     }
 
