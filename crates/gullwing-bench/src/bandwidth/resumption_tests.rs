@@ -58,13 +58,15 @@ fn run_with_fixture(test: impl AsyncFn(Fixture)) {
 }
 
 #[test]
-fn a_send_resumes_with_one_guard_in_one_round_trip_but_not_across_the_rollover() {
+fn a_send_resumes_with_one_guard_in_one_round_trip_until_the_guards_change() {
     run_with_fixture(async |fixture| {
         fixture.meter.connection_count.store(0, Ordering::Relaxed);
         let (duration, resumption_count) = fixture.measure_send().await;
         assert!(duration < Duration::from_millis(290), "{duration:?}");
         assert_eq!((resumption_count, fixture.meter.connection_count.load(Ordering::Relaxed)), (1, 1));
         fixture.fleet.advance_calendar(DAY).await.unwrap();
+        assert_eq!(fixture.measure_send().await.1, 1);
+        fixture.fleet.advance_calendar(2 * DAY - Duration::from_hours(1)).await.unwrap();
         assert_eq!([fixture.measure_send().await.1, fixture.measure_send().await.1], [0, 1]);
     });
 }
