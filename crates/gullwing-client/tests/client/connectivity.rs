@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use crate::device::{Device, find_route};
-use crate::network::TestNetwork;
+use crate::network::{DatagramDelivery, TestNetwork};
 use crate::storage::StorageFault;
 use crate::user::{User, create_conversation};
 
@@ -84,18 +84,24 @@ async fn a_silent_storage_relay_cannot_move_a_client_to_another_guard() {
 
 #[tokio::test(start_paused = true)]
 async fn a_poll_leaves_the_silent_guard_of_an_idle_link_after_one_timeout() {
-    let (network, alice, bob) = create_conversation();
-    bob.run_poll(PollMode::Routine).await;
-    let guard = network.lock().connections[0];
-    alice.save_text("bob", "text").await;
-    tokio::time::sleep(Duration::from_secs(30)).await;
-    network.set_silent_relays(&[guard]);
-    assert_eq!(bob.poll(PollMode::Routine, Duration::from_millis(1000)).await.unwrap().delivered.len(), 1);
+    for datagrams in [DatagramDelivery::Unsupported, DatagramDelivery::Complete] {
+        let (network, alice, bob) = create_conversation();
+        network.lock().faults.datagrams = datagrams;
+        bob.run_poll(PollMode::Routine).await;
+        let hello = network.lock().hellos.first().copied();
+        let guard = hello.unwrap_or_else(|| network.lock().connections[0]);
+        alice.save_text("bob", "text").await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        network.set_silent_relays(&[guard]);
+        let report = bob.poll(PollMode::Routine, Duration::from_millis(800)).await.unwrap();
+        assert_eq!(report.delivered.len(), 1, "hello={hello:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn polls_on_an_idle_link_get_the_directory_without_a_probe() {
+async fn polls_on_an_idle_session_get_the_directory_without_a_probe() {
     let (network, _alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
     bob.run_poll(PollMode::Routine).await;
     for idle_s in [15, 60, 300] {
         tokio::time::sleep(Duration::from_secs(idle_s)).await;

@@ -11,7 +11,7 @@ use super::RequestTable;
 use crate::circuit::Hop;
 use crate::context::Context;
 use crate::error::RoutingError;
-use crate::guard_link::{CellPosition, GuardStatus, LinkId};
+use crate::guard_link::{CellPosition, GuardStatus, LinkId, Transport};
 use crate::guard_selection::{LinkQuery, LinkSelection};
 use crate::overlap::RelayContact;
 use crate::path::{AttemptId, PathId};
@@ -33,7 +33,8 @@ impl RequestTable {
         self.find_due_request(context)?;
         let excluded_guards = &context.list_excluded_guards(self.circuit_id);
         let (set, priority) = (self.circuit_id.guard_set, self.priority);
-        let query = LinkQuery { set, priority, started_at, parallel_count: set.get_dial_count(), excluded_guards };
+        let parallel_count = if excluded_guards.is_empty() { set.get_dial_count() } else { 1 };
+        let query = LinkQuery { set, priority, started_at, parallel_count, excluded_guards };
         match context.select_link(&query) {
             // An exchange that has begun is completed: its acknowledgements spare later polls the same fragments.
             Ok(LinkSelection::Ready(link_id)) if self.has_response => self.transmit_requests(link_id, context),
@@ -136,7 +137,7 @@ impl RequestTable {
     }
 
     /// Sends a probe ahead of the requests if the device's clock has jumped, or if the guard's status is out of date and
-    /// the guard will not update it. A send also probes a guard that has been silent, to find its failure sooner.
+    /// the guard will not update it. A probe also finds the failure of an idle link sooner.
     fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
         let (is_clock_checked, interval) =
             (context.is_clock_checked(), context.directory.parameters().directory_interval());
@@ -145,9 +146,16 @@ impl RequestTable {
             let age = Duration::from_millis(status.received_at.device_time.0.abs_diff(context.device_time.0));
             age < interval || context.now >= status.received_at.instant + STATUS_LIFETIME
         };
-        let is_idle_send = self.circuit_id.direction() == Direction::Send
-            && context.now >= link.last_received_at + Timers::SEND_LIVENESS;
-        if !link.status.is_some_and(is_current) || !is_clock_checked || is_idle_send {
+        let max_idle_time = match self.circuit_id.direction() {
+            Direction::Send => Timers::SEND_LIVENESS,
+            // Over TCP the guard's update would take a packet of its own too.
+            Direction::Receive if link.transport == Transport::Tcp => STATUS_LIFETIME,
+            Direction::Receive => Duration::MAX,
+        };
+        if !link.status.is_some_and(is_current)
+            || !is_clock_checked
+            || context.now - link.last_received_at >= max_idle_time
+        {
             link.send_probe(context.now);
         }
     }
