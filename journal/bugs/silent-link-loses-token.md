@@ -13,3 +13,5 @@ with that token would link two addresses and void the relays' pay. So it must co
 
 A second attempt made every seal wait for any cell that arrives after the send has started. It passed that test and failed five others. A send that followed
 another took 400 instead of 250 ms, and a short message behind a long one exceeded its 7 s at 32 kbit/s.
+
+**Later.** The probe cost most sends a round trip, and was replaced by the rule of resumed sends ([device-retries.md](../device-retries.md)).
