@@ -114,7 +114,8 @@ impl RetryBudget {
         let jitter = if is_paced { rng.random_range(DIAL_INTERVAL_JITTER) } else { 1.0 };
         let full_time = full_time - DIAL_INTERVAL + DIAL_INTERVAL.mul_f64(jitter);
         let max_full_time = now + DIAL_INTERVAL * (priority.get_burst_count() + MAX_OVERDRAFT_COUNT);
-        self.full_time = self.full_time.max(Some(full_time.min(max_full_time)));
+        let is_overdraft = self.get_dial_time(priority, now).is_some();
+        self.full_time = self.full_time.max(Some(if is_overdraft { full_time.min(max_full_time) } else { full_time }));
         self.dial_times[priority as usize] = Some(now);
     }
 
