@@ -20,14 +20,26 @@ pub(super) fn parse_options(arguments: &str) -> BandwidthOptions {
 fn a_phone_with_packet_loss_stays_within_its_byte_budget() {
     let options =
         parse_options("--poll-hours 3 --message-count 8 --loss-percent 1 --without-cover --revocations-per-year 0");
-    let BandwidthReport { idle, active } = measure_bandwidth(&options).unwrap();
-    assert!(idle.total_bytes <= 30_500, "{idle:?}");
+    let active = measure_bandwidth(&options).unwrap().active;
     assert!(active.poll_bytes <= 84_500 && active.send_bytes <= 95_000, "{active:?}");
     assert_eq!(
         measure_bandwidth(&options).unwrap().active.bytes_by_kind,
         active.bytes_by_kind,
         "the seed does not replay"
     );
+}
+
+#[test]
+fn an_idle_phone_stays_within_its_byte_budget_with_and_without_packet_loss() {
+    let measure_idle_bytes = |arguments: &str| {
+        let arguments = format!("{arguments} --message-count 1 --without-cover --revocations-per-year 0");
+        measure_bandwidth(&parse_options(&arguments)).unwrap().idle
+    };
+    let idle = measure_idle_bytes("--poll-hours 3 --loss-percent 0");
+    assert!(idle.total_bytes <= 29_000, "{idle:?}");
+    // One loss costs up to 2.5 kB, so only a run with many of them measures their cost.
+    let runs = [1, 2].map(|seed| measure_idle_bytes(&format!("--poll-hours 12 --loss-percent 3 --seed {seed}")));
+    assert!(runs.iter().map(|idle| idle.bytes_by_kind["poll_transport"]).sum::<u64>() <= 55_700, "{runs:?}");
 }
 
 #[test]
