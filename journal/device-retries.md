@@ -12,7 +12,7 @@ All figures are single runs on simulated time, unless stated.
 
 A token bucket of five dials a minute replaced the pacer, the two-dial rule and the backoffs of messages and token requests.
 
-| Dials a minute, minutes 3 to 12 | Closed ports | Lost packets | Refusing guards |
+| Dials a minute, minutes 3 to 12, in the first version with five | Closed ports | Lost packets | Refusing guards |
 | --- | --- | --- | --- |
 | A follower with 200 messages | 6.9 | 6.3 | 5.6 |
 | 20 concurrent sends | 5.7 | 5.8 | 5.3 |
@@ -95,6 +95,9 @@ The polls' tail is the wait of 10 to 18 s after a severe refusal. A shorter one 
 | A directory without a new revocation confirms the log | The same, for a connected device | None |
 | A poll on a session sends no probe | One packet per idle poll (calculated) | A dead guard costs 170 ms more (calculated) |
 | Tickets last until the guards change | One handshake per suspended app at the rollover | A guard links the connections on both sides of it, as yesterday's circuit already does |
+
+One lost datagram of a resumed poll costs about 2.5 kB, as it did before. Letting the session repair it before a spare is dialed saved only 0.3 kB of that, and
+cost 370 ms at a dead guard, so it was not kept.
 
 Requesting a suffix whenever a directory showed new entries kept every connected device confirmed, for 217 kB a day. It was withdrawn. So in a network with a revocation
 in most minutes, **a send still waits one round trip unless a greeting or suffix is under 90 s old.** Entries inside the directory update would cost 16 bytes each.
