@@ -104,6 +104,8 @@ Five relays of one phase left within 246 s, by chance. The next epoch of that ph
 had all five was incomplete from then on. That is the client's rule on n joint departures. Departure times follow from the seed, but the ledger assigns
 the phases, so the earlier build probably had those five in different phases. Such an event is 256 times as likely per departure at this compression.
 
+The uncompressed weeks were repeated at 66b103de, with the allowance: 0 of 946 and 0 of 866 full polls were incomplete, and none was falsely complete.
+
 | Option | Result |
 | --- | --- |
 | A window of 2 minutes in place of 5 | 39 times rarer by calculation. But a relay's directory may lag by four versions, so five relays that left 4 minutes apart can all still accept puts |

@@ -65,3 +65,22 @@ during its rounds only for withheld deletions.
 | `lost` | 0, 0, 0 | 1, 0, 0 |
 | `late_deletion` | 0, 0, 0 | 5, 0, 0 |
 | Relay CPU, s | 959, 965, 958 | 1,116, 1,063, 1,138 |
+
+## After hint recovery and shared rounds
+
+The workload is still open. These runs use a copy with 36 relays, 1,200 devices and 36 messages a second, without `--settle`, on 8 cores of a busy machine. Each row is one run.
+The generator lagged in all of them, so the times and violations say little, and only the counts are comparable.
+
+| Build | Generator's lag, p99 | `lost`, `late_deletion` | Poll to delivered, p99 | Relay CPU | Fetches | Rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 66b103de | 0.3 s | 0, 0 | 14.8 s | 274 s | not counted | not counted |
+| With both changes, and others to polls and links | 1.2 s | 40, 5 | 43.8 s | 261 s | 292,000 | 151,000 |
+| The same build again | 0.2 s | 2, 0 | 8.9 s | 275 s | 327,000 | 159,000 |
+| The same, with the client's window for joint departures at 20 s | 0.3 s | 0, 0 | 9.2 s | 253 s | 306,000 | 173,000 |
+| Slightly earlier than the second row, on a starved machine | 3.1 s | 244, 534 | no value | 237 s | 206,000 | 134,000 |
+
+- Replication cannot halve the CPU time. Its task had 17% of the relays' samples at 66b103de, and it sends a fifth of the packets. Shared rounds probably gain little here, because
+  nearly every group always has a silent member. No single function has over 7%.
+- A poll makes 20 to 22 fetches, where one in the rollover makes 6. It also causes about 17 key agreements, and 12 to 17 cells that a relay refuses as unreachable. Those are the next things to count by cause.
+- Wrong guess: that the fetches come from the 5-minute window for joint departures, which does not shrink with the calendar. A window of 20 s saves 6% at most. That change was not kept.
+- The five late deletions of the second row are all five fragments of one message, so no holder had its tombstone. The `lost` messages were not traced.
