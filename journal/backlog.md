@@ -67,3 +67,51 @@ timers, so each relay's start looked like a new hint. It now advances both.
 
 Skipping directory versions was withdrawn. In simulator seeds 1780 and 1947 a follower kept the directory of an outage, and missed saved messages
 for more than two minutes.
+
+## A listing that does not restart
+
+At 66b103de, a mailbox that got 150 messages a second had some wait 24 s, and busy devices on slow links as long.
+
+**Method.** `experiments/workload_replay.rs` runs a workload with the production relay and client on simulated time, with a temporary log of every request. It has
+no CPU time and no validator, so dead relays stay listed. The workloads were those of `workloads/recovery`, with little traffic besides that of the devices in question. Each figure is one
+replay's p99 from poll to delivered. Routing changed between the first and the last build too.
+
+| Workload | Floor, calculated | 66b103de | Now | Target |
+| --- | --- | --- | --- | --- |
+| 60 waiting messages | 0.8 s: a handshake and two pages | 1.9 s | 1.9 s | 3 s |
+| 400 | 1.5 s, mostly slow start | 2.4 s | 2.9 s | 5 s |
+| 4,908 | 2.6 s | 5.5 s | 4.5 s | 3.5 s |
+| The tip line, p99.9 | 1.7 s for 750 messages | 25.8 s | 3.0 s | 5 s |
+| Restored on slow links, three seeds | 12 s for 50 envelopes at 96 kbit/s, and 23 s for the largest poll | 26, 44, 28 s | 23, 27, 30 s | Twice the bytes' time |
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| The number of ranges was fixed after the first page. A mailbox that was filling was read at one page per round trip | Each holder divides its ranges by the density of its last page | With the next row, the tip line fell from 25.4 to 5.5 s, and from 14.2 to 8.3 MB |
+| An envelope that arrived between two holders' pages looked incomplete, and its holders listed everything again with manifests | The others are asked for that one fragment | `backlog.toml`, which has such arrivals, fell from 7.7 to 5.6 s and from 30 to 19 MB |
+| A second poll downloaded the same backlog, and the mean density lagged behind a growing mailbox | A lock per address; only the last page counts | The tip line fell to 2.6 s |
+| All n fragments were downloaded | [Proofs](possession-proofs.md) | A third of the bytes |
+| 32 ranges carry 1,550 envelopes a second | 64 | 5.04 to 4.45 s |
+| One lost envelope, or one that was incomplete after half of the poll's time, also restarted the listings | One manifest is fetched | The second case took the slow links from 46, 42, 26 s to 23, 27, 30 s |
+| One corrupt fragment restarted every holder | Other subsets are decoded, and only the liar restarts | Tested, not measured |
+
+On real processes, without link-time optimization and on 8 cores of a busy machine, `backlog.toml` had a p99 of 7.8 and 9.4 s, and 66b103de had 10.8 s between those runs. The daemon's backlog
+took 11.5 and 22.1 s, against 23.4 s, which shows only the machine's load.
+
+**A wrong guess.** The slow links were expected to follow the bytes. Their median went only from about 7.3 to 6.4 s, for a fifth fewer bytes. Most of their polls have 35 envelopes, of which
+the first pages bring 8 from every holder, and the tail was restarts.
+
+**Open.**
+
+- 5,000 messages miss the target. With a window of 40 kB to 3 MB, in place of 16 kB to 1.8 MB, the replay took 3.8 s. A real device also needs about 1 ms of CPU time per message on a
+  loaded machine. Opening envelopes on several threads was not tried.
+- An interrupted poll downloads again the envelopes whose acknowledgements wait for a deferred relay or for a last part. Listing such an address as proofs would avoid that, and could replace the stored cursor.
+- A lost request on a link with a round trip of 750 ms stalls it for up to 4.5 s.
+- The 400 messages became slower, which was not traced.
+
+## Printing a backlog
+
+`receive` synchronized a directory, a marker and the store for each message, and did not look for a signal. With 30 ms per synchronization, 300 messages took 34 s and 926 of them, and it
+exited 31 s after Ctrl-C. The directory and the store are now synchronized once per 64 messages. The same run printed 35 messages with 64 synchronizations in all, and exited after 2 s.
+
+One per message remains, and is the floor: without it, a power loss could omit or repeat a whole batch instead of omitting one message. An unsynchronized counter would survive a kill but
+not that. The poll runs on another thread, so printing no longer stalls it. A reader that never reads still blocks the command.

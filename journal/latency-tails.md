@@ -88,3 +88,13 @@ queueing delays or holders were slow. A guard that conceals its own unlisting st
 A circuit needs two operators of one class, so all sends stopped. A middle from the receive class would let one operator see both ends of a message.
 Sends now use the send class of the idle phase, as replies after a catch-up already do. That phase stores yesterday's mailboxes, so a reply to a
 message from there still waits for 10 minutes. `linkability` has no scenario with this fallback.
+
+## Lying holders, and then failures
+
+Replays of `workloads/recovery/lying-then-failing.toml` with 6,000 devices had a p99 of 3.3 s and a p99.9 of 40 s from poll to delivered. The guess was that lying holders cost timeouts. The traces showed
+that one costs a single round trip. In each slow poll that was traced, the guard forwarded nothing or had just died.
+
+The worst had a second cause. The holders' requests failed together with that guard, and the fetch never asked them again, although the next guard worked. A failure before a fetch's first response no longer
+counts against the holder. With that, the retries within a poll and the changes to routing, one replay had 2.9 s and 5.5 s. They were not measured apart.
+
+A follower also withheld new messages until k silent members of an old epoch had timed out. It now waits for late members only if they have announced a page or could complete an envelope.
