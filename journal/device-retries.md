@@ -12,7 +12,7 @@ All figures are single runs on simulated time, unless stated.
 
 A token bucket of five dials a minute replaced the pacer, the two-dial rule and the backoffs of messages and token requests.
 
-| Dials a minute, minutes 3 to 12, in the first version with five | Closed ports | Lost packets | Refusing guards |
+| Dials a minute, minutes 3 to 12, before the delay estimate was added | Closed ports | Lost packets | Refusing guards |
 | --- | --- | --- | --- |
 | A follower with 200 messages | 6.9 | 6.3 | 5.6 |
 | 20 concurrent sends | 5.7 | 5.8 | 5.3 |
