@@ -25,7 +25,7 @@ use self::congestion::INITIAL_WINDOW_LENGTH;
 use self::packet::{Acknowledgement, AcknowledgementMode, MAX_SHARED_BITMAP_LENGTH, PacketKind};
 pub use self::packet::{MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
 pub use self::parity::REDUNDANCY_DELAY;
-use self::receiver::{MAX_UNACKNOWLEDGED_COUNT, Receiver};
+use self::receiver::{MAX_UNACKNOWLEDGED_COUNT, REPETITION_INTERVAL, Receiver};
 use self::sender::Sender;
 use crate::link::LossStatus;
 
@@ -33,8 +33,9 @@ use crate::link::LossStatus;
 const MAX_WINDOW_LENGTH: usize = 1024;
 /// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
 const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
-/// For how long after a poll's request the client waits for responses, and so notices their loss.
-const RESPONSE_PERIOD: Duration = Duration::from_millis(500);
+/// For how long after a poll's request the client waits for responses, and so notices their loss. It ends before
+/// the client repeats its acknowledgement.
+const RESPONSE_PERIOD: Duration = MAX_RESPONSE_WAIT.saturating_add(REPETITION_INTERVAL);
 
 /// Limits the segments that all the streams of one guard buffer beyond an initial window each way.
 #[derive(Clone)]
@@ -72,6 +73,8 @@ pub struct ReliableStream {
     has_one_unsent_frame: bool,
     /// Until when a guard's frames count as responses to a poll, and the index of their first segment.
     response_flight: Option<(Instant, u16)>,
+    /// Whether a client's last segment is a poll's request, and is unacknowledged.
+    has_pending_request: bool,
     is_closed: bool,
 }
 
@@ -92,6 +95,7 @@ impl ReliableStream {
             is_corked: false,
             has_one_unsent_frame: false,
             response_flight: None,
+            has_pending_request: false,
             is_closed: false,
         }
     }
@@ -107,6 +111,7 @@ impl ReliableStream {
             is_corked: false,
             has_one_unsent_frame: false,
             response_flight: None,
+            has_pending_request: false,
             is_closed: false,
         }
     }
@@ -148,7 +153,11 @@ impl ReliableStream {
     pub fn handle_packet(&mut self, mut content: &[u8], now: Instant) -> io::Result<()> {
         let (acknowledgement, kind) = <(Acknowledgement, PacketKind)>::deserialize(&mut content)?;
         self.sender.handle_acknowledgement(&acknowledgement, now);
+        let is_request_acknowledged = self.has_pending_request && self.sender.recovery.count_unacknowledged() == 0;
+        self.has_pending_request &= !is_request_acknowledged;
         match kind {
+            // The request is no longer repeated, so the loss of an implicit response would go unnoticed.
+            PacketKind::Acknowledgement if is_request_acknowledged => self.receiver.expect_segment(now),
             PacketKind::Acknowledgement => {}
             PacketKind::Segment { transmission_id, mut header } => {
                 if header.mode == AcknowledgementMode::Immediate && self.sender.is_link_saturated() {
@@ -201,6 +210,9 @@ impl ReliableStream {
         };
         let is_acknowledgement_due = self.receiver.acknowledgement_time.is_some_and(|time| time <= now);
         let content = self.sender.poll_packet(max_segment_length, single_segment_mode, now)?;
+        if let Some((PacketKind::Segment { header, .. }, _)) = &content {
+            self.has_pending_request = header.mode == AcknowledgementMode::WithResponse;
+        }
         let content = content.or(is_acknowledgement_due.then_some((PacketKind::Acknowledgement, Bytes::new())));
         Ok(content.map(|(kind, payload)| self.build_packet(kind, payload)))
     }

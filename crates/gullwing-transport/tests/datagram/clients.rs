@@ -119,6 +119,37 @@ async fn repairs_any_losses_in_a_short_flight_of_responses_without_another_reque
 }
 
 #[test]
+fn repairs_the_loss_of_a_response_that_follows_the_acknowledgement_of_its_request() {
+    let (path, start) = (PathSummary { round_trip_time: ROUND_TRIP_TIME, is_bandwidth_limited: false }, Instant::now());
+    let mut client = ReliableStream::for_client(path, false, start);
+    let mut guard = ReliableStream::for_guard(ROUND_TRIP_TIME, SegmentBudget::new(0), start);
+    let transfer_packets = |source: &mut ReliableStream, destination: &mut ReliableStream, now| {
+        while let Some(packet) = source.poll_packet(1000, now).unwrap() {
+            let mut content = Vec::new();
+            packet.encode(&mut content);
+            destination.handle_packet(&content, now).unwrap();
+        }
+    };
+    client.write_frame(b"request").unwrap();
+    // An earlier response crosses the request.
+    guard.write_frame(&[]).unwrap();
+    let mut earlier_response = Vec::new();
+    guard.poll_packet(1000, start).unwrap().unwrap().encode(&mut earlier_response);
+    transfer_packets(&mut client, &mut guard, start);
+    client.handle_packet(&earlier_response, start).unwrap();
+    for time_ms in 0..1000 {
+        let now = start + Duration::from_millis(time_ms);
+        if time_ms == 300 {
+            guard.write_frame(b"response").unwrap();
+            assert!(guard.poll_packet(1000, now).unwrap().is_some());
+        }
+        transfer_packets(&mut client, &mut guard, now);
+        transfer_packets(&mut guard, &mut client, now);
+    }
+    assert_eq!(client.read_frame().unwrap().as_deref(), Some(&b"response"[..]));
+}
+
+#[test]
 fn acknowledges_up_to_two_requests_with_their_first_response() {
     for (request_count, expected_delay) in [(1, MAX_RESPONSE_WAIT), (2, MAX_RESPONSE_WAIT), (3, Duration::ZERO)] {
         let (path, now) =

@@ -21,7 +21,7 @@ const MAX_REORDERING_DURATION: Duration = Duration::from_millis(50);
 /// The sender of an implicit segment has no timer. While that flight is incomplete, the receiver therefore repeats its
 /// acknowledgement this often, at intervals that double.
 const MAX_REPETITION_COUNT: u32 = 6;
-const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Receiver {
     /// When an acknowledgement is due, unless another packet carries it earlier.
@@ -100,6 +100,11 @@ impl Receiver {
             _ => false,
         };
         self.repetition = is_incomplete.then_some((now + REPETITION_INTERVAL, 0));
+    }
+
+    /// Repeats the acknowledgement once, unless a segment arrives first.
+    pub(super) fn expect_segment(&mut self, now: Instant) {
+        self.repetition.get_or_insert((now + REPETITION_INTERVAL, MAX_REPETITION_COUNT - 1));
     }
 
     /// Makes the acknowledgement due if its repetition is.
