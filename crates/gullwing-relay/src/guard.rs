@@ -34,6 +34,8 @@ const ROUND_TRIPS_PER_REQUEST: u32 = 3;
 struct ClientSession {
     admission: Result<(), Congestion>,
     expires_at: Instant,
+    /// The circuit of the last response, unless a request has followed it.
+    answered_tag: Option<CircuitTag>,
 }
 
 /// A circuit as its client names it.
@@ -102,10 +104,16 @@ impl Guard {
         idle_timeout: Duration,
         admit_session: impl FnOnce() -> Result<(), Congestion>,
     ) -> Result<(), Congestion> {
-        let session = self.sessions.entry(link).or_insert(ClientSession { admission: Ok(()), expires_at: now });
+        let session = self.sessions.entry(link).or_insert(ClientSession {
+            admission: Ok(()),
+            expires_at: now,
+            answered_tag: None,
+        });
         if now > session.expires_at {
-            *session = ClientSession { admission: admit_session(), expires_at: now + REFUSAL_DURATION };
+            *session =
+                ClientSession { admission: admit_session(), expires_at: now + REFUSAL_DURATION, answered_tag: None };
         }
+        session.answered_tag = None;
         if session.admission.is_ok() {
             session.expires_at = session.expires_at.max(now + idle_timeout);
         }
@@ -146,8 +154,11 @@ impl Guard {
             if let (Ok(layer), Some(session)) = (&layer, self.sessions.get_mut(link)) {
                 let timeout = if layer.len() >= MIN_DELIVERY_LENGTH { DELIVERY_TIMEOUT } else { SESSION_IDLE_TIMEOUT };
                 let timeout = timeout + context.links.get_network_delay();
-                *session =
-                    ClientSession { admission: Ok(()), expires_at: session.expires_at.max(context.now + timeout) };
+                (session.admission, session.expires_at) = (Ok(()), session.expires_at.max(context.now + timeout));
+                if session.answered_tag.replace(tag) == Some(tag) && layer.len() < MIN_DELIVERY_LENGTH {
+                    // It can answer acknowledgements, whose timeout would notice its loss only after seconds.
+                    context.links.end_response_flight(*link);
+                }
             }
             context.links.send_on_link(*link, Cell::FromGuard { tag: circuit.tag, layer });
         }

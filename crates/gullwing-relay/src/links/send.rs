@@ -99,6 +99,13 @@ impl Links {
         }
     }
 
+    /// Makes the client on link `id` acknowledge the further responses to its last request.
+    pub(crate) fn end_response_flight(&mut self, id: LinkId) {
+        if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
+            endpoint.end_response_flight(session);
+        }
+    }
+
     /// Sends `cell` to the client on link `id`, which has exceeded a limit, or drops it. A client can cause any number
     /// of such cells, so together they get a small share of the bandwidth limit.
     pub(crate) fn send_refusal(&mut self, id: LinkId, cell: Cell, now: Instant) {

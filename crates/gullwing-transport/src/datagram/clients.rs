@@ -27,6 +27,11 @@ impl DatagramEndpoint {
         self.clients.iter_mut().for_each(|clients| clients.sessions.cork_session(id));
     }
 
+    /// Makes the client of session `id` acknowledge the further responses to its last request.
+    pub fn end_response_flight(&mut self, id: ClientId) {
+        self.clients.iter_mut().for_each(|clients| clients.sessions.end_response_flight(id));
+    }
+
     /// Returns whether a frame for a client waits for its congestion window.
     pub fn has_unsent_client_frames(&self) -> bool {
         self.clients.as_ref().is_some_and(|clients| clients.sessions.has_unsent_bytes())

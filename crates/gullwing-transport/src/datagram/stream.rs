@@ -134,6 +134,11 @@ impl ReliableStream {
         self.sender.write_frame(frame)
     }
 
+    /// Has a guard's further frames acknowledged, unless they carry the acknowledgement of the request.
+    pub fn end_response_flight(&mut self) {
+        self.response_flight = None;
+    }
+
     /// Returns the number of queued bytes that have not been sent yet.
     pub fn get_unsent_length(&self) -> usize {
         self.sender.get_unsent_length()

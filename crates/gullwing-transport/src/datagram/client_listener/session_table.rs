@@ -132,6 +132,10 @@ impl SessionTable {
         self.entries.get_mut(&id).into_iter().for_each(|entry| entry.session.sealed.stream.cork_last_frame());
     }
 
+    pub(crate) fn end_response_flight(&mut self, id: ClientId) {
+        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.session.sealed.stream.end_response_flight());
+    }
+
     pub(crate) fn has_unsent_bytes(&self) -> bool {
         self.unsent_length > 0
     }
