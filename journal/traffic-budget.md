@@ -73,6 +73,12 @@ again in the second minute in place of the third, on links of 1.75 Mbit/s and of
 
 The status update first waited for the response even while a segment was unacknowledged. The retransmission timer then expired without a packet, and the event loop spun.
 
+## Cost
+
+If UDP between all relays is suddenly dropped, that looks like a new queue. A model tester did so with 24 relays on real processes. The next sends were saved after a median of 9 to 11 s and at most
+22 s, in five runs. Before, it was 2.5 to 3 s and at most 10 s, in four. The likely causes are the threefold timeouts of a shared silence, and repeated probes that empty the budget before
+the first dial. Neither was confirmed. Reserving one dial's cost from the probes is the next thing to try.
+
 ## What remains
 
 Load is the mean of one minute, and single intervals of 10 s are up to 1.4 times that. From a queue of 0.5 s the model also doubles every TCP frame. Together these fill the link
