@@ -23,6 +23,14 @@ take over: six overlapping polls of a connected device would otherwise each run 
 - **An offline follower** retried at the router's longest delay of 20 s, and made 6.4 dials a minute against a limit of 6. With delays that follow the age of the outage it makes 5.5.
 - **An early wake-up had been [withdrawn once](overload.md),** because a sender could set the poll rate of all mailboxes. A sender could do so again with two fragments of an envelope
   beside one silent relay. That case now wakes only a client with one mailbox. A guard or k holders still can.
+- **`receive` with three dead holders took 46 to 61 s,** where it had taken 6, as a model tester found. Each round got a new timeout for its retries, and the command polls again after a
+  delivery. Retries now end at the poll's first deadline, and an explicit poll repeats only the first attempt at silent relays.
+
+## Measurements
+
+The gain is shown only by the tests on simulated time. `workloads/recovery/return-from-shutdown.toml` with 10,000 devices and one relay core of a shared machine made no guard refuse a client. Poll to
+delivered had a p99 of 2.3 s with retries and 1.4 s without, in one run each, and 648,000 and 650,000 packets. The load generator's lag was 375 and 166 ms at p99, which probably explains the difference.
+An earlier run with retries, beside builds and on an older commit, had a lag of 722 ms and a p99 of 17 s. With 20,000 devices the generator itself was saturated.
 
 ## False hints
 

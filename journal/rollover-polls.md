@@ -47,7 +47,10 @@ The pause gains nothing in the window, which ends before 00:05. The window's run
 
 `linkability --population rollover` has a grace of 16 minutes, because with the usual 2 minutes neither timing occurs. With 2 seeds, passive and active, no attempt was above chance:
 address to address 1.2% against 1.2%, and address to recipient 9.7 to 10.4% against 9.6%, with a margin of 2.8. It has no control of its own, so it is unknown
-whether it would notice a preparation at 23:00. It ran before the last two changes to retries.
+whether it would notice a preparation at 23:00. It ran before the last three changes to retries.
+
+`workloads/rollover-clocks.toml` had a poll to delivered p99 of 666 ms and a p99.9 of 1,149 ms in one run, against [651 and 1,016 ms](rollover-clocks.md) before. With 1% loss and seeds 1 and 2, `bandwidth` gave
+0.527 and 0.606 MB for the idle phone, and 1.398 and 1.487 MB for the active one. That is as before, so seed 2 still misses both targets. Both builds also had other changes.
 
 ## What failed
 

@@ -69,6 +69,20 @@ async fn one_poll_delivers_once_its_holders_answer_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_retries_of_full_polls_end_within_one_timeout() {
+    // `gullwing receive` has this timeout, and polls again after a delivery.
+    let timeout = Duration::from_secs(20);
+    for ((fault, poll_count), seed) in iproduct!([(Fault::ThreeHoldersAreSilent, 2), (Fault::HoldersRefuse, 1)], 2..8) {
+        let (_network, bob) = create_faulty_conversation(fault, seed).await;
+        let start_time = Instant::now();
+        for _ in 0..poll_count {
+            assert!(!bob.poll(Full, timeout).await.unwrap().is_complete);
+        }
+        assert!(start_time.elapsed() <= timeout, "{fault:?}, seed={seed}, elapsed={:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_phone_that_restarts_for_each_poll_does_not_wait_for_its_next_period() {
     let faults = [Fault::GuardsRefuse, Fault::HoldersRefuse, Fault::ThreeHoldersAreSilent, Fault::DeviceIsOffline];
     for (fault, seed) in iproduct!(faults, 2..8) {

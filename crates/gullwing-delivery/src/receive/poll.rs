@@ -140,7 +140,8 @@ impl Receiver<'_> {
             Ok(None) => return Ok((FetchReport::new_complete(), is_routine)),
             Err(_elapsed) => return Ok((FetchReport::default(), is_routine)),
         };
-        let started_at = Instant::now();
+        // Responses and downloads extend `limit`, but leave no more time for retries.
+        let (started_at, first_limit) = (Instant::now(), limit);
         // A follower stays online and makes each deferred fetch at its own time, however rare its polls are.
         let is_following = self.is_following();
         let is_polling_rarely = is_routine && !is_following && absence::record_routine_poll(self)?;
@@ -158,7 +159,6 @@ impl Receiver<'_> {
             let mut round = FetchRound::open(self, Purpose::Poll(mode), |_| true)?;
             schedule.start_round(&round, stored_fetches);
             let mut round_report = round.fetch_messages(limit).await?;
-            let first_limit = limit;
             let is_stale = loop {
                 let answer_count = report.answer_count + round_report.answer_count;
                 if answer_count > 0 {
@@ -173,7 +173,7 @@ impl Receiver<'_> {
                 if !may_retry || !self.wait_for_retry(&round, first_limit, &permit).await {
                     break is_stale;
                 }
-                round_report = Box::pin(round.retry_missed_relays(limit)).await?;
+                round_report = Box::pin(round.retry_missed_relays(first_limit)).await?;
             };
             // A directory that arrived during the round has added no relay to ask, unless the round is stale.
             is_directory_overdue &= is_stale || self.may_have_unknown_holders(started_at)?;

@@ -182,7 +182,7 @@ impl<'a> FetchRound<'a> {
 
     /// Returns the time until the relays that a fetch has missed may be asked again, if there are any.
     pub(super) fn draw_retry_delay(&self) -> Option<Duration> {
-        let plans = self.fetches.iter().filter(|fetch| fetch.has_missed_relays()).map(|fetch| &fetch.plan);
+        let plans = self.fetches.iter().filter(|fetch| fetch.should_retry()).map(|fetch| &fetch.plan);
         let retries = plans.filter_map(|plan| Some((plan.failure_period?.recent_count, plan.is_explicit)));
         let (failure_count, is_explicit) = retries.min()?;
         let priority = if is_explicit { Priority::Foreground } else { Priority::Background };
@@ -192,7 +192,7 @@ impl<'a> FetchRound<'a> {
     /// Asks the relays that a fetch has missed again, and returns the result of the whole round.
     pub(super) async fn retry_missed_relays(&mut self, limit: TimeLimit) -> Result<FetchReport, StoreError> {
         let start_time = self.receiver.router().now();
-        let fetches = self.fetches.iter_mut().filter(|fetch| fetch.has_missed_relays()).map(|fetch| async move {
+        let fetches = self.fetches.iter_mut().filter(|fetch| fetch.should_retry()).map(|fetch| async move {
             fetch.retry_missed_relays(limit).await?;
             fetch.record_outcome(start_time)
         });

@@ -16,7 +16,7 @@ fn is_missed(source: &FetchSource) -> bool {
 impl AddressFetch<'_> {
     /// Returns whether relays that refused or did not respond have left the listing or an envelope unfinished. Cover
     /// counts too, or a guard could recognize a message by the retry.
-    pub(crate) fn has_missed_relays(&self) -> bool {
+    fn has_missed_relays(&self) -> bool {
         let can_be_completed = |assembly: &Assembly| {
             let missed_count =
                 self.count_sources(|source| is_missed(source) && !assembly.relays.contains(&source.relay));
@@ -27,6 +27,15 @@ impl AddressFetch<'_> {
         };
         (!self.has_enough_responses() && self.sources.iter().any(is_missed) && !self.has_departed_holders())
             || self.assembler.iter().any(can_be_completed)
+    }
+
+    /// Returns whether its poll asks the missed relays again. Each attempt at silent relays takes seconds, so a poll for
+    /// which a user waits repeats only the first of a failure period.
+    pub(crate) fn should_retry(&self) -> bool {
+        self.has_missed_relays()
+            && (!self.plan.is_explicit
+                || self.plan.failure_period.is_some_and(|period| period.recent_count == 1)
+                || self.sources.iter().any(|source| source.state == SourceState::Overloaded))
     }
 
     /// Returns whether it has missed relays, or an envelope is delivered and not erased.
