@@ -37,6 +37,17 @@ In the left column relays used 88 and 91, 87 and 86, and 87 s of CPU time, and d
 The p99 of `poll_to_delivered` was 1.48, 1.49 and 1.43 s in the first run of each. The 60 s lease raised the p99.9 from 1.8 to 12.9 s, and the 240 s one to 32 s, with a p99 of 3.4 s.
 Those tails were not traced. The workload has one crash, and a lease does not notice a dead middle.
 
+The rotation of that table was a prototype. The final one, with the rules [below](#what-failed-in-rotation), had one run with it and one without, at 284cdd37:
+
+| In the window | Three holders | Rotation |
+| --- | --- | --- |
+| Unshared packets, thousands (whole run) | 1,184 (2,426) | 1,047 (2,120): −11.5% |
+| Fetches, thousands | 242 | 182 |
+| CPU time of relays and of devices, s | 60.6 and 87.8 | 60.1 and 87.0 |
+| `poll_to_delivered` p50 and p99, whole run, ms | 559 and 1,343 | 550 and 1,336 |
+
+No run had a violation. No variant ran at full size, on `day/rollover.toml`, or on the lossy, field and outage workloads.
+
 The wrong guess was the size of the prize. The estimate for leases was a third of the window. Even without the 15 s limit they save a quarter,
 because the suspended apps' polls and the deliveries are most of it.
 
@@ -48,7 +59,7 @@ Each row has about 490 guesses by receive guards. Chance is 10%, and the 99.99% 
 | Clients | Pairs found without cover | With cover | A real burst is rated above cover |
 | --- | --- | --- | --- |
 | Poll every 5 s, three holders | 73.3% | 56.5% | 0.52 |
-| The same, rotation | 72.9% | 56.3% | 0.52 |
+| The same, rotation: the prototype; the final one | 72.9%; 73.7% | 56.3%; 54.9% | 0.52; 0.52 |
 | The same, periodic lease | 74.5% | 57.1% | 0.61 |
 | Pushed | 70.4% | 54.1% | 0.53 |
 | Poll every 60 s | 59.0% | 35.3% | 0.52 |
@@ -58,6 +69,9 @@ Polling every 5 s is as revealing as pushes, with or without a remedy.
 The 0.61 looked like a leak, and the first suspect was cover that the budget releases without a notification. A dump of 2,100 bursts refuted that: 71% of the cover and 73% of the real
 ones were notified. The attacker had learned one cell length. The fourth and fifth holders get their leases a round trip later, and only in a delivery, so their notifications share a cell with the next response.
 258 of the 259 such bursts followed a delivery within the lease, which cover does more often than a reply. A guard sees that gap under polling too, but this attacker's first stage ignores gaps.
+
+`linkability --population connected --skip-controls --seed-count 1 --pair-count 25 --relay-count 36` had none of its 60 findings above chance with three holders, the final rotation or the lease.
+An address and its recipient were linked by coincidence in 9.7, 10.0 and 9.6% of the guesses, against 8.1% by chance and a margin of about 4 points.
 
 ## Decision
 
