@@ -95,7 +95,8 @@ replay's p99 from poll to delivered. Routing changed between the first and the l
 | One corrupt fragment restarted every holder | Other subsets are decoded, and only the liar restarts | Tested, not measured |
 
 On real processes, without link-time optimization and on 8 cores of a busy machine, `backlog.toml` had a p99 of 7.8 and 9.4 s, and 66b103de had 10.8 s between those runs. The daemon's backlog
-took 11.5 and 22.1 s, against 23.4 s, which shows only the machine's load.
+took 11.5 and 22.1 s, against 23.4 s, which shows only the machine's load. In single runs before the last change of the manifests, the tip line at a quarter of its size had a maximum of 3.0 s,
+60 and 400 waiting messages at an eighth had a p99 of 2.1 and 3.0 s, and `restored-slow-link.toml` had 27.6 s. None had a violation.
 
 **A wrong guess.** The slow links were expected to follow the bytes. Their median went only from about 7.3 to 6.4 s, for a fifth fewer bytes. Most of their polls have 35 envelopes, of which
 the first pages bring 8 from every holder, and the tail was restarts.
