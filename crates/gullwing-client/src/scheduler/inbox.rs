@@ -25,7 +25,7 @@ use crate::messaging::submission::delete_expired_submissions;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, Delivery, Event};
 
-/// A follower's last round of each mailbox has started within this time, if none is overdue.
+/// A follower's last round of each mailbox has started within this time and within an epoch, if none is overdue.
 const MAX_ROUND_AGE: Duration = Duration::from_secs(120);
 
 /// The inbox of one poll or follower.
@@ -124,7 +124,8 @@ impl Inbox for ClientInbox<'_> {
                     record_complete_fetch(client)?;
                 }
                 if is_current {
-                    record_answered_poll(client, Some(client.router().now() - MAX_ROUND_AGE))?;
+                    let max_age = MAX_ROUND_AGE.min(client.router().genesis().parameters.calendar.epoch_duration());
+                    record_answered_poll(client, Some(client.router().now() - max_age))?;
                     report_lost_envelopes(client)?;
                 }
             }
