@@ -6,6 +6,8 @@ use std::time::Duration;
 use gullwing_client::DeliveryState::{Confirmed, Expired};
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::{Event, SendStatus};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::time::{Calendar, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -211,6 +213,29 @@ async fn a_client_that_polls_within_the_retention_sends_no_report() {
         skip_days(&network, 7).await;
         assert_eq!(go_online(&network, &bob).await, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_sends_no_report_if_the_retention_is_shorter_than_its_usual_rounds() {
+    let epoch_duration = Duration::from_secs(6);
+    let calendar = Calendar::new(Timestamp(0), epoch_duration.as_millis() as u64);
+    let network = TestNetwork::with_parameters(|parameters| {
+        *parameters = Parameters { group_count: 128, preference_list_length: 10, ..Parameters::new(calendar) };
+    });
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    let publish_directories = async {
+        for _ in 0..40 {
+            network.publish_directory(&[]);
+            sleep(epoch_duration / 2).await;
+        }
+    };
+    tokio::select! {
+        result = bob.follow() => panic!("the follower ended: {result:?}"),
+        () = publish_directories => {}
+    }
+    assert_eq!(bob.list_outbox().unwrap(), []);
+    assert!(network.lock().nodes.fragments.values().all(Vec::is_empty));
 }
 
 /// The report is from an old copy of Bob's store, as a thief could write it.

@@ -174,9 +174,11 @@ impl TestNetwork {
         let ((issuer, issuer_secret), (validator, _)) = (build_node(RELAY_COUNT), build_node(RELAY_COUNT + 1));
         let calendar = Calendar::new(Timestamp(0), DAY.as_millis() as u64);
         let keys = vec![TOKEN_SIGNER.public_key().clone()];
-        let mut plan = GenesisPlan {
-            parameters: Parameters { group_count: 128, preference_list_length: 10, ..Parameters::new(calendar) },
-            timestamp: calendar.get_start(FIRST_EPOCH) + DAY / 2,
+        let mut parameters = Parameters { group_count: 128, preference_list_length: 10, ..Parameters::new(calendar) };
+        change_parameters(&mut parameters);
+        let plan = GenesisPlan {
+            timestamp: parameters.calendar.get_start(FIRST_EPOCH) + parameters.calendar.epoch_duration() / 2,
+            parameters,
             group_key: GroupKey(get_group_secret().sk_to_pk().to_bytes()),
             validators: vec![ValidatorEntry {
                 id: validator.id,
@@ -187,7 +189,6 @@ impl TestNetwork {
             issuers: vec![FoundingIssuer { node: issuer, keys, escrow: 1000, balance: 0 }],
             treasury: 0,
         };
-        change_parameters(&mut plan.parameters);
         let genesis = Arc::new(build_genesis(plan).unwrap());
         let state = NetworkState {
             faults: Faults::default(),
