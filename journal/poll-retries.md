@@ -24,11 +24,22 @@ take over: six overlapping polls of a connected device would otherwise each run 
 - **An early wake-up had been [withdrawn once](overload.md),** because a sender could set the poll rate of all mailboxes. A sender could do so again with two fragments of an envelope
   beside one silent relay. That case now wakes only a client with one mailbox. A guard or k holders still can.
 - **`receive` with three dead holders took 46 to 61 s,** where it had taken 6, as a model tester found. Each round got a new timeout for its retries, and the command polls again after a
-  delivery. Retries now end at the poll's first deadline, and an explicit poll repeats only the first attempt at silent relays.
+  delivery. Retries now end at the poll's first deadline, and an explicit poll repeats only the first attempt at silent relays. It took 8 s in one run.
 
 ## Measurements
 
-The gain is shown only by the tests on simulated time. `workloads/recovery/return-from-shutdown.toml` with 10,000 devices and one relay core of a shared machine made no guard refuse a client. Poll to
+`workloads/recovery/return-from-shutdown.toml` with 15,000 devices, seed 7 and one relay core of a shared machine, one run each. The generator's lag was 113 and 164 ms at p99.
+
+| | Without retries in the poll | With them |
+| --- | --- | --- |
+| Poll to delivered, p99 and p99.9 | 60.5 s and 65.7 s | 18.5 s and 19.6 s |
+| The same p99 from 20 s after the burst | 0.85 s | 0.81 s |
+| Send to saved in the burst's three periods, p99 | 0.8 to 1.3 s | 1.6 to 2.5 s |
+| Unshared packets | 947,000 | 952,000 |
+
+The p99 misses its target of 5 s, probably because of the long backoff after a severe refusal. Whether the slower sends are due to the retries or to noise was not traced.
+
+With 10,000 devices the same workload caused no lasting overload. Poll to
 delivered had a p99 of 2.3 s with retries and 1.4 s without, in one run each, and 648,000 and 650,000 packets. The load generator's lag was 375 and 166 ms at p99, which probably explains the difference.
 An earlier run with retries, beside builds and on an older commit, had a lag of 722 ms and a p99 of 17 s. With 20,000 devices the generator itself was saturated.
 
