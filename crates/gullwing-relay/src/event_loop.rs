@@ -157,7 +157,10 @@ impl EventLoop {
         while let Poll::Ready(Some(event)) = self.task_events.poll_next_unpin(task) {
             has_input = true;
             match event {
-                TaskEvent::Directory(directory) => self.context.directory = directory,
+                TaskEvent::Directory(directory) => {
+                    self.context.links.forget_former_addresses(&self.context.directory, &directory);
+                    self.context.directory = directory;
+                }
                 TaskEvent::Replication(message) => self.send_peer_cell(message),
                 TaskEvent::Shutdown => self.is_stopping = true,
             }

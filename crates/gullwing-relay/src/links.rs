@@ -432,6 +432,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_moved_relay_is_dialed_at_once_although_its_former_address_has_emptied_the_budget() {
+        let ((mut links, _), previous) = (start_links().await, DirectoryView::from_genesis(&build_test_genesis()));
+        for _ in 0..4 * 20 {
+            for relay in &previous.directory().relays {
+                links.send_request(&relay.node, Cell::StatusRequest).ok();
+            }
+            links.flush_cells(&previous, Instant::now());
+            tokio::time::advance(TICK_INTERVAL).await;
+            links.handle_tick(&previous, Duration::ZERO, Instant::now());
+        }
+        let mut directory = previous.directory().clone();
+        directory.relays[0].node.address = "relay.invalid:2".into();
+        let current = previous.trust_successor(directory, None);
+        links.forget_former_addresses(&previous, &current);
+        let [moved, unmoved] = [0, 1].map(|index| &current.directory().relays[index].node);
+        assert!(links.send_request(unmoved, Cell::StatusRequest).is_err());
+        assert!(links.send_request(moved, Cell::StatusRequest).is_ok());
+        let endpoint = links.datagrams.as_mut().unwrap();
+        assert!(endpoint.try_send(moved, &[], Delivery::BestEffort, false, Instant::now()));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn refused_connections_do_not_use_up_the_retry_budget() {
         let (mut links, peer) = start_links().await;
         let directory = DirectoryView::from_genesis(&build_test_genesis());

@@ -309,6 +309,19 @@ impl DatagramEndpoint {
         self.peers.entry(*peer).and_modify(Peer::record_failure);
     }
 
+    /// Abandons the handshakes with `peer`, and ends its backoff, because its address has changed.
+    pub fn forget_dials(&mut self, peer: &NodeId) {
+        for (_, dial) in self.handshakes.dials.extract_if(.., |_, dial| dial.peer.id == *peer) {
+            self.returned_frames.push((*peer, dial.frames));
+        }
+        let reset_peer = |peer: &mut Peer| {
+            let sessions = peer.sessions;
+            *peer = Peer::new(Instant::now());
+            peer.sessions = sessions;
+        };
+        self.peers.entry(*peer).and_modify(reset_peer);
+    }
+
     /// Returns the frames whose handshake has failed or is late, or whose session the peer has lost.
     pub fn take_returned_frames(&mut self) -> Vec<(NodeId, Vec<Bytes>)> {
         std::mem::take(&mut self.returned_frames)

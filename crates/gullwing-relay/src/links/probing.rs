@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::traffic_budget::Retry;
 use gullwing_transport::cell::Cell;
@@ -113,6 +113,18 @@ impl Links {
                     link.inspect(|&id| self.abandon_link(node, id));
                     self.redial_peer(descriptor);
                 }
+            }
+        }
+    }
+
+    /// Forgets the failures of each relay whose address differs in `current`. They belong to its address in `previous`,
+    /// so the first dial of the new one is no retry.
+    pub(crate) fn forget_former_addresses(&mut self, previous: &DirectoryView, current: &DirectoryView) {
+        for RelayEntry { index, node, .. } in &current.directory().relays {
+            if previous.get_relay(*index).is_some_and(|entry| entry.node.address != node.address) {
+                self.peers.get_link(&node.id).inspect(|&id| self.remove_entry(id));
+                self.peers.remove_peer(&node.id);
+                self.datagrams.iter_mut().for_each(|endpoint| endpoint.forget_dials(&node.id));
             }
         }
     }
