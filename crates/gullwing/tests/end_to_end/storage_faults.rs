@@ -15,6 +15,7 @@ use gullwing_protocol::bytes_type::hex;
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::TokenId;
+use gullwing_relay::membership::load_directory;
 use gullwing_relay::store::{SlotStore, Store as _, StoreLimits, list_stored_tokens};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::disk::SystemDisk;
@@ -90,6 +91,15 @@ fn delivers_after_every_original_holder_has_left_and_erases_their_copies_when_th
         wait_until("the fragment is repaired", || count_distinct_fragments(&network, &holders[..departed_count]) == 5);
     }
     assert!(network.sum_relay_metric("repaired_fragments_total") > 0);
+    // While the last holders are still listed, they are fewer than k unread members, and a poll can be complete.
+    let lists_no_holder = |id: &NodeId| {
+        let disk = SystemDisk::open(&get_state_directory(&network, *id)).unwrap();
+        let directory = load_directory(&network.genesis, &disk).unwrap();
+        holders.iter().all(|holder| !directory.find_relay(holder).unwrap().is_active())
+    };
+    wait_until("the running relays list every holder as inactive", || {
+        network.list_ids(Role::Relay).iter().filter(|id| !holders.contains(id)).all(lists_no_holder)
+    });
     assert_eq!(bob.receive_texts_in_outage(), ["hello"]);
     wait_until("the running relays have erased the message", || count_distinct_fragments(&network, &holders) == 0);
 
