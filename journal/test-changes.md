@@ -92,3 +92,20 @@ The replacements in [identity.md](identity.md) and [streams.md](streams.md) omit
 | Every member has had another index, no spare relay, half of a group | Sound only for today's code of n fragments, as [the entry](limits-of-repair.md) says. A permanent index per operator would remove them |
 | Two colluding operators | Sound for n − k = 2. It can lose a saved message under churn, so it stays a known issue |
 | Two old shares | Sound for that key. A recovery with a new key is possible, and was not built |
+
+## With the retry budgets and the rollover's changes
+
+A model that wrote none of these changes compared each with the test that it replaced.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 7a03f368 | Three settlement tests also damage the journal | As strict. 3a60444f adds their former scenarios |
+| 7097c7af, b4db65fe, 679b9d6a, b618e3d2, c83fb48d, 5c0ba3c6, 4230cbd2, 224dcd1b, fae79ce6, 7182e9c9, ea2926ce, af50a350 | Tests that pinned a replaced mechanism | As strict |
+| f5d73ff1 | A stream's timestamps arrive sorted | Weaker. e2b9b826 adds unsorted ones of an earlier release, and was not checked |
+| 9074937b | The tests of six deleted limiters | Dropped three assertions, which 2d575786 restores |
+| 16de33ea | A silent guard's limit went from 800 to 1,000 ms | Weaker. bccfdea9 fixes the client and restores 800 ms |
+| 8e531d6e | The idle phone's byte budget is measured over many losses. The old one had failed, at 31,354 of 30,500 bytes | As strict |
+| ae9bdbed | A silently failed idle link costs one token, not none | Weaker by design |
+| a339c21a | A ticket lasts until the guards change, so it crosses midnight | Accepted |
+| 4477cc01 | The poll waits until all five departed holders are unlisted. It had once exited with 0, which the invariant allows before that | As strict, but no test polls in that interval |
+| fc9a4a34 | New: no collapse at 70 or 90% load | Not checked. Its limits were set after the results were known |
