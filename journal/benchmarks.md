@@ -272,5 +272,5 @@ tokens or receipts. They had 4,096 messages in flight, against 192 here.
 
 ## The cost of the fixes since 0.2.0
 
-[Performance](../docs/performance.md#changes-since-020) has the comparison of 7ca7d34. Three runs of dc9caa6 by the same method had medians within 4% of those.
+[Performance](../docs/performance.md#version-030-against-020) has the comparison of 7ca7d34. Three runs of dc9caa6 by the same method had medians within 4% of those.
 One of its lossy runs had a send p99 of 918 ms. That was not traced, and did not recur at 7ca7d34.
