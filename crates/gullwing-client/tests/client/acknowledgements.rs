@@ -1,10 +1,14 @@
-//! Polls whose acknowledgements get no response.
+//! Polls whose acknowledgements get no response, or are left to the next poll.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Immediate, Routine};
-use tokio::time::{sleep, timeout};
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::hedges::save_backlog;
 use crate::network::{DAY, HOUR};
 use crate::possible_holders::{get_placement, move_fragments};
 use crate::receive::assert_acknowledged;
@@ -64,4 +68,48 @@ async fn erases_the_repaired_fragments_of_holders_that_left_before_their_acknowl
         bob.run_poll(mode).await;
         assert_eq!(network.lock().nodes.storage.acknowledgement_count, 0, "{mode:?}");
     }
+}
+
+/// After each poll, anti-entropy erases every envelope of which some relay has the tombstone.
+#[tokio::test(start_paused = true)]
+async fn interrupted_polls_pay_every_holder() {
+    for seed in 0..32 {
+        let ((network, alice, bob), mut rng) = (create_conversation(), StdRng::seed_from_u64(seed));
+        let (mode, message_count) = ([Routine, Full][seed as usize % 2], [1, 40][seed as usize / 2 % 2]);
+        let holders = save_backlog(&alice, message_count).await;
+        // No holder is late.
+        let delays = holders.iter().map(|&relay| (relay, Duration::from_millis(rng.random_range(0..100))));
+        network.lock().faults.storage_delays = delays.collect();
+        for duration_ms in (0..40).map(|_| rng.random_range(400..1200)).chain([60_000]) {
+            timeout(Duration::from_millis(duration_ms), bob.run_poll(mode)).await.ok();
+            bob.suspend();
+            sleep(Duration::from_secs(2)).await;
+            let nodes = &mut network.lock().nodes;
+            let erased_ids: BTreeSet<_> = nodes.storage.receipts.iter().map(|&(id, ..)| id).collect();
+            for fragments in nodes.fragments.values_mut() {
+                fragments.retain(|fragment| !erased_ids.contains(&fragment.manifest.public.token.compute_id()));
+            }
+        }
+        let nodes = &network.lock().nodes;
+        assert_eq!((nodes.count_fragments(), nodes.storage.receipts.len()), (0, 5 * message_count), "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_poll_ends_one_timeout_after_its_holders_have_failed_during_a_backlog() {
+    let ((network, alice, bob), poll_timeout) = (create_conversation(), Duration::from_secs(20));
+    let holders = save_backlog(&alice, 200).await;
+    let stop_holders = async {
+        while network.lock().nodes.storage.served_count < 200 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        network.set_silent_relays(&holders[..3]);
+        // A newer directory makes the poll start a second round.
+        network.publish_directory(&[]);
+        Instant::now()
+    };
+    let (report, failure_time) = tokio::join!(bob.poll(Full, poll_timeout), stop_holders);
+    assert!(!report.unwrap().is_complete);
+    // The other holders respond for some seconds.
+    assert!(failure_time.elapsed() < poll_timeout * 3 / 2, "duration={:?}", failure_time.elapsed());
 }

@@ -6,6 +6,7 @@ mod compact;
 mod cursor;
 mod deferred_work;
 mod failure;
+mod interrupted_searches;
 mod paging;
 mod proofs;
 mod revocations;
@@ -33,6 +34,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
+use self::interrupted_searches::InterruptedSearches;
 use self::source::{FetchSource, SourceState, list_sources};
 use super::assembler::{Assembler, Rejection};
 use super::cover;
@@ -81,6 +83,7 @@ pub(crate) struct AddressFetch<'a> {
     active_relays: BTreeSet<Destination>,
     assembler: Assembler,
     acknowledgements: AcknowledgementQueue,
+    interrupted_searches: InterruptedSearches,
     sink: Box<dyn EnvelopeSink + 'a>,
     reply_phase: ReplyPhase,
     /// When a subscription that pushes keep busy is interrupted, so that the next round renews its lease.
@@ -88,7 +91,7 @@ pub(crate) struct AddressFetch<'a> {
     /// Whether the directory lacked a middle.
     needs_newer_directory: bool,
     /// When a relay last responded to any request.
-    last_response_at: Option<Instant>,
+    pub last_response_at: Option<Instant>,
     /// Whether any request has failed or been late.
     has_failure: bool,
     /// Whether no guard has accepted or refused a connection for one of its requests.
@@ -133,6 +136,7 @@ impl<'a> AddressFetch<'a> {
             active_relays: BTreeSet::new(),
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementQueue::default(),
+            interrupted_searches: InterruptedSearches::default(),
             needs_newer_directory: false,
             last_response_at: None,
             has_failure: false,
@@ -286,7 +290,7 @@ impl<'a> AddressFetch<'a> {
                 self.wait_for_event().now_or_never().flatten().map(|event| self.handle_event(event)).is_some()
             });
         }
-        self.acknowledgements.abandon_requests();
+        self.acknowledgements.abandon_requests(self.interrupted_searches.take_entries());
         self.commit_changes()?;
         self.abandon_unverified_envelopes();
         self.restart_resumed_listing();
@@ -410,6 +414,7 @@ impl<'a> AddressFetch<'a> {
             }
         }
         self.acknowledge_assemblies(assemblies);
+        self.continue_searches();
         let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
         // Signing them takes a third of the CPU time of a backlog, so deliveries come first.
         if !(is_paging && is_busy) {

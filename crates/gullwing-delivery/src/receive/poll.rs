@@ -162,7 +162,7 @@ impl Receiver<'_> {
             let is_stale = loop {
                 let answer_count = report.answer_count + round_report.answer_count;
                 if answer_count > 0 {
-                    limit.record_progress();
+                    round.find_last_response_time().into_iter().for_each(|time| limit.record_progress_at(time));
                 } else {
                     Box::pin(limit.wait_for_download(self.router())).await;
                 }

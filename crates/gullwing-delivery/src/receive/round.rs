@@ -229,6 +229,11 @@ impl<'a> FetchRound<'a> {
         self.fetches.iter().any(AddressFetch::has_failed)
     }
 
+    /// Returns when a relay last responded to any of its requests.
+    pub(super) fn find_last_response_time(&self) -> Option<Instant> {
+        self.fetches.iter().filter_map(|fetch| fetch.last_response_at).max()
+    }
+
     pub(super) fn is_offline(&self) -> bool {
         self.fetches.iter().any(|fetch| fetch.is_offline)
     }

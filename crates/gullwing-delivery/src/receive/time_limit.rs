@@ -24,6 +24,11 @@ impl TimeLimit {
         self.deadline = self.deadline.max(compute_deadline(self.idle_timeout));
     }
 
+    /// Like [`Self::record_progress`], for progress at the earlier `time`.
+    pub(super) fn record_progress_at(&mut self, time: Instant) {
+        self.deadline = self.deadline.max(compute_deadline(self.idle_timeout.saturating_sub(time.elapsed())));
+    }
+
     /// Counts the last chunk of a directory download as progress, because responses wait behind it on a slow link.
     /// Returns whether that has postponed the deadline.
     pub(super) fn record_download_progress(&mut self, router: &Router) -> bool {

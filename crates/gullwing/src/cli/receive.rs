@@ -113,26 +113,32 @@ impl MessagePrinter {
 
     async fn poll_mailboxes(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<ExitCode> {
         self.print_events()?;
-        let run_poll = async || {
-            let report = self.run_poll(mode, timeout).await?;
+        let run_poll = async |timeout| {
+            let result = self.run_poll(mode, timeout).await?;
             self.print_events()?;
-            Ok(report.map(|report| (report.delivered.len(), report)))
+            Ok(result)
         };
-        match repeat_poll(run_poll).await? {
+        match repeat_poll(timeout, run_poll).await? {
             Some(report) => self.print_outcome(&report),
             None => Ok(report_incomplete_poll("the poll was interrupted", self.client.get_retry_deadline()?)),
         }
     }
 
     /// Returns `None` after a signal. Messages are printed in sorted batches, of which a fast link has only one.
-    async fn run_poll(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<Option<PollReport>> {
+    async fn run_poll(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<Option<PollResult>> {
         let client = self.client.clone();
         let mut poll = pin!(self.spawn_reception(async move { client.poll(mode, timeout).await }));
         let (progress, mut print_time) = (show_progress("Asking the relays"), Instant::now() + MAX_SORTING_DELAY);
         let (mut events, mut message_count, mut printed_count) = (Vec::new(), 0, 0);
+        let mut progress_time = Instant::now();
         loop {
             tokio::select! {
-                result = &mut poll => return result,
+                result = &mut poll => {
+                    let Some(report) = result? else { return Ok(None) };
+                    let has_unseen_delivery = report.delivered.len() > message_count;
+                    let progress_time = if has_unseen_delivery { Instant::now() } else { progress_time };
+                    return Ok(Some(((!report.delivered.is_empty()).then_some(progress_time), report)));
+                }
                 () = sleep_until(print_time), if message_count > printed_count => {
                     progress.suspend(|| {
                         self.print_events().map(|_| eprintln!("Received {message_count} so far; asking for more."))
@@ -144,6 +150,7 @@ impl MessagePrinter {
             for event in events.drain(..) {
                 match &event {
                     Event::Waiting(wait) => {
+                        progress_time = progress_time.max(Instant::now() + wait.duration);
                         if wait.duration > MAX_SORTING_DELAY / 2 {
                             progress.suspend(|| self.print_events())?;
                             printed_count = message_count;
@@ -151,7 +158,9 @@ impl MessagePrinter {
                         progress.suspend(|| print_diagnostic(&event));
                         continue;
                     }
-                    Event::Delivered(_) => message_count += 1,
+                    Event::Delivered(_) => {
+                        (message_count, progress_time) = (message_count + 1, progress_time.max(Instant::now()))
+                    }
                     _ => {}
                 }
                 self.unprinted_events.push(event);
@@ -242,16 +251,21 @@ impl MessagePrinter {
     }
 }
 
-/// Repeats `run_poll`, which returns its number of deliveries and its report, while a backlog outlasts its timeout.
+/// The report of a poll. If it has delivered a message, also the time of its last delivery or of the end of its wait.
+type PollResult = (Option<Instant>, PollReport);
+
+/// Repeats `run_poll`, which takes its timeout, until one is complete or `timeout` has passed without a delivery.
 /// Returns the last report, with the answers of all.
 async fn repeat_poll(
-    mut run_poll: impl AsyncFnMut() -> anyhow::Result<Option<(usize, PollReport)>>,
+    timeout: Duration,
+    mut run_poll: impl AsyncFnMut(Duration) -> anyhow::Result<Option<PollResult>>,
 ) -> anyhow::Result<Option<PollReport>> {
-    let mut answer_count = 0;
-    while let Some((delivered_count, report)) = run_poll().await? {
+    let (mut answer_count, mut remaining_time) = (0, timeout);
+    while let Some((progress_time, report)) = run_poll(remaining_time).await? {
         // A relay can serve a fragment without finishing its page.
-        answer_count += report.answer_count.max(usize::from(delivered_count > 0));
-        if report.is_complete || delivered_count == 0 {
+        answer_count += report.answer_count.max(progress_time.is_some().into());
+        remaining_time = progress_time.map_or(Duration::ZERO, |time| timeout.saturating_sub(time.elapsed()));
+        if report.is_complete || remaining_time.is_zero() {
             return Ok(Some(PollReport { answer_count, ..report }));
         }
     }
@@ -306,6 +320,8 @@ fn describe_wait(OverlapWait { duration, may_deliver_messages }: OverlapWait) ->
 mod tests {
     use super::*;
 
+    const TIMEOUT: Duration = Duration::from_secs(20);
+
     #[test]
     fn reports_an_overdue_directory_as_the_cause_of_an_incomplete_poll() {
         let report = PollReport { is_directory_overdue: true, ..PollReport::default() };
@@ -317,9 +333,24 @@ mod tests {
     async fn counts_the_answers_of_a_poll_that_delivered_before_the_connection_was_lost() {
         for (first_count, expected_count) in [(5, 5), (0, 1)] {
             let first_report = PollReport { answer_count: first_count, ..PollReport::default() };
-            let mut results = [(1, first_report), (0, PollReport::default())].into_iter();
-            let report = repeat_poll(async || Ok(results.next())).await.unwrap().unwrap();
+            let mut results = [(Some(Instant::now()), first_report), (None, PollReport::default())].into_iter();
+            let report = repeat_poll(TIMEOUT, async |_| Ok(results.next())).await.unwrap().unwrap();
             assert_eq!(report.answer_count, expected_count);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn incomplete_polls_end_one_timeout_after_the_last_delivery() {
+        for first_duration in [TIMEOUT / 4, TIMEOUT] {
+            let delivery_time = Instant::now();
+            let mut first_result = Some((first_duration, Some(delivery_time)));
+            let run_poll = async |timeout| {
+                let (duration, progress_time) = first_result.take().unwrap_or((timeout, None));
+                sleep(duration).await;
+                Ok(Some((progress_time, PollReport::default())))
+            };
+            repeat_poll(TIMEOUT, run_poll).await.unwrap();
+            assert_eq!(delivery_time.elapsed(), TIMEOUT, "first_duration={first_duration:?}");
         }
     }
 }

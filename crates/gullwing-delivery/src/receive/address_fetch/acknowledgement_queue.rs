@@ -298,9 +298,12 @@ impl AcknowledgementQueue {
         Ok(())
     }
 
-    /// Leaves the outstanding acknowledgements to a later fetch.
-    pub(crate) fn abandon_requests(&mut self) {
+    /// Leaves the outstanding acknowledgements to a later fetch. It sends `overdue_entries` before it lists anything, so
+    /// that polls which are too short for a search make progress.
+    pub(crate) fn abandon_requests(&mut self, overdue_entries: impl Iterator<Item = Acknowledgement>) {
         self.waiting.clear();
+        self.extend(overdue_entries.collect());
+        self.failed.extend(self.waiting.drain(..).map(|(entry, _)| entry));
         self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|(entry, _)| entry));
     }
 }

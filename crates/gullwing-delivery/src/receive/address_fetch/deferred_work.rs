@@ -18,6 +18,7 @@ impl AddressFetch<'_> {
         if unsent_entries.any(|entry| has_deferred_holder || self.plan.is_deferred(entry.relay)) {
             self.withhold_acknowledgements();
         }
+        self.resume_searches(&entries);
         self.queue_acknowledgements(entries);
     }
 
@@ -42,14 +43,14 @@ impl AddressFetch<'_> {
     }
 
     /// Those of `entries` that must wait stay in the store. One of a cover envelope leaves no tombstone.
-    fn queue_acknowledgements(&mut self, mut entries: Vec<Acknowledgement>) {
+    pub(super) fn queue_acknowledgements(&mut self, mut entries: Vec<Acknowledgement>) {
         if let Some(deferral) = &self.plan.deferral {
             entries.retain(|entry| {
                 let is_withheld = deferral.withholds_acknowledgements && !entry.is_cover();
                 !is_withheld && !deferral.relays.contains(&entry.relay)
             });
         }
-        self.acknowledgements.extend(entries);
+        self.acknowledgements.extend(self.interrupted_searches.retain_entries(entries));
     }
 
     /// Counts the deferred sources that satisfy `predicate` and that this fetch would otherwise ask. A postponed one

@@ -404,9 +404,12 @@ impl FetchSource {
 
     /// Returns whether its remaining pages may add a fragment to `assembly`.
     pub(crate) fn may_serve(&self, assembly: &Assembly) -> bool {
-        let prefix = assembly.token_id.into();
-        (self.find_range(prefix).is_some() || self.lookups.contains_key(&prefix) || self.proofs.contains_key(&prefix))
-            && !assembly.relays.contains(&self.relay)
+        self.may_list(assembly.token_id.into()) && !assembly.relays.contains(&self.relay)
+    }
+
+    /// Returns whether its remaining pages may have a fragment with `prefix`.
+    pub(crate) fn may_list(&self, prefix: TokenPrefix) -> bool {
+        self.find_range(prefix).is_some() || self.lookups.contains_key(&prefix) || self.proofs.contains_key(&prefix)
     }
 
     /// Returns whether the other holders can rely on it for the fragments of a backlog.
