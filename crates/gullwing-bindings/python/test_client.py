@@ -109,6 +109,8 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((reply.contact, reply.body), ("bob", b"reply"))
         self.alice.delete_message(message_id)
         self.assertEqual(self.alice.list_history(), [reply])
+        self.assertEqual(self.alice.search_history(reply.body.decode().upper()), [reply])
+        self.assertEqual(self.alice.search_history("no such text"), [])
 
     async def test_follows_until_suspended(self) -> None:
         listener = QueueListener()

@@ -226,9 +226,19 @@ impl Client {
         limit: Option<u32>,
         before: Option<String>,
     ) -> Result<Vec<Message>, GullwingError> {
-        let before = before.map(|id| id.parse()).transpose().map_err(GullwingError::from_parse_error)?;
-        let query = HistoryQuery { contact, before, limit: limit.map(|limit| limit as usize) };
-        Ok(self.inner.query_history(&query)?.into_iter().map(Into::into).collect())
+        query_history(&self.inner, None, contact, limit, before)
+    }
+
+    /// Like `list_history`, with only the texts that contain `text`, whatever their case and accents.
+    #[uniffi::method(default(contact = None, limit = None, before = None))]
+    pub fn search_history(
+        &self,
+        text: String,
+        contact: Option<String>,
+        limit: Option<u32>,
+        before: Option<String>,
+    ) -> Result<Vec<Message>, GullwingError> {
+        query_history(&self.inner, Some(text), contact, limit, before)
     }
 
     /// Returns the messages that are not saved yet, oldest first.
@@ -300,4 +310,16 @@ impl Client {
     pub fn export_directory(&self) -> Vec<u8> {
         self.inner.export_directory()
     }
+}
+
+fn query_history(
+    client: &gullwing_client::Client,
+    search: Option<String>,
+    contact: Option<String>,
+    limit: Option<u32>,
+    before: Option<String>,
+) -> Result<Vec<Message>, GullwingError> {
+    let before = before.map(|id| id.parse()).transpose().map_err(GullwingError::from_parse_error)?;
+    let query = HistoryQuery { contact, before, after: None, search, limit: limit.map(|limit| limit as usize) };
+    Ok(client.query_history(&query)?.into_iter().map(Into::into).collect())
 }

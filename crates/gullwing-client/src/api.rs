@@ -8,6 +8,7 @@ pub(crate) mod history;
 pub(crate) mod lists;
 pub(crate) mod mailboxes;
 mod outbox;
+pub(crate) mod overview;
 mod receive;
 pub(crate) mod recovery;
 pub(crate) mod retained_events;

@@ -20,6 +20,8 @@ const CONTACTS_BY_SENDER: Table<SenderKey, ContactId> = Table::backed_up("contac
 const CONTACTS_BY_FORMER_MAILBOX: Table<MailboxId, ContactId> = Table::backed_up("contacts_by_former_mailbox");
 const CONTACTS_BY_REVOCATION: Table<RevocationId, ContactId> = Table::backed_up("contacts_by_revocation");
 const CONTACTS_BY_CONVERSATION: Table<ConversationId, ContactId> = Table::backed_up("contacts_by_conversation");
+/// The safety numbers that the user has compared.
+const VERIFIED_NUMBERS: Table<ContactId, String> = Table::backed_up("verified_safety_numbers");
 /// The senders of the contacts that were removed while they were blocked.
 const BLOCKED_SENDERS: Table<SenderKey, ()> = Table::backed_up("blocked_senders");
 /// The same from earlier releases, which kept only a hash from which no [`SenderKey`] derives.
@@ -221,7 +223,26 @@ fn delete_index_entries(
 /// Deletes the contact `id` and its index entries.
 pub(crate) fn delete_contact(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {
     get_contact(transaction, id)?.map_or(Ok(()), |contact| delete_index_entries(transaction, &contact, &[]))?;
+    set_verified_number(transaction, id, None)?;
     CONTACTS.delete(transaction, &id).map(drop)
+}
+
+pub(crate) fn get_verified_number(
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+) -> Result<Option<String>, StoreError> {
+    VERIFIED_NUMBERS.get(transaction, &id)
+}
+
+pub(crate) fn set_verified_number(
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+    number: Option<&String>,
+) -> Result<(), StoreError> {
+    match number {
+        Some(number) => VERIFIED_NUMBERS.put(transaction, &id, number),
+        None => VERIFIED_NUMBERS.delete(transaction, &id).map(drop),
+    }
 }
 
 /// Blocks or unblocks `sender`, which has no contact.

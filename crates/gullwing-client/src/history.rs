@@ -38,7 +38,7 @@ impl Entry {
         Self { position, id, is_received: direction == MessageDirection::Incoming }
     }
 
-    fn get_key(&self) -> HistoryKey {
+    pub(crate) fn get_key(&self) -> HistoryKey {
         (if self.is_received { MessageDirection::Incoming } else { MessageDirection::Outgoing }, self.id)
     }
 }
@@ -154,24 +154,23 @@ pub(crate) fn find_start(transaction: &mut dyn Transaction, id: MessageId) -> Re
     Ok(None)
 }
 
-/// Returns the last `limit` messages before `end`, oldest first. It has one more if that is the other copy of the
-/// first, because an id cannot name the boundary between them.
-pub(crate) fn list_page(
+/// Returns the newest message exchanged with `contact_id`.
+pub(crate) fn find_last_key(
+    transaction: &mut dyn Transaction,
+    contact_id: ContactId,
+) -> Result<Option<HistoryKey>, StoreError> {
+    Ok(ENTRIES.list_range(transaction, &Some(contact_id), .., Order::Descending, 1)?.first().map(Entry::get_key))
+}
+
+/// Returns the first `limit` entries of `range` in `order`.
+pub(crate) fn list_entries(
     transaction: &mut dyn Transaction,
     contact_id: Option<ContactId>,
-    end: Option<Entry>,
+    range: (Bound<Entry>, Bound<Entry>),
+    order: Order,
     limit: usize,
-) -> Result<Vec<HistoryKey>, StoreError> {
-    let range = (Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded));
-    let mut entries =
-        ENTRIES.list_range(transaction, &contact_id, range, Order::Descending, limit.saturating_add(1))?;
-    if !entries
-        .get(limit.saturating_sub(1)..)
-        .is_some_and(|tail| matches!(tail, [first, extra] if first.id == extra.id))
-    {
-        entries.truncate(limit);
-    }
-    Ok(entries.iter().rev().map(Entry::get_key).collect())
+) -> Result<Vec<Entry>, StoreError> {
+    ENTRIES.list_range(transaction, &contact_id, range, order, limit)
 }
 
 /// Removes the record with `key` from its table and from the indexes, and returns it.
@@ -218,7 +217,7 @@ pub(crate) fn reassign_history(
     contact_id: ContactId,
     map_conversation: impl Fn(ConversationId) -> ConversationId,
 ) -> Result<(), StoreError> {
-    for key in list_page(transaction, Some(source_id), None, usize::MAX)? {
+    for key in ENTRIES.list(transaction, &Some(source_id))?.iter().map(Entry::get_key) {
         let Some(record) = take_record(transaction, key)? else { continue };
         let origin =
             record.origin.map(|origin| Origin { conversation_id: map_conversation(origin.conversation_id), ..origin });

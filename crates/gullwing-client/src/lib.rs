@@ -48,6 +48,7 @@ mod options;
 mod passphrase;
 mod received_ids;
 mod scheduler;
+mod search;
 pub mod store;
 
 use gullwing_delivery::receive;
@@ -65,6 +66,7 @@ pub use self::api::events::EventPage;
 pub use self::api::history::HistoryQuery;
 pub use self::api::lists::BroadcastList;
 pub use self::api::mailboxes::Mailbox;
+pub use self::api::overview::{ConversationSummary, Warning};
 pub use self::api::recovery::{RecoveryOptions, RecoveryPlan, RecoveryReport};
 pub use self::api::retained_events::RetainedEvent;
 pub use self::api::send::RecipientReport;

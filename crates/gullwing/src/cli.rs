@@ -207,7 +207,9 @@ fn find_ignored_option(matches: &ArgMatches) -> Option<String> {
     const TCP_ONLY: (&str, &str) = ("is_tcp_only", "--tcp-only");
     let (name, matches) = matches.subcommand()?;
     let options: &[_] = match (name, matches.subcommand_name()) {
-        ("history", Some(_)) => &[("contact", "--contact"), ("limit", "--limit"), ("before", "--before")],
+        ("history", Some(_)) => {
+            &[("contact", "--contact"), ("limit", "--limit"), ("before", "--before"), ("search", "--search")]
+        }
         ("demo" | "localnet", _) => &[DATA_DIRECTORY, PROXY, TCP_ONLY],
         ("relay" | "issuer" | "validator", Some("run" | "claim" | "generate-key")) => &[PROXY, TCP_ONLY],
         _ => &[],

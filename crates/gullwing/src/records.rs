@@ -102,6 +102,8 @@ pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) ->
         "name": contact.name,
         "link": contact.link.map(|link| link.encode(network_id)),
         "mailbox": contact.mailbox,
+        "is_stranger": contact.is_stranger,
+        "is_verified": contact.is_verified,
         "is_blocked": contact.is_blocked,
         "has_conflict": contact.has_conflict,
         "has_unacknowledged_move": contact.has_unacknowledged_move,

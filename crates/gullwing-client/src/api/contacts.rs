@@ -24,6 +24,10 @@ pub struct Contact {
     pub link: Option<ContactLink>,
     /// The local mailbox that messages to the contact come from. Empty once that mailbox has been erased.
     pub mailbox: String,
+    /// Whether the user has neither added nor renamed it.
+    pub is_stranger: bool,
+    /// Whether its safety number is the one of [`Client::set_verified_number`].
+    pub is_verified: bool,
     /// Whether its messages are discarded.
     pub is_blocked: bool,
     /// Whether a second party has claimed to be this contact. Messages wait until [`Client::add_contact`] resolves that.
@@ -54,6 +58,8 @@ pub(crate) fn build_contacts(
         Ok(Contact {
             link: record.get_link(),
             mailbox: mailbox.map(|mailbox| mailbox.name).unwrap_or_default(),
+            is_stranger: record.is_stranger,
+            is_verified: is_verified(transaction, &record)?,
             is_blocked: record.is_blocked,
             has_conflict: record.has_open_claim() || record.has_state_conflict(),
             has_unacknowledged_move,
@@ -63,6 +69,33 @@ pub(crate) fn build_contacts(
         })
     };
     records.into_iter().map(build_contact).collect()
+}
+
+fn compute_safety_number(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<String, ClientError> {
+    let conversation = contact.get_reply_conversation();
+    let Some(secrets) = identities::get_secrets(transaction, conversation.mailbox_id)? else {
+        return Err(ClientError::ContactWithoutMailbox(contact.name.clone()));
+    };
+    let link = contact.get_link().ok_or_else(|| ClientError::ContactWithoutLink(contact.name.clone()))?;
+    let identity = identities::get_identity(transaction, conversation.identity_id)?;
+    let mut ends = [
+        (identity.credentials.certificate().identity_id(), *secrets.secret.keys()),
+        (link.certificate().identity_id(), *link.mailbox()),
+    ];
+    ends.sort();
+    let format_group = |index: u8| {
+        let number = u64::from_le_bytes(compute_truncated_hash("gullwing/v4/safety-number", &(ends, index)));
+        format!("{:05}", number % 100_000)
+    };
+    Ok((0..SAFETY_NUMBER_GROUP_COUNT).map(format_group).join(" "))
+}
+
+fn is_verified(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<bool, StoreError> {
+    let Some(verified_number) = contacts::get_verified_number(transaction, contact.id)? else { return Ok(false) };
+    match compute_safety_number(transaction, contact) {
+        Err(ClientError::Store(error)) => Err(error),
+        result => Ok(result.is_ok_and(|number| number == verified_number)),
+    }
 }
 
 impl Client {
@@ -155,25 +188,19 @@ impl Client {
     /// Returns 60 digits that are equal at both ends if each has the other's identity and mailbox, and not an
     /// intermediary's or a thief's.
     pub fn get_safety_number(&self, name: &str) -> Result<String, ClientError> {
-        let mut ends = self.store().read(|transaction| {
+        self.store().read(|transaction| {
             let contact = find_contact(transaction, name)?;
-            let conversation = contact.get_reply_conversation();
-            let Some(secrets) = identities::get_secrets(transaction, conversation.mailbox_id)? else {
-                return Err(ClientError::ContactWithoutMailbox(contact.name));
-            };
-            let link = contact.get_link().ok_or_else(|| ClientError::ContactWithoutLink(contact.name.clone()))?;
-            let identity = identities::get_identity(transaction, conversation.identity_id)?;
-            Ok([
-                (identity.credentials.certificate().identity_id(), *secrets.secret.keys()),
-                (link.certificate().identity_id(), *link.mailbox()),
-            ])
-        })?;
-        ends.sort();
-        let format_group = |index: u8| {
-            let number = u64::from_le_bytes(compute_truncated_hash("gullwing/v4/safety-number", &(ends, index)));
-            format!("{:05}", number % 100_000)
-        };
-        Ok((0..SAFETY_NUMBER_GROUP_COUNT).map(format_group).join(" "))
+            compute_safety_number(transaction, &contact)
+        })
+    }
+
+    /// Records the `safety_number` that the user has compared with that of the contact, or with `None` forgets it. The
+    /// contact is verified while [`Client::get_safety_number`] returns it.
+    pub fn set_verified_number(&self, name: &str, safety_number: Option<String>) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let id = find_contact(transaction, name)?.id;
+            Ok(contacts::set_verified_number(transaction, id, safety_number.as_ref())?)
+        })
     }
 
     /// Returns the contacts in the order in which they were added.

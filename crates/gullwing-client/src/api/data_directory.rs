@@ -79,6 +79,11 @@ impl Client {
         Ok(())
     }
 
+    /// Returns the stored options of this identity, whose directory is `data_directory`.
+    pub fn read_options(&self, data_directory: &Path) -> Result<ClientOptions, ClientError> {
+        Ok(ClientOptions::read(self.store(), data_directory)?)
+    }
+
     /// Applies `change` to the stored options of the identity in `data_directory`, also for the open clients of
     /// every process. Nothing else removes a proxy. Fails for another user's identity, whose owner could not read
     /// the new `config.toml`.

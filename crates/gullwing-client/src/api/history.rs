@@ -1,6 +1,8 @@
 //! Reading and deleting the history.
 
-use gullwing_protocol::message::MessageId;
+use std::ops::Bound;
+
+use gullwing_protocol::message::{MessageId, MessageKind};
 
 use crate::contacts::find_contact;
 use crate::conversations::ConversationLog;
@@ -12,8 +14,12 @@ use crate::messaging::submission::delete_sent_messages;
 use crate::model::ids::ContactId;
 use crate::model::message::{Message, MessageDirection};
 use crate::routing::Router;
-use crate::store::{StoreError, Transaction};
+use crate::search::SearchText;
+use crate::store::{Order, StoreError, Transaction};
 use crate::{Client, ClientError, event_log};
+
+/// The messages that a search reads in one transaction, during which other calls of the client wait.
+const SEARCH_BATCH_LENGTH: usize = 512;
 
 /// A page of the history. The default selects all messages.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,7 +28,12 @@ pub struct HistoryQuery {
     pub contact: Option<String>,
     /// Only the messages before this one.
     pub before: Option<MessageId>,
-    /// Only this many of the newest messages that remain, and one more if that is the other copy of a message to oneself.
+    /// Only the messages after this one.
+    pub after: Option<MessageId>,
+    /// Only the texts that contain this one. Case, accents and the kind of white space do not count.
+    pub search: Option<String>,
+    /// Only this many of the messages that remain: the oldest with `after`, and otherwise the newest. There is one more
+    /// if that is the other copy of a message to oneself, because an id cannot name the boundary between them.
     pub limit: Option<usize>,
 }
 
@@ -35,17 +46,45 @@ impl Client {
     /// Returns the messages of `query` in the order in which this device wrote and received them. One that arrived
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
-        self.store().read(|transaction| {
+        let (contact_id, mut range) = self.store().read(|transaction| {
             let contact = query.contact.as_ref().map(|name| find_contact(transaction, name)).transpose()?;
-            let end =
-                query.before.map(|id| history::find_start(transaction, id)?.ok_or(ClientError::UnknownMessage(id)));
-            let (contact_id, limit) = (contact.map(|contact| contact.id), query.limit.unwrap_or(usize::MAX));
-            let keys = history::list_page(transaction, contact_id, end.transpose()?, limit)?;
+            let mut find_bound = |id: Option<MessageId>| match id {
+                Some(id) => {
+                    Ok(Bound::Excluded(history::find_start(transaction, id)?.ok_or(ClientError::UnknownMessage(id))?))
+                }
+                None => Ok::<_, ClientError>(Bound::Unbounded),
+            };
+            Ok::<_, ClientError>((
+                contact.map(|contact| contact.id),
+                (find_bound(query.after)?, find_bound(query.before)?),
+            ))
+        })?;
+        let order = if query.after.is_some() { Order::Ascending } else { Order::Descending };
+        let (search_text, limit) = (query.search.as_deref().map(SearchText::new), query.limit.unwrap_or(usize::MAX));
+        // Only a search is split, so every other page is one snapshot.
+        let batch_length = if search_text.is_some() { SEARCH_BATCH_LENGTH } else { limit.saturating_add(2) };
+        let mut messages = Vec::<Message>::new();
+        while let Some(last_entry) = self.store().read(|transaction| {
+            let mut entries = history::list_entries(transaction, contact_id, range.clone(), order, batch_length)?;
             let names = &mut NameCache::new();
-            let messages =
-                keys.into_iter().filter_map(|key| load_message(self.router(), transaction, key, names).transpose());
-            Ok(messages.collect::<Result<_, _>>()?)
-        })
+            for key @ (_, id) in entries.iter().map(history::Entry::get_key) {
+                if messages.len() >= limit && messages.last().is_none_or(|last| last.id != id) {
+                    return Ok(None);
+                }
+                if Some(id) != query.after
+                    && search_text.as_ref().map_or(Ok(true), |text| is_match(transaction, key, text))?
+                {
+                    messages.extend(load_message(self.router(), transaction, key, names)?);
+                }
+            }
+            Ok::<_, StoreError>(if entries.len() == batch_length { entries.pop() } else { None })
+        })? {
+            *(if query.after.is_some() { &mut range.0 } else { &mut range.1 }) = Bound::Excluded(last_entry);
+        }
+        if query.after.is_none() {
+            messages.reverse();
+        }
+        Ok(messages)
     }
 
     /// Returns the number of messages in the history.
@@ -76,6 +115,12 @@ impl Client {
             Ok(delete_contact_history(self.router(), transaction, contact.id)?)
         })
     }
+}
+
+fn is_match(transaction: &mut dyn Transaction, key: HistoryKey, search_text: &SearchText) -> Result<bool, StoreError> {
+    let body = history::get_body(transaction, key)?.unwrap_or_default();
+    Ok(str::from_utf8(&body).is_ok_and(|text| search_text.occurs_in(text))
+        && history::get_record(transaction, key)?.is_some_and(|record| record.kind == MessageKind::TEXT))
 }
 
 /// Returns the message with `key`, with the fields that depend on what has happened since it was stored.

@@ -27,7 +27,7 @@ fn insert(transaction: &mut dyn Transaction, contact: u8, number: u32, order: Op
 }
 
 fn list_numbers(transaction: &mut dyn Transaction) -> Result<Vec<u32>, StoreError> {
-    let keys = list_page(transaction, None, None, usize::MAX)?;
+    let keys = Vec::from_iter(ENTRIES.list(transaction, &None)?.iter().map(Entry::get_key));
     Ok(keys.into_iter().map(|(_, id)| u128::from_le_bytes(id.0) as u32).collect())
 }
 

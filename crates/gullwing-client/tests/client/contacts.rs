@@ -268,7 +268,7 @@ async fn pages_through_the_history_from_the_newest_message() {
     let (_network, alice, _) = create_mutual_contacts();
     let ids = [0, 1, 2, 3, 4].map(|byte| alice.enqueue_message("bob", &[byte]).unwrap());
     for (before, expected_ids) in [(None, &ids[3..]), (Some(ids[3]), &ids[1..3]), (Some(ids[1]), &ids[..1])] {
-        let page = alice.query_history(&HistoryQuery { contact: None, before, limit: Some(2) }).unwrap();
+        let page = alice.query_history(&HistoryQuery { before, limit: Some(2), ..Default::default() }).unwrap();
         assert_eq!(Vec::from_iter(page.iter().map(|message| message.id)), expected_ids);
     }
 }

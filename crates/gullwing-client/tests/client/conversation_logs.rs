@@ -571,8 +571,11 @@ async fn the_pages_of_a_history_with_a_message_to_oneself_have_every_entry() {
     for limit in 1..=4 {
         let mut messages: Vec<gullwing_client::Message> = Vec::new();
         for _ in 0..history.len() {
-            let query =
-                HistoryQuery { contact: None, before: messages.first().map(|first| first.id), limit: Some(limit) };
+            let query = HistoryQuery {
+                before: messages.first().map(|first| first.id),
+                limit: Some(limit),
+                ..Default::default()
+            };
             messages.splice(..0, alice.query_history(&query).unwrap());
         }
         assert_eq!(messages, history, "limit={limit}");

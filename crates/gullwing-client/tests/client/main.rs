@@ -35,6 +35,7 @@ mod open_epochs;
 mod outbox;
 mod outbox_holds;
 mod overload;
+mod overview;
 mod pending_floods;
 mod poll_retries;
 mod poll_revocations;

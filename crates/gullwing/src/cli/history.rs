@@ -25,6 +25,9 @@ pub(super) struct HistoryArguments {
     /// Show only the messages before this one
     #[arg(long, value_name = "ID")]
     before: Option<MessageId>,
+    /// Show only the messages that contain this text, whatever their case and accents
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    search: Option<String>,
     #[command(subcommand)]
     command: Option<HistoryCommand>,
 }
@@ -49,8 +52,8 @@ pub(super) async fn run_history_command(context: &Context, arguments: HistoryArg
         Some(HistoryCommand::Delete { id }) => client.delete_message(id)?,
         Some(HistoryCommand::Clear { name }) => eprintln!("Erased {} messages.", client.delete_conversation(&name)?),
         None => {
-            let HistoryArguments { contact, limit, before, .. } = arguments;
-            for message in client.query_history(&HistoryQuery { contact, before, limit })? {
+            let HistoryArguments { contact, limit, before, search, .. } = arguments;
+            for message in client.query_history(&HistoryQuery { contact, before, after: None, search, limit })? {
                 print_message(context.output, &message)?;
             }
         }

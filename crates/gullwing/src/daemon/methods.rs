@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Client, ContactLink, HistoryQuery, MessageId, PollMode, RecipientReport, RecoveryCode, Retirement, SendOptions,
-    Voucher,
+    Client, ClientOptions, ContactLink, HistoryQuery, MessageId, PollMode, RecipientReport, RecoveryCode, Retirement,
+    SendOptions, Voucher,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -50,6 +50,8 @@ enum Call {
         contact: Option<String>,
         limit: Option<usize>,
         before: Option<MessageId>,
+        after: Option<MessageId>,
+        search: Option<String>,
     },
     #[serde(rename = "history.delete")]
     DeleteMessage {
@@ -105,6 +107,17 @@ enum Call {
     ChangePassphrase {
         passphrase: String,
         new_passphrase: String,
+    },
+    #[serde(rename = "proxy.show")]
+    ShowProxy {},
+    #[serde(rename = "proxy.set")]
+    SetProxy {
+        passphrase: String,
+        address: String,
+    },
+    #[serde(rename = "proxy.clear")]
+    ClearProxy {
+        passphrase: String,
     },
     #[serde(rename = "mailbox.list")]
     ListMailboxes {},
@@ -181,8 +194,9 @@ pub(super) async fn call_method(
             receive_messages(client, mode, parse_timeout(timeout)?).await?
         }
         Call::Outbox {} => client.list_outbox()?.iter().map(build_outbox_record).collect(),
-        Call::History { contact, limit, before } => {
-            client.query_history(&HistoryQuery { contact, before, limit })?.iter().map(build_message_record).collect()
+        Call::History { contact, limit, before, after, search } => {
+            let query = HistoryQuery { contact, before, after, search, limit };
+            client.query_history(&query)?.iter().map(build_message_record).collect()
         }
         Call::DeleteMessage { id } => client.delete_message(id).map(Value::from)?,
         Call::DeleteConversation { name } => json!({"deleted_count": client.delete_conversation(&name)?}),
@@ -208,6 +222,9 @@ pub(super) async fn call_method(
         Call::ChangePassphrase { passphrase, new_passphrase } => {
             Client::change_passphrase(data_directory, &passphrase, &new_passphrase).await.map(Value::from)?
         }
+        Call::ShowProxy {} => json!({"address": client.read_options(data_directory)?.socks5_proxy}),
+        Call::SetProxy { passphrase, address } => change_proxy(data_directory, &passphrase, Some(address)).await?,
+        Call::ClearProxy { passphrase } => change_proxy(data_directory, &passphrase, None).await?,
         Call::ListMailboxes {} => client.list_mailboxes()?.iter().map(build_mailbox_record).collect(),
         Call::CreateMailbox { name } => build_link_record(client.create_mailbox(&name)?),
         Call::PublishMailbox { name, voucher } => {
@@ -241,6 +258,15 @@ pub(super) async fn call_method(
         }
         Call::Unknown => return Err(RpcError::UnknownMethod(method)),
     })
+}
+
+async fn change_proxy(
+    data_directory: &Path,
+    passphrase: &str,
+    socks5_proxy: Option<String>,
+) -> Result<Value, RpcError> {
+    let change_options = |options| ClientOptions { socks5_proxy, ..options };
+    Ok(Client::change_options(data_directory, passphrase, change_options).await?.into())
 }
 
 /// Returns one result for a contact, and an array for a list.

@@ -55,7 +55,8 @@ async fn measure_calls(size: usize) -> Vec<(&'static str, Cost)> {
     alice.save_text("bob", "last question").await;
     let ids = Vec::from_iter(bob.list_history(Some("alice")).unwrap().iter().map(|message| message.id));
     let query_page = |contact: Option<&str>, before| {
-        let query = HistoryQuery { contact: contact.map(str::to_owned), before, limit: Some(SMALL_SIZE) };
+        let query =
+            HistoryQuery { contact: contact.map(str::to_owned), before, limit: Some(SMALL_SIZE), ..Default::default() };
         assert_eq!(bob.query_history(&query).unwrap().len(), SMALL_SIZE);
     };
 

@@ -1,0 +1,127 @@
+//! What an application lists beside a conversation: the last messages, the unread counts and the open warnings.
+//!
+//! A message is unread, and a warning is open, while its event is [retained](Client::enable_event_retention).
+
+use std::collections::BTreeMap;
+
+use gullwing_protocol::message::MessageId;
+
+use super::contacts::{Contact, build_contacts};
+use super::events::load_event;
+use super::history::load_message;
+use crate::event_log::{self, Entry};
+use crate::history::{self, HistoryRecord};
+use crate::messaging::messages::NameCache;
+use crate::store::{StoreError, Transaction};
+use crate::{Client, ClientError, Event, Message, MessageDirection, contacts};
+
+/// One row of a list of conversations.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ConversationSummary {
+    /// The other party.
+    pub contact: Contact,
+    /// The newest message of the history.
+    pub last_message: Option<Message>,
+    /// The number of received messages that [`Client::mark_read`] has not covered.
+    pub unread_count: usize,
+    /// The oldest of those.
+    pub first_unread_id: Option<MessageId>,
+}
+
+/// An [`Event::Missing`] or [`Event::ContactChanged`] that the user has not dismissed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Warning {
+    /// The argument of [`Client::dismiss_warning`].
+    pub key: u64,
+    /// The event, with the name that its contact has now.
+    pub event: Event,
+}
+
+/// A retained delivery. `record` is absent if the message has been deleted.
+struct UnreadMessage {
+    key: u64,
+    id: MessageId,
+    record: Option<HistoryRecord>,
+}
+
+/// Returns the retained deliveries in the order of the history.
+fn list_unread_messages(transaction: &mut dyn Transaction) -> Result<Vec<UnreadMessage>, StoreError> {
+    let mut messages = Vec::new();
+    for (key, entry) in event_log::list_retained_entries(transaction)? {
+        if let Entry::Delivered(id) = entry {
+            let record = history::get_record(transaction, (MessageDirection::Incoming, id))?;
+            messages.push(UnreadMessage { key, id, record });
+        }
+    }
+    messages.sort_by_key(|message| message.record.as_ref().map(|record| record.position));
+    Ok(messages)
+}
+
+impl Client {
+    /// Returns a summary per contact, in the order in which they were added.
+    pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, ClientError> {
+        Ok(self.store().read(|transaction| {
+            let mut unread_ids = BTreeMap::<_, Vec<_>>::new();
+            for UnreadMessage { id, record, .. } in list_unread_messages(transaction)? {
+                record.inspect(|record| unread_ids.entry(record.contact_id).or_default().push(id));
+            }
+            let records = contacts::list_contacts(transaction)?;
+            let contact_ids = Vec::from_iter(records.iter().map(|record| record.id));
+            let contacts = build_contacts(transaction, records)?;
+            let build_summary = |(contact_id, contact)| {
+                let last_key = history::find_last_key(transaction, contact_id)?;
+                let load_last_message = |key| load_message(self.router(), transaction, key, &mut NameCache::new());
+                let unread_ids = unread_ids.remove(&contact_id).unwrap_or_default();
+                Ok::<_, StoreError>(ConversationSummary {
+                    contact,
+                    last_message: last_key.map_or(Ok(None), load_last_message)?,
+                    unread_count: unread_ids.len(),
+                    first_unread_id: unread_ids.first().copied(),
+                })
+            };
+            contact_ids.into_iter().zip(contacts).map(build_summary).collect::<Result<_, _>>()
+        })?)
+    }
+
+    /// Marks the message `id` and the earlier ones of its conversation as read. Their senders are not told.
+    pub fn mark_read(&self, id: MessageId) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let last = match history::get_record(transaction, (MessageDirection::Incoming, id))? {
+                None => history::get_record(transaction, (MessageDirection::Outgoing, id))?,
+                record => record,
+            };
+            let last = last.ok_or(ClientError::UnknownMessage(id))?;
+            let is_read =
+                |record: HistoryRecord| record.contact_id == last.contact_id && record.position <= last.position;
+            for UnreadMessage { key, record, .. } in list_unread_messages(transaction)? {
+                if record.is_none_or(is_read) {
+                    event_log::delete_retained_entry(transaction, key)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the open warnings.
+    pub fn list_warnings(&self) -> Result<Vec<Warning>, ClientError> {
+        Ok(self.store().read(|transaction| {
+            let mut warnings = Vec::new();
+            for (key, mut entry) in event_log::list_retained_entries(transaction)? {
+                if let Entry::ContactChanged(Some(id), change) = &mut entry
+                    && let Some(contact) = contacts::get_contact(transaction, *id)?
+                {
+                    change.name = contact.name;
+                }
+                if matches!(entry, Entry::Missing(..) | Entry::ContactChanged(..)) {
+                    warnings.extend(load_event(self.router(), transaction, entry)?.map(|event| Warning { key, event }));
+                }
+            }
+            Ok::<_, StoreError>(warnings)
+        })?)
+    }
+
+    /// Closes the warning with `key`, if it is open.
+    pub fn dismiss_warning(&self, key: u64) -> Result<(), ClientError> {
+        Ok(self.store().write(|transaction| event_log::delete_retained_entry(transaction, key))?)
+    }
+}
