@@ -18,6 +18,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_client::DirectoryCache;
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::signature::NodeId;
 use parking_lot::Mutex;
 
 pub(crate) use self::access::{
@@ -33,6 +34,7 @@ use crate::affinity::enter_partition;
 use crate::channel::Channel;
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
+use crate::machine_series::Milestone;
 use crate::plan::RunPlan;
 use crate::records::{Records, Usage};
 use crate::schedule::ScheduledMessage;
@@ -72,6 +74,8 @@ struct Worker {
     byte_counters: ByteCounters,
     /// The direction of each founding relay, by its address.
     directions: HashMap<String, Direction>,
+    /// The same by its id.
+    directions_by_id: HashMap<NodeId, Direction>,
     save_count: AtomicU64,
     /// The number of slow operations, by their kind and their minute of the schedule.
     trace_counts: Mutex<BTreeMap<(&'static str, u32), u32>>,
@@ -79,10 +83,17 @@ struct Worker {
 
 impl Worker {
     fn record_poll(&self, scheduled_time: Time) {
-        self.poll_lag.lock().record_latency(Some(self.emulator.clock.now() - scheduled_time));
+        let now = self.emulator.clock.now();
+        self.poll_lag.lock().record_latency(Some(now - scheduled_time));
         let mut records = self.records.lock();
         records.poll_count += 1;
-        records.load_series.get_interval(self.emulator.clock.now()).poll_count += 1;
+        records.load_series.get_interval(now).poll_count += 1;
+        records.machine_series.record_milestone(Milestone::PollStarted, scheduled_time..now);
+    }
+
+    /// Records that the operation of `scheduled_time` has reached `milestone`.
+    fn record_milestone(&self, milestone: Milestone, scheduled_time: Time) {
+        self.records.lock().machine_series.record_milestone(milestone, scheduled_time..self.emulator.clock.now());
     }
 
     /// Returns the records since `previous_flush_time`, at which the process had `usage`.
@@ -94,6 +105,8 @@ impl Worker {
             device_usage: Usage::read(std::process::id()).map(|reading| usage.advance_to(reading)).unwrap_or_default(),
             ..std::mem::take(&mut *self.records.lock())
         };
+        records.machine_series.add_usage(previous_flush_time, "device", records.device_usage);
+        records.machine_series.add_totals(previous_flush_time, [("delivery_count", records.deliveries.len() as f64)]);
         let load = records.load_series.get_interval(previous_flush_time);
         load.device_cpu_s += records.device_usage.cpu_s;
         for (address, counters) in self.emulator.list_device_counters() {
@@ -120,6 +133,7 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     let mint = TokenMint::new(&access)?;
     let founders = access.genesis.directory.relays.iter();
     let worker = Arc::new(Worker {
+        directions_by_id: founders.clone().map(|relay| (relay.node.id, relay.class.direction)).collect(),
         directions: founders.map(|relay| (relay.node.address.clone(), relay.class.direction)).collect(),
         byte_counters: ByteCounters::new(plan.workload.list_device_ranges()),
         emulator: Emulator::new(plan)?,

@@ -54,7 +54,7 @@ impl IntervalLoad {
         self.counters.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value).sum()
     }
 
-    fn count_packets(&self) -> u64 {
+    pub(crate) fn count_packets(&self) -> u64 {
         PACKET_COUNTER_PREFIXES.iter().map(|prefix| self.sum_counters(prefix)).sum()
     }
 
@@ -104,7 +104,7 @@ impl IntervalLoad {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LoadSeries(BTreeMap<u64, IntervalLoad>);
 
-fn get_interval_index(time: Time) -> u64 {
+pub(crate) fn get_interval_index(time: Time) -> u64 {
     (time - Time::ZERO).as_secs() / INTERVAL_DURATION.as_secs()
 }
 
@@ -112,6 +112,11 @@ impl LoadSeries {
     /// Returns the interval that contains `time`.
     pub(crate) fn get_interval(&mut self, time: Time) -> &mut IntervalLoad {
         self.0.entry(get_interval_index(time)).or_default()
+    }
+
+    /// Returns each interval with its start.
+    pub(crate) fn list_intervals(&self) -> impl Iterator<Item = (Time, &IntervalLoad)> {
+        self.0.iter().map(|(&index, load)| (Time::ZERO + INTERVAL_DURATION * index as u32, load))
     }
 
     /// Adds the load of other processes or machines.
@@ -149,8 +154,8 @@ impl LoadSeries {
         let mut excluded: Vec<_> = workload.get_calendar_speed().list_fast_intervals().cloned().collect();
         excluded.extend(workload.list_rollover_windows());
         excluded.extend([Time::ZERO..Time::from_seconds(workload.warmup_s), workload.get_load_end()..Time::MAX]);
-        let starts = self.0.keys().map(|&index| Time::ZERO + INTERVAL_DURATION * index as u32);
-        let minutes = starts.map(|start| start..start + Duration::from_mins(1));
+        let starts = self.list_intervals();
+        let minutes = starts.map(|(start, _)| start..start + Duration::from_mins(1));
         let minutes = minutes.filter(|minute| !excluded.iter().any(|interval| has_overlap(interval, minute)));
         minutes.map(|minute| self.summarize_span(&minute)).max_by_key(|report| report.unshared_packet_count)
     }
@@ -190,31 +195,6 @@ impl LoadSeries {
     }
 }
 
-/// The cumulative clock ticks of all cores of this machine.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct CoreUsage {
-    idle_tick_count: f64,
-    tick_count: f64,
-}
-
-impl CoreUsage {
-    pub(crate) fn read() -> Self {
-        Self::parse(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
-    }
-
-    /// The first line has the user, nice, system, idle, iowait, irq, softirq and steal ticks.
-    fn parse(stat: &str) -> Self {
-        let tick_counts = stat.split_whitespace().skip(1).take(8).filter_map(|field| field.parse::<f64>().ok());
-        Self { idle_tick_count: tick_counts.clone().skip(3).take(2).sum(), tick_count: tick_counts.sum() }
-    }
-
-    /// Replaces a reading by the `later` one, and returns the busy fraction between them.
-    pub(crate) fn advance_to(&mut self, later: Self) -> f64 {
-        let earlier = std::mem::replace(self, later);
-        1.0 - (later.idle_tick_count - earlier.idle_tick_count) / (later.tick_count - earlier.tick_count).max(1.0)
-    }
-}
-
 /// Waits for `duration`, and returns the longest delay of a timer in it.
 ///
 /// An agent is nearly idle, so its delay shows that the whole machine stopped, as when a hypervisor suspends it. A busy
@@ -227,14 +207,6 @@ pub(crate) async fn measure_longest_stall(duration: Duration) -> Duration {
         longest_stall = longest_stall.max(deadline.elapsed());
     }
     longest_stall
-}
-
-/// Returns the number of TCP segments that this network namespace has sent, or 0 if it is unknown.
-pub(crate) fn count_tcp_segments() -> u64 {
-    let text = std::fs::read_to_string("/proc/net/snmp").unwrap_or_default();
-    let mut rows = text.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
-    let mut columns = rows.next().into_iter().flatten().zip(rows.next().into_iter().flatten());
-    columns.find(|(name, _)| *name == "OutSegs").and_then(|(_, value)| value.parse().ok()).unwrap_or(0)
 }
 
 /// Returns the number of open files of a process. Linux before 6.2 reports 0.
@@ -298,11 +270,5 @@ mod tests {
         let suspension = tokio::time::advance(Duration::from_secs(3));
         let (stall, ()) = tokio::join!(measure_longest_stall(INTERVAL_DURATION), suspension);
         assert_eq!(stall, Duration::from_secs(3) - STALL_SAMPLE_INTERVAL);
-    }
-
-    #[test]
-    fn counts_disk_waits_as_idle_and_steal_as_busy() {
-        let later = CoreUsage::parse("cpu 11 1 11 61 16 1 1 6 0 0\ncpu0 1 2 3");
-        assert_eq!(CoreUsage::parse("cpu 1 1 1 1 1 1 1 1 0 0").advance_to(later), 0.25);
     }
 }

@@ -27,7 +27,8 @@ pub use self::inspection::open_state_directory;
 use self::supervisor::{Supervisor, UsageMeter};
 use self::workers::start_workers;
 use crate::emulation::{DelayLine, Emulator, Stages};
-use crate::load_series::{self, CoreUsage, count_open_files, count_tcp_segments, measure_longest_stall};
+use crate::host_usage::{HostUsage, read_protocol_counter};
+use crate::load_series::{self, count_open_files, measure_longest_stall};
 use crate::plan::NodePlacement;
 use crate::records::{Records, Usage};
 use crate::time::{Time, split_interval};
@@ -139,8 +140,11 @@ impl MachineState {
     async fn observe_nodes(self: Arc<Self>) -> anyhow::Result<()> {
         let (clock, drain_end) = (&self.emulator.clock, self.emulator.plan.workload.get_drain_end());
         clock.wait_until(Time::ZERO).await;
-        let (mut core_usage, mut segment_count) = (CoreUsage::read(), count_tcp_segments());
-        // The agents of one host share its TCP counters.
+        let count_tcp_segments = || read_protocol_counter("Tcp", "OutSegs");
+        let read_agent_usage = || Usage::read(std::process::id()).unwrap_or_default();
+        let (mut host_usage, mut segment_count) = (HostUsage::read(), count_tcp_segments());
+        let mut agent_usage = read_agent_usage();
+        // The agents of one host share its counters.
         let (hosts, machine_index) = (&self.emulator.plan.hosts, self.assignment.machine_index);
         let is_first_of_host = hosts[..machine_index].iter().all(|host| host.name != hosts[machine_index].name);
         let mut node_usages: Vec<_> = self.nodes.iter().map(|(_, meter)| meter.read_usage()).collect();
@@ -156,8 +160,16 @@ impl MachineState {
                     services.merge(usage);
                 }
             }
-            let (utilization, file_count) = (core_usage.advance_to(CoreUsage::read()), self.count_relay_files());
+            let (host_increase, file_count) = (host_usage.advance_to(HostUsage::read()), self.count_relay_files());
+            let (utilization, agent) =
+                (host_increase.compute_utilization(), agent_usage.advance_to(read_agent_usage()));
             let mut records = self.records.lock();
+            for (role, usage) in [("relay", relays), ("service", services), ("agent", agent)] {
+                records.machine_series.add_usage(interval.start, role, usage);
+            }
+            if is_first_of_host {
+                records.machine_series.add_totals(interval.start, host_increase.0);
+            }
             records.relay_usage.merge(relays);
             records.service_usage.merge(services);
             let load = records.load_series.get_interval(interval.start);

@@ -73,7 +73,7 @@ enum Command {
     Validate(WorkloadSource),
     /// Print a workload with `--scale` and `--seed` applied, as TOML.
     PrintWorkload(WorkloadSource),
-    /// Print a host list that divides a workload's operators and devices evenly among machines.
+    /// Print a host list that divides a workload's operators and devices among machines.
     PrintHosts(HostListOptions),
 }
 

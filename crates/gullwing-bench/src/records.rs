@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools as _;
 
 use crate::history::{CompletePoll, Delivery, Digest, History, Inventory, Save, SentMessage};
 use crate::load_series::LoadSeries;
+use crate::machine_series::MachineSeries;
+use crate::phases::PhaseSample;
 use crate::schedule::{ScheduledMessage, build_payload};
 
 /// The observations since the previous batch.
@@ -47,6 +50,10 @@ pub(crate) struct Records {
     pub device_usage: Usage,
     /// The operations and CPU time of each interval.
     pub load_series: LoadSeries,
+    /// The resources and latencies of each interval. The coordinator does not merge those of different agents.
+    pub machine_series: MachineSeries,
+    /// A sample of the operations of the rollover windows.
+    pub phase_samples: Vec<PhaseSample>,
     /// Process exits and errors that the workload did not cause.
     pub failures: Vec<String>,
 }
@@ -95,6 +102,8 @@ impl Records {
         self.service_usage.merge(batch.service_usage);
         self.device_usage.merge(batch.device_usage);
         self.load_series.merge(batch.load_series);
+        self.machine_series.merge(batch.machine_series);
+        self.phase_samples.extend(batch.phase_samples);
         self.failures.extend(batch.failures);
     }
 }
@@ -104,6 +113,10 @@ impl Records {
 pub(crate) struct Usage {
     /// User plus system CPU seconds of all of them.
     pub cpu_s: f64,
+    /// The part of `cpu_s` in the kernel.
+    pub system_cpu_s: f64,
+    /// The seconds for which their threads were runnable and waited for a core.
+    pub run_queue_s: f64,
     /// The peak resident memory of the largest.
     pub peak_resident_mib: f64,
 }
@@ -114,12 +127,20 @@ impl Usage {
         let read_file = |name| std::fs::read_to_string(format!("/proc/{process_id}/{name}")).ok();
         // utime and stime are the 12th and 13th fields after the parenthesized command name.
         let stat = read_file("stat")?;
-        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let tick_count: f64 = fields.filter_map(|field| field.parse::<f64>().ok()).sum();
+        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).filter_map(|field| field.parse::<f64>().ok());
+        let [user_cpu_s, system_cpu_s] =
+            fields.map(|tick_count| tick_count / rustix::param::clock_ticks_per_second() as f64).next_array()?;
+        let read_run_queue_ns = |thread: std::io::Result<std::fs::DirEntry>| {
+            let schedstat = std::fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?;
+            schedstat.split_whitespace().nth(1)?.parse::<f64>().ok()
+        };
+        let threads = std::fs::read_dir(format!("/proc/{process_id}/task")).ok()?;
         let status = read_file("status")?;
         let peak_kib = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
         Some(Self {
-            cpu_s: tick_count / rustix::param::clock_ticks_per_second() as f64,
+            cpu_s: user_cpu_s + system_cpu_s,
+            system_cpu_s,
+            run_queue_s: threads.filter_map(read_run_queue_ns).sum::<f64>() / 1e9,
             peak_resident_mib: peak_kib.unwrap_or(0.0) / 1024.0,
         })
     }
@@ -127,11 +148,20 @@ impl Usage {
     /// Adds the usage of other processes, or of a later interval.
     pub(crate) fn merge(&mut self, other: Self) {
         self.cpu_s += other.cpu_s;
+        self.system_cpu_s += other.system_cpu_s;
+        self.run_queue_s += other.run_queue_s;
         self.peak_resident_mib = self.peak_resident_mib.max(other.peak_resident_mib);
     }
 
     /// Replaces a cumulative reading by the `later` one, and returns the usage between them.
     pub(crate) fn advance_to(&mut self, later: Self) -> Self {
-        Self { cpu_s: later.cpu_s - std::mem::replace(self, later).cpu_s, ..later }
+        let earlier = std::mem::replace(self, later);
+        Self {
+            cpu_s: later.cpu_s - earlier.cpu_s,
+            system_cpu_s: later.system_cpu_s - earlier.system_cpu_s,
+            // The reading falls when a thread ends.
+            run_queue_s: (later.run_queue_s - earlier.run_queue_s).max(0.0),
+            ..later
+        }
     }
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::phases::{OperationKind, PhaseReport};
+
 pub(crate) fn round_hundredths(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }
@@ -26,6 +28,9 @@ pub struct Report {
     pub violations: Violations,
     /// The cost of the first rollover window, if the run has one.
     pub rollover_window: Option<LoadReport>,
+    /// Where the time of the operations of the rollover windows went.
+    #[serde(default)]
+    pub rollover_phases: BTreeMap<OperationKind, PhaseReport>,
     /// The minute after the warm-up with the most unshared packets, outside the rollover windows and `fast_forward` events.
     pub costliest_minute: Option<LoadReport>,
     /// The cost of the load and the drain.

@@ -58,6 +58,9 @@ pub struct RunOptions {
     /// Write the operations and CPU time of each 5 seconds to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     load_series: Option<PathBuf>,
+    /// Write each agent's CPU time, waits, packets and latencies of each 5 seconds to this file, as JSON lines.
+    #[arg(long, value_name = "FILE")]
+    machine_series: Option<PathBuf>,
     /// Write the slowest twentieth of the sends after the warm-up to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     slow_sends: Option<PathBuf>,

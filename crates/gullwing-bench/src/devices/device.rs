@@ -14,6 +14,8 @@ use super::trace::DeviceTrace;
 use super::{ResumptionControl, Worker, build_environment, derive_mailbox, send_payload};
 use crate::emulation::{EmulatedSockets, Emulator};
 use crate::history::{CompletePoll, Delivery, Save};
+use crate::machine_series::Milestone;
+use crate::phases::OperationKind;
 use crate::plan::Defect;
 use crate::schedule::{PollKind, ScheduledMessage, build_payload};
 use crate::time::Time;
@@ -66,13 +68,14 @@ impl Device {
         let environment = Environment { store: store.clone(), ..build_environment(host, &worker.directory_cache) };
         let resumption = Arc::<ResumptionControl>::default();
         let mut environment = resumption.attach_to(environment);
-        let trace =
-            emulator.plan.has_traces.then(|| DeviceTrace::attach_to(&mut environment, Arc::clone(&worker), index));
+        let trace = DeviceTrace::attach_to(&mut environment, &worker, index);
         let client = Client::with_mailbox(environment, derive_mailbox(emulator.plan.workload.seed, index))?;
         let (recorder, counter) = (Arc::clone(&worker), Arc::clone(&undelivered_count));
+        let delivery_trace = trace.clone();
         client.set_event_handler(move |event| {
             if let Event::Delivered(delivery) = event {
                 counter.fetch_sub(1, Ordering::Relaxed);
+                delivery_trace.iter().for_each(|trace| trace.record_delivery());
                 handle_delivery(&recorder, index, delivery);
             }
         });
@@ -159,8 +162,10 @@ impl Device {
 
     async fn send_message(self: Arc<Self>, message: ScheduledMessage) -> anyhow::Result<()> {
         let Emulator { plan, clock, .. } = &**self.emulator();
-        self.worker.send_lag.lock().record_latency(Some(clock.now() - message.time));
-        self.worker.records.lock().load_series.get_interval(clock.now()).send_count += 1;
+        let start = clock.now();
+        self.worker.send_lag.lock().record_latency(Some(start - message.time));
+        self.worker.record_milestone(Milestone::SendStarted, message.time);
+        self.worker.records.lock().load_series.get_interval(start).send_count += 1;
         let recipient = derive_mailbox(plan.workload.seed, message.recipient);
         let payload = build_payload(plan.workload.seed, message.index, message.length);
         let is_saved_early = plan.defect == Some(Defect::SaveEarly);
@@ -171,6 +176,8 @@ impl Device {
             self.worker.records.lock().resumed_sends.push(message.index);
         }
         if report.status == SendStatus::Saved || is_saved_early {
+            self.worker.record_milestone(Milestone::SendSaved, message.time);
+            self.trace.iter().for_each(|trace| trace.record_phases(OperationKind::Send, message.time, start));
             let save = Save::new(clock.now(), &report, &self.worker.access.relays);
             self.worker.records.lock().saves.push((message.index, save));
             if self.worker.save_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(SAVES_PER_PROBE) {
@@ -195,6 +202,17 @@ impl Device {
         }
         let clock = &self.emulator().clock;
         let (start, report) = (clock.now(), self.client.poll(mode, SUSPENSION_DELAY).await?);
+        let has_delivery = !report.delivered.is_empty();
+        let outcomes = [
+            (Milestone::PollEnded, true),
+            (Milestone::PollDelivered, has_delivery),
+            (Milestone::PollFailed, report.retry_deadline.is_some()),
+        ];
+        for (milestone, _) in outcomes.into_iter().filter(|(_, is_reached)| *is_reached) {
+            self.worker.record_milestone(milestone, time);
+        }
+        let operation_kind = if has_delivery { OperationKind::DeliveringPoll } else { OperationKind::EmptyPoll };
+        self.trace.iter().for_each(|trace| trace.record_phases(operation_kind, time, start));
         if kind == PollKind::Drain {
             self.worker.records.lock().complete_polls.extend(CompletePoll::new(
                 self.index,

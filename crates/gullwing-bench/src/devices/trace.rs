@@ -1,4 +1,4 @@
-//! Records the connections and cells of a device's operations, to show why one was slow.
+//! Records the connections and cells of a device's operations, to show where their time went.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_client::Environment;
-use gullwing_protocol::directory::{NodeDescriptor, RelayIndex};
+use gullwing_protocol::directory::{Direction, NodeDescriptor, RelayIndex};
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::{Cell, ForwardFailure};
 use gullwing_transport::datagram::Ticket;
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::Worker;
+use crate::phases::{OperationKind, PhaseSample};
 use crate::time::Time;
 
 /// An operation that takes longer from its scheduled time is reported.
@@ -26,6 +27,9 @@ const MAX_NORMAL_DURATION: Duration = Duration::from_secs(3);
 const MAX_EVENT_COUNT: usize = 400;
 /// The most operations of each kind that one worker reports for one minute of the schedule.
 const MAX_REPORTS_PER_MINUTE: u32 = 20;
+
+/// One in this many devices reports its phases. It is prime, so that they are spread over the workers.
+const PHASE_SAMPLE_INTERVAL: u32 = 13;
 
 #[derive(Clone, Copy)]
 enum LinkEvent {
@@ -65,6 +69,7 @@ struct TraceState {
     /// Events are recorded while this is positive.
     operation_count: usize,
     events: Vec<(Time, NodeId, LinkEvent)>,
+    last_delivery_time: Time,
 }
 
 /// The events on one device's links, since it last had no running operation.
@@ -75,12 +80,43 @@ pub(super) struct DeviceTrace {
 }
 
 impl DeviceTrace {
-    /// Starts to observe the network of `environment`.
-    pub(super) fn attach_to(environment: &mut Environment, worker: Arc<Worker>, device: u32) -> Arc<Self> {
-        let trace = Arc::new(Self { worker, device, state: Mutex::default() });
+    /// Starts to observe the network of `environment`, if the run has traces or `device` reports its phases.
+    pub(super) fn attach_to(environment: &mut Environment, worker: &Arc<Worker>, device: u32) -> Option<Arc<Self>> {
+        if !worker.emulator.plan.has_traces && !device.is_multiple_of(PHASE_SAMPLE_INTERVAL) {
+            return None;
+        }
+        let trace = Arc::new(Self { worker: Arc::clone(worker), device, state: Mutex::default() });
         environment.network =
             Arc::new(TracedNetwork { network: Arc::clone(&environment.network), trace: Arc::clone(&trace) });
-        trace
+        Some(trace)
+    }
+
+    pub(super) fn record_delivery(&self) {
+        self.state.lock().last_delivery_time = self.worker.emulator.clock.now();
+    }
+
+    /// Reports an operation that started at `start` and ends now, if it belongs to a rollover window.
+    pub(super) fn record_phases(&self, kind: OperationKind, scheduled_time: Time, start: Time) {
+        let Worker { emulator, directions_by_id, records, .. } = &*self.worker;
+        let mut windows = emulator.plan.workload.list_rollover_windows();
+        if !self.device.is_multiple_of(PHASE_SAMPLE_INTERVAL) || !windows.any(|span| span.contains(&scheduled_time)) {
+            return;
+        }
+        let other_direction = if kind == OperationKind::Send { Direction::Receive } else { Direction::Send };
+        let (state, end) = (self.state.lock(), emulator.clock.now());
+        let events = state.events.iter().filter(|(_, guard, _)| directions_by_id.get(guard) != Some(&other_direction));
+        let find_event = |since: Time, is_match: fn(&LinkEvent) -> bool| {
+            events.clone().find(|(time, _, event)| *time >= since && is_match(event)).map(|(time, ..)| *time)
+        };
+        let request = find_event(start, |event| matches!(event, LinkEvent::Request { .. }));
+        let link = find_event(start, |event| matches!(event, LinkEvent::Step("session_open" | "tls_open")));
+        let link = request.map_or(end, |request| link.filter(|link| *link <= request).unwrap_or(start));
+        let request = request.unwrap_or(end);
+        let response = find_event(request, |event| matches!(event, LinkEvent::Response(Ok(_)))).unwrap_or(end);
+        let result = if kind == OperationKind::DeliveringPoll { state.last_delivery_time.max(response) } else { end };
+        let ends_ms =
+            [start, link, request, response, result, end].map(|time| (time - scheduled_time).as_secs_f32() * 1e3);
+        records.lock().phase_samples.push(PhaseSample { kind, ends_ms });
     }
 
     /// Records events until the result is dropped.
@@ -154,7 +190,7 @@ impl Drop for TracedOperation<'_> {
     fn drop(&mut self) {
         let DeviceTrace { worker, state, .. } = self.trace;
         let (mut state, duration) = (state.lock(), worker.emulator.clock.now() - self.scheduled_time);
-        if duration > MAX_NORMAL_DURATION && self.reserve_report() {
+        if worker.emulator.plan.has_traces && duration > MAX_NORMAL_DURATION && self.reserve_report() {
             worker.records.lock().traces.push(self.build_row(duration, &state.events).to_string());
         }
         state.operation_count -= 1;

@@ -85,15 +85,20 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    /// Divides the nodes and devices of `plan` evenly among the hosts that have the respective role.
+    /// Divides the nodes and devices of `plan` among the hosts that have the respective role.
     pub(crate) fn new(plan: &RunPlan, timeline: &Timeline) -> anyhow::Result<Self> {
         let hosts = &plan.hosts;
         let relay_machines = select_machines(hosts, "relays", |host| host.has_relays)?;
-        let device_machines = select_machines(hosts, "devices", |host| host.has_devices)?;
+        select_machines(hosts, "devices", |host| host.device_weight > 0.0)?;
+        let mut weight_sums = vec![0.0];
+        hosts.iter().for_each(|host| weight_sums.push(weight_sums[weight_sums.len() - 1] + host.device_weight));
+        let get_device_bound = |index: usize| {
+            (weight_sums[index] / weight_sums[hosts.len()] * f64::from(plan.workload.device_count)) as u32
+        };
         let service_machines = select_machines(hosts, "services", |host| host.has_services)?;
         let build_share = |machine_index| MachineShare {
             relays: divide_range(plan.workload.relay_count, &relay_machines, machine_index),
-            devices: divide_range(plan.workload.device_count, &device_machines, machine_index),
+            devices: get_device_bound(machine_index)..get_device_bound(machine_index + 1),
         };
         let machines: Vec<MachineShare> = (0..hosts.len()).map(build_share).collect();
 
@@ -179,18 +184,22 @@ mod tests {
 
     #[test]
     fn follows_the_roles_of_the_host_list() {
-        let layout = build_layout("", "a:1 services # comment\n\nb:1 relays devices\nc:1 devices").unwrap();
+        let layout = build_layout("", "a:1 services # comment\n\nb:1 relays devices\nc:1 devices=3").unwrap();
         let shares: Vec<_> =
             layout.machines.iter().map(|share| (share.relays.clone(), share.devices.clone())).collect();
-        assert_eq!(shares, [(0..0, 0..0), (0..100, 0..50), (0..0, 50..100)]);
+        assert_eq!(shares, [(0..0, 0..0), (0..100, 0..25), (0..0, 25..100)]);
         assert_eq!(layout.list_nodes(0).count(), 5);
     }
 
     #[test]
     fn rejects_an_unusable_host_list() {
-        for (text, expected) in
-            [("a", "HOST:PORT"), ("a:1 relay", "unknown role"), ("a:1 relays", "role devices"), ("a:65500", "65535")]
-        {
+        for (text, expected) in [
+            ("a", "HOST:PORT"),
+            ("a:1 relay", "unknown role"),
+            ("a:1 relays", "role devices"),
+            ("a:1 devices=0", "weight"),
+            ("a:65500", "65535"),
+        ] {
             let error = format!("{:#}", build_layout("", text).unwrap_err());
             assert!(error.contains(expected), "{text}: {error}");
         }

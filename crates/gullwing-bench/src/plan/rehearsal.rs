@@ -9,13 +9,14 @@ use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 
 use super::RunPlan;
+use super::hosts::parse_weight;
 use super::layout::{MIN_OPERATOR_COUNT, divide_evenly};
 use crate::agent::DEFAULT_PORT;
 use crate::workload::{Workload, WorkloadSource};
 
 const RELAYS_PER_OPERATOR: u32 = 3;
 /// The ports of one agent, its relays and their replacements.
-const PORTS_PER_AGENT: usize = 100;
+const PORTS_PER_AGENT: u32 = 100;
 
 /// The arguments of `gullwing-bench print-hosts`.
 #[derive(Debug, clap::Args)]
@@ -25,9 +26,17 @@ pub struct HostListOptions {
     /// The machine of the validators and the issuer.
     #[arg(long, value_name = "HOST")]
     services: String,
-    /// The machines of the relays and devices, separated by commas.
-    #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true)]
-    machines: Vec<String>,
+    /// The machines of the relays and devices, separated by commas. Each gets a share in proportion to its SPEED.
+    #[arg(long, value_name = "HOST[:SPEED]", value_delimiter = ',', required = true, value_parser = parse_machine)]
+    machines: Vec<(String, f64)>,
+    /// Further machines that run only relays, so that they can be failed without losing devices.
+    #[arg(long, value_name = "HOST[:SPEED]", value_delimiter = ',', value_parser = parse_machine)]
+    relay_machines: Vec<(String, f64)>,
+}
+
+fn parse_machine(text: &str) -> anyhow::Result<(String, f64)> {
+    let (name, speed) = text.rsplit_once(':').filter(|_| !text.ends_with(']')).unwrap_or((text, "1"));
+    Ok((name.to_owned(), parse_weight(speed)?))
 }
 
 /// Returns the class that genesis gives to each of `operator_count` operators.
@@ -54,7 +63,12 @@ fn list_classes(workload: &Workload, operator_count: usize) -> Vec<OperatorClass
 }
 
 /// Deals the operators out by class, because the receive class of one phase forwards every poll.
-fn format_host_list(workload: &Workload, services: &str, machines: &[String]) -> anyhow::Result<String> {
+fn format_host_list(
+    workload: &Workload,
+    services: &str,
+    device_machines: &[(String, f64)],
+    relay_machines: &[(String, f64)],
+) -> anyhow::Result<String> {
     let operator_count = (workload.relay_count / RELAYS_PER_OPERATOR) as usize;
     let min_relay_count = MIN_OPERATOR_COUNT * RELAYS_PER_OPERATOR as usize;
     ensure!(
@@ -62,21 +76,26 @@ fn format_host_list(workload: &Workload, services: &str, machines: &[String]) ->
         "relay_count is {}, expected at least {min_relay_count}",
         workload.relay_count
     );
-    ensure!(machines.iter().map(String::as_str).chain([services]).all_unique(), "a host is named twice");
+    let machines = [device_machines, relay_machines].concat();
+    ensure!(machines.iter().map(|(name, _)| name.as_str()).chain([services]).all_unique(), "a host is named twice");
     let classes = list_classes(workload, operator_count);
     let operator_indexes = (0..operator_count).sorted_by_key(|&index| (classes[index].direction, classes[index].phase));
-    let relay_lines = operator_indexes.enumerate().sorted_by_key(|&(_, index)| index).map(|(turn, index)| {
-        let port = usize::from(DEFAULT_PORT) + PORTS_PER_AGENT * (1 + turn / machines.len());
+    let (mut operator_counts, mut relay_lines) = (vec![0_u32; machines.len()], vec![String::new(); operator_count]);
+    for index in operator_indexes {
+        let loads = operator_counts.iter().zip(&machines).map(|(count, (_, speed))| (f64::from(*count) + 0.5) / speed);
+        let machine_index = loads.position_min_by(f64::total_cmp).expect("--machines is required");
+        operator_counts[machine_index] += 1;
+        let port = u32::from(DEFAULT_PORT) + PORTS_PER_AGENT * operator_counts[machine_index];
         let OperatorClass { phase, direction } = classes[index];
-        format!("{}:{port} relays # {direction:?} {phase:?}\n", machines[turn % machines.len()])
-    });
-    let device_lines = machines.iter().map(|machine| format!("{machine}:{DEFAULT_PORT} devices\n"));
-    Ok(relay_lines.chain(device_lines).chain([format!("{services}:{DEFAULT_PORT} services\n")]).collect())
+        relay_lines[index] = format!("{}:{port} relays # {direction:?} {phase:?}\n", machines[machine_index].0);
+    }
+    let device_lines = device_machines.iter().map(|(name, speed)| format!("{name}:{DEFAULT_PORT} devices={speed}\n"));
+    Ok(relay_lines.into_iter().chain(device_lines).chain([format!("{services}:{DEFAULT_PORT} services\n")]).collect())
 }
 
 /// Returns a host list with an agent for each operator, one for each machine's devices and one for the services.
 pub fn build_host_list(options: &HostListOptions) -> anyhow::Result<String> {
-    format_host_list(&options.workload.read()?, &options.services, &options.machines)
+    format_host_list(&options.workload.read()?, &options.services, &options.machines, &options.relay_machines)
 }
 
 #[cfg(test)]
@@ -86,9 +105,9 @@ mod tests {
 
     #[test]
     fn gives_each_machine_four_operators_of_different_classes() {
-        let machines: Vec<_> = (0..20).map(|index| format!("host-{index}")).collect();
+        let machines: Vec<_> = (0..20).map(|index| (format!("host-{index}"), 1.0)).collect();
         let text =
-            format_host_list(&Workload::parse_partial("relay_count = 240").unwrap(), "ledger", &machines).unwrap();
+            format_host_list(&Workload::parse_partial("relay_count = 240").unwrap(), "ledger", &machines, &[]).unwrap();
         let hosts = parse_hosts(&text).unwrap();
         assert!(hosts.len() == 101 && hosts.iter().map(|host| (&host.name, host.port)).all_unique());
         let operators = text.lines().filter_map(|line| Some((line.split_once(':')?.0, line.split_once('#')?.1)));
@@ -97,10 +116,22 @@ mod tests {
     }
 
     #[test]
+    fn divides_operators_and_devices_by_speed() {
+        let [slow, fast, failing] = ["slow", "fast:2", "failing:0.5"].map(|text| parse_machine(text).unwrap());
+        let workload = Workload::parse_partial("relay_count = 210").unwrap();
+        let hosts = parse_hosts(&format_host_list(&workload, "ledger", &[slow, fast], &[failing]).unwrap()).unwrap();
+        let shares = ["slow", "fast", "failing"].map(|name| {
+            let agents = hosts.iter().filter(|host| host.name == name);
+            (agents.clone().filter(|host| host.has_relays).count(), agents.map(|host| host.device_weight).sum::<f64>())
+        });
+        assert_eq!(shares, [(20, 1.0), (40, 2.0), (10, 0.0)]);
+    }
+
+    #[test]
     fn rejects_too_few_relays_and_a_repeated_host() {
         for (relay_count, services, expected) in [(71, "b", "at least 72"), (72, "a", "named twice")] {
             let workload = Workload::parse_partial(&format!("relay_count = {relay_count}")).unwrap();
-            let error = format_host_list(&workload, services, &["a".to_owned()]).unwrap_err();
+            let error = format_host_list(&workload, services, &[("a".to_owned(), 1.0)], &[]).unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }
     }

@@ -1,5 +1,6 @@
 //! Streams the machines' records to the coordinator, so that a machine's failure loses only its last seconds.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use crate::agent::{AgentClient, Progress, Request};
 use crate::devices::FLUSH_INTERVAL;
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
+use crate::machine_series::MachineSeries;
 use crate::plan::MachineShare;
 use crate::records::Records;
 use crate::time::Time;
@@ -26,6 +28,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct Collection {
     pub(super) records: Records,
+    /// By the index in the host list.
+    pub(super) machine_series: BTreeMap<usize, MachineSeries>,
     /// Of all operations, of the sends, and of the polls.
     pub(super) lag: Histogram,
     pub(super) send_lag: Histogram,
@@ -52,10 +56,9 @@ impl Collection {
 /// Collects from every agent until the end of the drain.
 pub(super) async fn collect_records(agents: &[AgentClient], emulator: &Emulator) -> Collection {
     let collection = Mutex::new(Collection::default());
-    let machines = agents.iter().zip(&emulator.layout.machines);
     let collecting_count = AtomicUsize::new(agents.len());
-    let collections = machines.map(async |(agent, share)| {
-        collect_machine(agent, share, emulator, &collection).await;
+    let collections = agents.iter().enumerate().map(async |(machine_index, agent)| {
+        collect_machine(agent, machine_index, emulator, &collection).await;
         collecting_count.fetch_sub(1, Ordering::Relaxed);
     });
     tokio::select! {
@@ -68,11 +71,12 @@ pub(super) async fn collect_records(agents: &[AgentClient], emulator: &Emulator)
 
 async fn collect_machine(
     agent: &AgentClient,
-    share: &MachineShare,
+    machine_index: usize,
     emulator: &Emulator,
     collection: &Mutex<Collection>,
 ) {
     let (clock, drain_end) = (&emulator.clock, emulator.plan.workload.get_drain_end());
+    let share = &emulator.layout.machines[machine_index];
     let (mut last_contact, mut is_lost, mut lag) = (Time::ZERO, false, Histogram::default());
     while clock.now() < drain_end + FINAL_TIMEOUT {
         clock
@@ -92,6 +96,9 @@ async fn collect_machine(
             lag.add_buckets(&buckets);
             collection.lag.add_buckets(&buckets);
         }
+        let series = collection.machine_series.entry(machine_index).or_default();
+        series.merge(std::mem::take(&mut progress.records.machine_series));
+        series.add_load(&progress.records.load_series);
         collection.records.merge(progress.records);
         if progress.is_resumed && !std::mem::replace(&mut is_lost, true) {
             collection.add_lost_machine(share, last_contact, clock.now());

@@ -9,6 +9,7 @@ use crate::checker::{Conditions, CreditTally, Forwarder, Rules, Verdict, check_h
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
 use crate::history::History;
+use crate::phases::summarize_phases;
 use crate::report::{Counts, Details, DeviceRangeReport, Report, Violations, round_hundredths};
 use crate::schedule::{ScheduledMessage, draw_polls};
 use crate::time::Time;
@@ -61,14 +62,26 @@ impl Coordinator<'_> {
         credit: &CreditTally,
     ) -> Report {
         let (workload, machines) = (&self.emulator.plan.workload, &self.emulator.layout.machines);
-        let Collection { mut records, lag, send_lag, poll_lag, events, lost_machine_count, overloaded_machine_count } =
-            collection;
+        let Collection {
+            mut records,
+            machine_series,
+            lag,
+            send_lag,
+            poll_lag,
+            events,
+            lost_machine_count,
+            overloaded_machine_count,
+        } = collection;
         let history = records.take_history(workload.seed, messages);
         let verdict = self.compute_verdict(&history, events, directory);
         let warmup_end = Time::from_seconds(workload.warmup_s);
         let results = [
             write_rows(self.options.series.as_deref(), || list_latency_rows(&history.messages)),
             write_rows(self.options.load_series.as_deref(), || records.load_series.list_rows(machines)),
+            write_rows(self.options.machine_series.as_deref(), || {
+                let hosts = &self.emulator.plan.hosts;
+                machine_series.iter().flat_map(|(&index, series)| series.list_rows(&hosts[index], &machines[index]))
+            }),
             write_rows(self.options.slow_sends.as_deref(), || list_slow_send_rows(&history.messages, warmup_end)),
             write_rows(self.options.traces.as_deref(), || {
                 list_unfinished_message_rows(&history).map(|row| row.to_string()).chain(records.traces)
@@ -108,6 +121,7 @@ impl Coordinator<'_> {
                 .list_rollover_windows()
                 .next()
                 .map(|span| records.load_series.summarize_span(&span)),
+            rollover_phases: summarize_phases(records.phase_samples),
             costliest_minute: records.load_series.find_costliest_minute(workload),
             whole_run: records.load_series.summarize_span(&(Time::ZERO..workload.get_drain_end())),
             details: Details {
