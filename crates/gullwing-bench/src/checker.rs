@@ -12,7 +12,8 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::genesis::{Coding, Parameters};
+use gullwing_protocol::time::{Calendar, Timestamp};
 
 use self::completeness::check_complete_polls;
 pub use self::credit::{CreditTally, HeldReceipts};
@@ -47,6 +48,8 @@ pub struct Rules {
     pub retention: Duration,
     /// How long a fragment may outlive its delivery.
     pub deletion_deadline: Duration,
+    /// The [`compute_epoch_change`] of each rollover, ascending.
+    pub epoch_changes: Vec<Range<Time>>,
     /// The intervals that `rollover_send_to_saved` covers.
     pub rollover_windows: Vec<Range<Time>>,
     /// The ranges of devices whose latencies are also reported separately.
@@ -58,6 +61,7 @@ pub struct Rules {
 impl Rules {
     /// Returns the rules of `workload`.
     pub fn new(workload: &Workload, coding: Coding) -> Self {
+        let parameters = Parameters::new(Calendar::new(Timestamp(0), (workload.day_length_s * 1e3) as u64));
         Self {
             coding,
             warmup_end: Time::from_seconds(workload.warmup_s),
@@ -66,6 +70,7 @@ impl Rules {
             qualification_window: Duration::from_secs_f64(workload.drain_s / 2.0),
             retention: Duration::from_secs_f64(7.0 * workload.day_length_s),
             deletion_deadline: workload.get_deletion_deadline(),
+            epoch_changes: workload.list_rollovers().map(|time| compute_epoch_change(&parameters, time)).collect(),
             rollover_windows: workload.list_rollover_windows().collect(),
             periods: workload.list_periods(),
             device_ranges: workload.list_device_ranges(),
@@ -134,17 +139,22 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
-                // A rollback can discard unsent tombstones. The recipient signs them again only if it can rebuild every
-                // envelope of the seal, because it withholds those of an incomplete message until the epoch closes.
-                let is_seal_recoverable = |id: &Digest| match delivery.envelopes.contains(id) {
-                    true => delivery.envelopes.iter().all(is_recoverable),
-                    false => {
-                        message.save.iter().flat_map(|save| &save.envelopes).all(|other| is_recoverable(&other.id))
-                    }
-                };
-                let is_due = |id: &Digest| !rolled_back_ids.contains(&delivery.id) || is_seal_recoverable(id);
                 let envelopes = list_delivered_envelopes(message, poll, delivery);
-                delivered_envelopes.extend(envelopes.filter(|(id, _)| is_due(id)));
+                if rolled_back_ids.contains(&delivery.id) {
+                    // A rollback can discard unsent tombstones. The recipient signs one again only if it can rebuild the
+                    // envelope, and while it lacks another part of the seal, only once it has closed the epoch.
+                    let closing_poll = find_closing_poll(conditions.rules, message, delivery, &polls);
+                    let saved_ids = || message.save.iter().flat_map(|save| &save.envelopes).map(|other| &other.id);
+                    for (id, time) in envelopes.filter(|(id, _)| is_recoverable(id)) {
+                        let is_seal_recoverable = match delivery.envelopes.contains(&id) {
+                            true => delivery.envelopes.iter().all(is_recoverable),
+                            false => saved_ids().all(is_recoverable),
+                        };
+                        delivered_envelopes.insert(id, if is_seal_recoverable { time } else { time.max(closing_poll) });
+                    }
+                } else {
+                    delivered_envelopes.extend(envelopes);
+                }
             }
             if !conditions.timeline.is_online(message.sender, &(message.time..message.time + ELIGIBILITY_WINDOW)) {
                 verdict.ineligible_count += 1;
@@ -198,6 +208,22 @@ fn list_delivered_envelopes(
     let discovery_time = if is_saved_later { poll.unwrap_or(Time::MAX) } else { delivery.time };
     let other_ids = saved_ids.filter(|id| !delivery.envelopes.contains(id));
     delivery.envelopes.iter().map(|id| (*id, delivery.time)).chain(other_ids.map(move |id| (id, discovery_time)))
+}
+
+/// Returns the first of the recipient's `polls` that must close the epochs of all seals of `message`, or [`Time::MAX`].
+/// One during the load need not, because a fault of any member can keep an epoch open.
+fn find_closing_poll(rules: &Rules, message: &SentMessage, delivery: &Delivery, polls: &[Time]) -> Time {
+    let seal_time = message.save.iter().map(|save| save.time).fold(delivery.time, Time::max);
+    let change = rules.epoch_changes.iter().find(|change| seal_time < change.start);
+    let closing_time = change.map_or(Time::MAX, |change| change.end.max(rules.load_end));
+    polls.iter().copied().find(|&poll| poll >= closing_time).unwrap_or(Time::MAX)
+}
+
+/// Returns the interval from the opening of puts for the epoch that starts at `rollover`, until a directory follows the
+/// put cutoff of the previous one.
+pub fn compute_epoch_change(parameters: &Parameters, rollover: Time) -> Range<Time> {
+    let grace = parameters.calendar.grace();
+    Time::ZERO + (rollover - Time::ZERO).saturating_sub(grace)..rollover + grace + parameters.directory_interval()
 }
 
 /// Returns the ids of the messages whose last delivery a rollback of the recipient has undone.

@@ -193,9 +193,16 @@ fn excuses_a_fragment_only_if_a_rollback_undid_its_last_delivery_and_it_cannot_b
 }
 
 #[test]
-fn excuses_a_recoverable_part_only_if_a_rollback_undid_its_delivery_and_another_part_cannot_be_rebuilt() {
+fn a_part_that_a_rolled_back_recipient_cannot_complete_is_due_from_the_poll_that_closes_its_epoch() {
     let text = "day_length_s = 60\nevent = [{kind = 'rollback', device_range = [1, 2], start_s = 21, end_s = 30}]";
-    for (delivery_s, other_index_count, late_count) in [(22.0, 0, 0), (22.0, 2, 0), (22.0, 3, 6), (20.5, 0, 3)] {
+    for (delivery_s, other_index_count, poll_s, late_count) in [
+        (22.0, 0, 20.0, 0),
+        (22.0, 2, 20.0, 0),
+        (22.0, 3, 20.0, 6),
+        (20.5, 0, 20.0, 3),
+        (22.0, 2, 101.0, 3),
+        (22.0, 2, 106.0, 0),
+    ] {
         let mut history = build_history(&[delivery_s]);
         let save = history.messages[0].save.as_mut().unwrap();
         save.envelopes = [3, 4].map(|id| SavedEnvelope { id: Digest(id), ..save.envelopes[0].clone() }).into();
@@ -203,7 +210,7 @@ fn excuses_a_recoverable_part_only_if_a_rollback_undid_its_delivery_and_another_
         let mut fragments = Vec::from_iter((0..3).map(|index| (Digest(3), index)));
         fragments.extend((0..other_index_count).map(|index| (Digest(4), index)));
         history.inventories.push(Inventory { relay: 0, fragments });
-        assert_eq!(compute_verdict(&history, text, 20.0).violations.late_deletion, late_count);
+        assert_eq!(compute_verdict(&history, text, poll_s).violations.late_deletion, late_count);
     }
 }
 

@@ -12,7 +12,7 @@ use super::scenario_extensions::RECOVERY_S;
 use super::settlement::settle_credit;
 use super::storage_checks::check_stored_messages;
 use super::world::{World, run_simulation};
-use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history};
+use crate::checker::{Conditions, Forwarder, Rules, Verdict, check_history, compute_epoch_change};
 use crate::history::Inventory;
 use crate::plan::Defect;
 use crate::time::Time;
@@ -124,6 +124,8 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         lifetime: timeline.get_lifetime(RelayInstance { index: relay.index.0, generation: 0 }),
     });
     let calendar = &genesis.parameters.calendar;
+    let rollovers = (1..).map(|epoch| Time::ZERO + calendar.epoch_duration() * epoch);
+    let rollovers = rollovers.take_while(|&time| time < scenario.drain_end);
     let rules = Rules {
         coding: genesis.parameters.coding,
         warmup_end: Time::ZERO,
@@ -134,6 +136,7 @@ fn check_messages(scenario: &Scenario, execution: &Execution) -> anyhow::Result<
         deletion_deadline: DELETION_DEADLINE,
         device_ranges: Vec::new(),
         periods: Vec::new(),
+        epoch_changes: rollovers.map(|time| compute_epoch_change(&genesis.parameters, time)).collect(),
         rollover_windows: Vec::new(),
     };
     let list_polls = |device| scenario.list_binding_polls(device);

@@ -210,7 +210,8 @@ impl Execution {
     }
 
     /// Checks the envelopes whose repair deadline is `time`. That of most starts when the faults end. `deadlines` has
-    /// the others, of which honest relays then had fewer than k indexes. Theirs starts at the first step with k.
+    /// the others, of which honest relays then had fewer than k indexes. Theirs starts at the last step without k, so
+    /// that no repair gets more than `REPAIR_DEADLINE_S`.
     async fn check_due_repairs(
         &self,
         time: Time,
@@ -223,7 +224,7 @@ impl Execution {
                 deadlines.extend(unrepairable_ids.iter().map(|id| (*id, None)));
             }
             for (_, deadline) in deadlines.iter_mut().filter(|(id, _)| !unrepairable_ids.contains(id)) {
-                deadline.get_or_insert(time + duration);
+                deadline.get_or_insert(time + (duration - Duration::from_secs(REPAIR_CHECK_INTERVAL_S as u64)));
             }
         }
         if time == start + duration || deadlines.values().contains(&Some(time)) {
