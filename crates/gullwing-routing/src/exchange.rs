@@ -76,6 +76,11 @@ impl Exchange {
         self.update_requests(|requests, context| requests.cancel_request(request_id, context.now));
     }
 
+    /// Returns whether a request is outstanding, and a guard or middle has refused each of its attempts.
+    pub fn is_unforwarded(&self, request_id: RequestId) -> bool {
+        self.update_requests(|requests, _| requests.is_unforwarded(request_id))
+    }
+
     /// Returns the most harmful role in which the operator of `relay` knows this client.
     pub fn get_overlap(&self, relay: RelayIndex) -> Option<Overlap> {
         self.shared.update_context(|context| context.get_overlap(self.circuit_id.key, relay))

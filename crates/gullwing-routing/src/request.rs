@@ -44,7 +44,8 @@ pub enum EventKind {
     /// The final response. A [`Response::FetchEnd`] follows all the fragments of its page. A subscription then has one
     /// for each [`Response::Hint`].
     Completed(Response),
-    /// The destination is late or unreachable, so the caller should ask another. Retries continue.
+    /// The destination is late or unreachable, so the caller should ask another. Retries continue. A put repeats it with
+    /// each refusal of a middle, after which it may be [unforwarded](crate::Exchange::is_unforwarded).
     Late,
     /// Retries have ended. Always preceded by `Late`.
     Failed(RoutingError),

@@ -122,6 +122,10 @@ impl RequestTable {
         }
     }
 
+    pub fn is_unforwarded(&self, request_id: RequestId) -> bool {
+        self.requests.get(&request_id).is_some_and(RequestState::is_unforwarded)
+    }
+
     /// Makes the caller poll, and scan the timers.
     pub fn handle_change(&mut self, now: Instant) {
         self.schedule_scan(now);

@@ -330,6 +330,13 @@ impl RequestState {
             && circuit.paths.iter().all(|path| path.last_response_at <= Some(self.attempts[0].position.sent_at))
     }
 
+    /// Returns whether it has been sent, and no attempt can have reached its destination.
+    pub fn is_unforwarded(&self) -> bool {
+        let is_refused =
+            |attempt: &Attempt| matches!(attempt.state, AttemptState::DestinationFailed | AttemptState::PathRefused);
+        !self.attempts.is_empty() && self.attempts.iter().all(is_refused)
+    }
+
     /// Returns the link of the last attempt, unless it is closed.
     pub fn get_link<'a>(&self, links: &'a LinkTable) -> Option<&'a GuardLink> {
         links.get_link(self.attempts.last()?.link_id)

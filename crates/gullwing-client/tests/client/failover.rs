@@ -12,6 +12,7 @@ use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId};
 use gullwing_protocol::request::{FragmentForm, Request, ServedFragment};
 use gullwing_runtime::backoff::Backoff;
 use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::device::{Device, find_route};
@@ -151,26 +152,32 @@ async fn save_with_retries(device: &Device) -> Duration {
     }
 }
 
+/// A relay whose process stalls stores the puts that wait in its socket. The middles forward them until they detect its
+/// silence, and refuse the later ones.
 #[tokio::test(start_paused = true)]
 async fn failed_puts_leave_two_spare_relays_for_repairs() {
-    for outage_s in [3, 8, 22] {
-        let (route, network) = (find_route().await, TestNetwork::new());
-        // A relay whose process stalls is unreachable for the middles, but stores the puts that wait in its socket.
+    let route = find_route().await;
+    for (outage_s, detection_ms) in [3, 8, 22].into_iter().cartesian_product((0..=2400).step_by(200)) {
+        let network = TestNetwork::new();
         let stalled_relays = &route.preference_list[4..];
         let relays = network.genesis.directory.relays.iter().map(|relay| relay.index);
         let links = relays.flat_map(|source| stalled_relays.iter().map(move |&target| (source, target)));
         network.lock().faults.broken_links.extend(links);
-        network.lock().faults.is_silence_detected = true;
         let end_outage = async {
-            sleep(Duration::from_secs(outage_s)).await;
+            sleep(Duration::from_millis(detection_ms)).await;
+            network.lock().faults.is_silence_detected = true;
+            let first_refused_index = network.lock().nodes.observations.len();
+            sleep(Duration::from_millis(1000 * outage_s - detection_ms)).await;
             network.lock().faults.broken_links.clear();
+            first_refused_index..network.lock().nodes.observations.len()
         };
         let device = Device::new(&network, 1);
-        tokio::join!(save_with_retries(&device), end_outage);
-        let observations = &network.lock().nodes.observations;
-        let is_unused = |relay| observations.iter().all(|cell| !cell.destinations.contains(&Destination::Relay(relay)));
-        let unused_count = route.preference_list.into_iter().filter(|&relay| is_unused(relay)).count();
-        assert_eq!(unused_count, 2, "outage_s={outage_s}");
+        let (_, refused_indexes) = tokio::join!(save_with_retries(&device), end_outage);
+        let mut cells = network.lock().nodes.observations.clone();
+        cells.drain(refused_indexes);
+        let is_free = |&&relay: &&_| cells.iter().all(|cell| !cell.destinations.contains(&Destination::Relay(relay)));
+        let free_count = stalled_relays.iter().filter(is_free).count();
+        assert!(free_count >= 2, "free_count={free_count}, outage_s={outage_s}, detection_ms={detection_ms}");
     }
 }
 
@@ -179,9 +186,9 @@ async fn the_reserved_relays_replace_those_that_have_failed() {
     let (route, network) = (find_route().await, TestNetwork::new());
     network.lock().faults.silent_relays.extend([0, 1, 5, 6].map(|rank| route.preference_list[rank]));
     assert_eq!(save_with_retries(&Device::new(&network, 1)).await.as_millis(), 25_550);
-    // A middle's report does not show that a put was not stored. A guard's report before the put does.
+    // A middle's refusal, or a guard's report before the put, shows that the put was not stored.
     for (is_silence_detected, is_reported, max_duration_ms) in
-        [(true, true, 7_500), (true, false, 42_500), (false, false, 47_000)]
+        [(true, true, 1_700), (true, false, 1_700), (false, false, 47_000)]
     {
         let (route, network) = (find_route().await, TestNetwork::new());
         let (_, other_spares) = route.preference_list[5..].split_last().unwrap();

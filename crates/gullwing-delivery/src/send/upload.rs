@@ -40,6 +40,8 @@ struct Put {
     position: FragmentPosition,
     relay: Candidate,
     is_late: bool,
+    /// Whether no earlier put of the envelope, in any attempt, went to `relay`.
+    is_first: bool,
 }
 
 pub(super) enum UploadOutcome {
@@ -342,19 +344,41 @@ impl<'a> Upload<'a> {
                 let Some(relay) = self.select_relay(position, candidates, &new_puts, allows_second_index) else {
                     return true;
                 };
+                if self.count_unused_relays(position, candidates) <= self.release_times.len() {
+                    self.cancel_unforwarded_put(position);
+                }
                 let envelope = &mut self.progress.envelopes[position.envelope_index];
-                if envelope.get_assignment(relay.index).is_none()
-                    && !self.exchange.list_reported_relays(&[relay.index]).is_empty()
-                {
+                let is_first = envelope.get_assignment(relay.index).is_none();
+                if is_first && !self.exchange.list_reported_relays(&[relay.index]).is_empty() {
                     self.unstored_puts.insert((position.envelope_index, relay.index));
                 }
                 envelope.assign_fragment(position.fragment_index, relay.index);
-                new_puts.push(Put { position, relay, is_late: false });
+                new_puts.push(Put { position, relay, is_late: false, is_first });
                 false
             });
         }
         new_puts.sort_by_key(|put| (put.position.envelope_index, put.position.fragment_index));
         new_puts
+    }
+
+    /// Returns the request of a put for `position` that no middle has forwarded. First puts take precedence.
+    fn find_unforwarded_put(&self, position: FragmentPosition) -> Option<RequestId> {
+        let puts = self.puts.iter().filter(|(id, put)| put.position == position && self.exchange.is_unforwarded(**id));
+        puts.max_by_key(|(_, put)| put.is_first).map(|(&id, _)| id)
+    }
+
+    /// Ends the retries of such a put, so that its relay stays free for a repair when it returns.
+    fn cancel_unforwarded_put(&mut self, position: FragmentPosition) {
+        if let Some((id, put)) = self.find_unforwarded_put(position).and_then(|id| self.puts.remove_entry(&id)) {
+            self.exchange.cancel(id);
+            self.failures.insert((position.envelope_index, put.relay.index));
+        }
+    }
+
+    /// Counts the `candidates` that have never been assigned a fragment of the envelope at `position`.
+    fn count_unused_relays(&self, position: FragmentPosition, candidates: &[Candidate]) -> usize {
+        let envelope = &self.progress.envelopes[position.envelope_index];
+        candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count()
     }
 
     fn rank_candidates(&self) -> Vec<Candidate> {
@@ -367,7 +391,8 @@ impl<'a> Upload<'a> {
     /// submitted.
     ///
     /// Only a relay without a fragment of the envelope can repair it, and a put that is late or has failed is often
-    /// stored nonetheless. So a fragment that a relay may already have goes to no reserved relay.
+    /// stored nonetheless. So a fragment that a relay may already have goes to a reserved relay only in exchange for
+    /// one that its put has not reached.
     fn select_relay(
         &self,
         position: FragmentPosition,
@@ -385,12 +410,14 @@ impl<'a> Upload<'a> {
                 && envelope_puts().all(|put| put.relay.index != relay.index)
         });
         let is_hedge = envelope_puts().any(|put| put.position == position);
-        let unused_count = candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).count();
+        let unused_count = self.count_unused_relays(position, candidates);
         let may_have_fragment = |&(relay, index): &(RelayIndex, u8)| {
             index == fragment_index && !self.unstored_puts.contains(&(envelope_index, relay))
         };
         let may_be_duplicate = is_hedge || envelope.assignments.iter().any(may_have_fragment);
-        let allows_unused = !may_be_duplicate || unused_count > self.release_times.len();
+        let allows_unused = !may_be_duplicate
+            || unused_count > self.release_times.len()
+            || self.find_unforwarded_put(position).is_some_and(|id| self.puts[&id].is_first);
         let last_resort = idle_relays
             .clone()
             .next()

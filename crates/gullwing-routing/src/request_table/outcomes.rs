@@ -53,6 +53,7 @@ impl RequestTable {
         let circuit = &mut context.circuits[self.circuit_id];
         let is_exhausted = match failure {
             _ if is_from_middle => {
+                request.is_late &= request.kind != RequestKind::Send;
                 self.events.extend(request.mark_late());
                 request.handle_destination_failure(attempt_index, failure, self.priority, circuit, now)
             }
