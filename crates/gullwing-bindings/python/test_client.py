@@ -96,6 +96,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(report.status, SendStatus.SAVED, report.pending_reason)
         return report.id
 
+    async def test_joins_with_an_invitation(self) -> None:
+        link = await self.alice.create_invitation("carol", (self.network_directory / "voucher").read_text())
+        carol = await Client.create_from_invitation(str(self.directory / "carol"), PASSPHRASE, link)
+        self.addCleanup(carol.suspend)
+        self.assertEqual((await carol.join(link, "alice", TIMEOUT)).status, SendStatus.SAVED)
+        [message] = (await self.alice.poll(PollMode.FULL, TIMEOUT)).delivered
+        self.assertIsNotNone(message.notice)
+        self.assertEqual(message.suggested_name, "carol")
+        await self.save_message(self.alice, self.alice.accept_contact("carol"), b"welcome")
+
     async def test_delivers_a_message_once_and_a_reply_to_the_stranger(self) -> None:
         body = bytes(range(256)) * 10
         message_id = await self.save_message(self.alice, "bob", body)

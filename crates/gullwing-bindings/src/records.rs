@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use gullwing_client::{
-    BroadcastList, DeliveryState, ErrorKind, MessageDirection, NetworkId, PollMode, Retirement, SendStatus,
+    BroadcastList, DeliveryState, ErrorKind, MessageDirection, NetworkId, Notice, PollMode, Retirement, SendStatus,
 };
 
 /// 9999-12-31 00:00 UTC. A sender chooses its timestamp, and a later one would overflow Python's `datetime`.
@@ -83,6 +83,15 @@ pub struct BroadcastList {
     members: Vec<String>,
 }
 
+/// What a contact's client has done.
+#[uniffi::remote(Enum)]
+pub enum Notice {
+    /// The sender was the first to use an invitation. Anyone who has seen its link could be.
+    Joined,
+    /// The sender has an invitation that someone else has used, or that has expired or was cancelled.
+    InvitationRefused,
+}
+
 /// An entry of the history.
 #[derive(uniffi::Record)]
 pub struct Message {
@@ -112,6 +121,12 @@ pub struct Message {
     /// What `body` is. 0 is text, and no other kind may be shown as text.
     #[uniffi(default = 0)]
     content_kind: u8,
+    /// If `contact` is a stranger, the name that `accept_contact` would give it.
+    #[uniffi(default = None)]
+    suggested_name: Option<String>,
+    /// Present if it records what the contact's client has done. `body` is then empty.
+    #[uniffi(default = None)]
+    notice: Option<Notice>,
 }
 
 impl From<gullwing_client::Message> for Message {
@@ -130,6 +145,8 @@ impl From<gullwing_client::Message> for Message {
             revoked_contact: message.revoked_contact,
             may_be_forged: message.may_be_forged,
             content_kind: message.content_kind,
+            suggested_name: message.suggested_name,
+            notice: message.notice,
         }
     }
 }
@@ -291,6 +308,12 @@ pub struct Contact {
     /// If this stands for a revoked device, the name of the contact whose device it was.
     #[uniffi(default = None)]
     revoked_contact: Option<String>,
+    /// Whether the user has not added, renamed or accepted it.
+    #[uniffi(default = false)]
+    is_stranger: bool,
+    /// The name that `accept_contact` would give it.
+    #[uniffi(default = None)]
+    suggested_name: Option<String>,
 }
 
 impl Contact {
@@ -304,6 +327,8 @@ impl Contact {
             has_unacknowledged_move: contact.has_unacknowledged_move,
             is_revoked: contact.is_revoked,
             revoked_contact: contact.revoked_contact,
+            is_stranger: contact.is_stranger,
+            suggested_name: contact.suggested_name,
         }
     }
 }

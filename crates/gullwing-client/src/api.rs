@@ -5,6 +5,7 @@ pub(crate) mod contacts;
 mod data_directory;
 pub(crate) mod events;
 pub(crate) mod history;
+mod invitations;
 pub(crate) mod lists;
 pub(crate) mod mailboxes;
 mod outbox;

@@ -1,6 +1,7 @@
 //! The stored contacts, and their indexes by name, sender and conversation.
 
 mod record;
+pub(crate) mod suggestions;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
@@ -35,6 +36,7 @@ pub(crate) struct ContactNames {
     pub name: String,
     /// If the contact stands for a revoked device, the name of the contact whose device it was.
     pub revoked_contact: Option<String>,
+    pub suggested_name: Option<String>,
 }
 
 pub(crate) fn get_contact(
@@ -92,7 +94,12 @@ pub(crate) fn find_by_revocation(
 
 pub(crate) fn get_names(transaction: &mut dyn Transaction, id: ContactId) -> Result<Option<ContactNames>, StoreError> {
     let Some(contact) = get_contact(transaction, id)? else { return Ok(None) };
-    Ok(Some(ContactNames { revoked_contact: find_device_owner(transaction, &contact)?, name: contact.name }))
+    let suggested_name = suggestions::get_suggested_name(transaction, &contact)?;
+    Ok(Some(ContactNames {
+        revoked_contact: find_device_owner(transaction, &contact)?,
+        suggested_name,
+        name: contact.name,
+    }))
 }
 
 /// Returns the name of the contact that had the revoked device for which `contact` stands.
@@ -224,6 +231,7 @@ fn delete_index_entries(
 pub(crate) fn delete_contact(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {
     get_contact(transaction, id)?.map_or(Ok(()), |contact| delete_index_entries(transaction, &contact, &[]))?;
     set_verified_number(transaction, id, None)?;
+    suggestions::delete_suggestion(transaction, id)?;
     CONTACTS.delete(transaction, &id).map(drop)
 }
 

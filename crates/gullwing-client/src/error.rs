@@ -39,6 +39,18 @@ pub enum ClientError {
     /// Nothing is sent to a blocked contact.
     #[error("contact {0:?} is blocked: unblock it first")]
     BlockedContact(String),
+    /// No contact has this name, and it is suggested for no stranger.
+    #[error("nobody has joined as {0:?} yet: receive new messages first")]
+    UnknownSuggestion(String),
+    /// This name is suggested for several strangers.
+    #[error("the name {0:?} is suggested for several strangers: pass the stranger's own name")]
+    AmbiguousSuggestion(String),
+    /// An identity belongs to one network.
+    #[error("the invitation is for another network than this identity: join in an empty data directory")]
+    ForeignInvitation,
+    /// No source of an invitation has served its network's genesis.
+    #[error("cannot download the invitation's network: check the connection, or use a proxy. The last failure: {0}")]
+    GenesisUnavailable(std::io::Error),
     /// No broadcast list has this name.
     #[error("unknown list {0:?}")]
     UnknownList(String),
@@ -173,6 +185,8 @@ impl ClientError {
             | Self::InvalidMemberCount { .. }
             | Self::InvalidIdempotencyKey(_)
             | Self::InvalidProxy(_)
+            | Self::AmbiguousSuggestion(_)
+            | Self::ForeignInvitation
             | Self::IncorrectRecoveryCode
             | Self::UnrecoverableLink
             | Self::MessageTooLong(_)
@@ -193,6 +207,7 @@ impl ClientError {
             | Self::ConfirmedMessage(_)
             | Self::MessageWithoutSeed(_) => ErrorKind::InvalidState,
             Self::UnknownContact(_)
+            | Self::UnknownSuggestion(_)
             | Self::UnknownList(_)
             | Self::UnknownMailbox(_)
             | Self::UnknownMessage(_)
@@ -215,7 +230,7 @@ impl ClientError {
             Self::Store(_) | Self::Send(SendError::Store(_)) | Self::Routing(RoutingError::Store(_)) => {
                 ErrorKind::Storage
             }
-            Self::Send(_) | Self::Routing(_) => ErrorKind::Network,
+            Self::Send(_) | Self::Routing(_) | Self::GenesisUnavailable(_) => ErrorKind::Network,
         }
     }
 }

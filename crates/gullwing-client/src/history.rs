@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
 use gullwing_protocol::time::Timestamp;
 
+use crate::model::content::Notice;
 use crate::model::ids::{ContactId, ConversationId};
 use crate::model::message::MessageDirection;
 use crate::model::order::{Position, SenderOrder};
@@ -53,6 +54,7 @@ pub(crate) struct HistoryRecord {
     pub kind: MessageKind,
     pub group_id: Option<GroupId>,
     pub timer_seconds: Option<u32>,
+    pub notice: Option<Notice>,
     /// Present for a received message.
     pub origin: Option<Origin>,
     /// Assigned by [`insert_message`].
@@ -71,10 +73,25 @@ pub(crate) struct Origin {
 }
 
 impl HistoryRecord {
+    /// Returns the id under which the user reads it.
+    pub(crate) fn get_thread_id(&self) -> ContactId {
+        self.contact_id
+    }
+
     /// Returns the record of a sent text.
     pub(crate) fn new(contact_id: ContactId, mailbox: String, timestamp: Timestamp) -> Self {
         let (kind, position) = (MessageKind::TEXT, Position { anchor: 0, rank: None });
-        Self { contact_id, mailbox, timestamp, kind, group_id: None, timer_seconds: None, origin: None, position }
+        Self {
+            contact_id,
+            mailbox,
+            timestamp,
+            kind,
+            group_id: None,
+            timer_seconds: None,
+            notice: None,
+            origin: None,
+            position,
+        }
     }
 }
 
@@ -112,7 +129,7 @@ pub(crate) fn insert_record(
             ranks::insert_rank(transaction, &origin, commit, previous.and_then(|previous| previous.position.rank))?
         }
     };
-    for partition in [None, Some(record.contact_id)] {
+    for partition in [None, Some(record.get_thread_id())] {
         ENTRIES.insert(transaction, &partition, &Entry::new(key, record.position))?;
     }
     RECORDS.put(transaction, &key, &record).map(|()| record)
@@ -176,7 +193,7 @@ pub(crate) fn list_entries(
 /// Removes the record with `key` from its table and from the indexes, and returns it.
 fn take_record(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Option<HistoryRecord>, StoreError> {
     let Some(record) = get_record(transaction, key)? else { return Ok(None) };
-    for partition in [None, Some(record.contact_id)] {
+    for partition in [None, Some(record.get_thread_id())] {
         ENTRIES.remove(transaction, &partition, &Entry::new(key, record.position))?;
     }
     if let Some(origin) = &record.origin {

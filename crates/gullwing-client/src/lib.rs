@@ -38,6 +38,7 @@ mod error;
 mod event_log;
 mod history;
 mod identities;
+mod invitations;
 mod limits;
 mod lists;
 mod messaging;
@@ -50,6 +51,7 @@ mod received_ids;
 mod scheduler;
 mod search;
 pub mod store;
+mod unlisted;
 
 use gullwing_delivery::receive;
 pub use gullwing_delivery::receive::PollMode;
@@ -57,6 +59,7 @@ pub use gullwing_delivery::{send, tokens};
 pub use gullwing_protocol::contact_link::ContactLink;
 pub use gullwing_protocol::genesis::{Genesis, NetworkId};
 pub use gullwing_protocol::identity::{RecoveryCode, RecoveryCodeError};
+pub use gullwing_protocol::invitation::{Invitation, InvitationError};
 pub use gullwing_protocol::message::MessageId;
 pub use gullwing_protocol::voucher::Voucher;
 pub use gullwing_routing as routing;
@@ -77,12 +80,13 @@ pub use self::error::{ClientError, ErrorKind};
 pub use self::identities::Retirement;
 pub use self::messaging::messages::sort_deliveries;
 pub use self::messaging::submission::SendOptions;
+pub use self::model::content::Notice;
 pub use self::model::event::{
     ContactChange, ContactChangeReason, Delivery, Event, MissingMessage, OverlapWait, PendingMessage,
 };
 pub use self::model::message::{DeliveryState, Message, MessageDirection};
 pub use self::model::send_report::{EnvelopeReport, OutboxEntry, SendReport, SendStatus};
-pub use self::names::{clean_name, compute_name_skeleton};
+pub use self::names::{clean_name, compute_name_skeleton, validate_name};
 pub use self::options::ClientOptions;
 pub use self::passphrase::{generate_passphrase, is_passphrase_guessable};
 pub use self::routing::{DirectoryCache, Environment, RoutingOptions};

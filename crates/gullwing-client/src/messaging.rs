@@ -6,6 +6,7 @@ pub(crate) mod announcements;
 mod attribution;
 pub(crate) mod compose;
 pub(crate) mod contact_changes;
+pub(crate) mod content;
 pub(crate) mod delivery_queue;
 pub(crate) mod events;
 pub(crate) mod headers;

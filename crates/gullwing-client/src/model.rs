@@ -1,6 +1,7 @@
 //! The client's rules and value types, which use no store, clock or network.
 
 pub(crate) mod attribution;
+pub(crate) mod content;
 pub(crate) mod event;
 pub(crate) mod ids;
 pub(crate) mod message;

@@ -85,16 +85,31 @@ pub(crate) fn find_by_name<T, E>(
     spellings.iter().dedup().find_map(|spelling| lookup(spelling).transpose()).transpose()
 }
 
+/// Returns the spelling under which `name` would be stored.
+pub fn validate_name(name: &str) -> Result<String, ClientError> {
+    let cleaned_name = clean_name(name);
+    if !(1..=MAX_NAME_LENGTH).contains(&cleaned_name.chars().count()) || name.trim().contains(char::is_control) {
+        return Err(ClientError::InvalidName(name.to_owned()));
+    }
+    Ok(cleaned_name)
+}
+
+/// Returns whether `name`, or one that looks like it, is in use.
+pub(crate) fn has_similar_name(
+    transaction: &mut dyn Transaction,
+    namespace: Namespace,
+    name: &str,
+) -> Result<bool, StoreError> {
+    NAME_SKELETONS.contains(transaction, &(namespace, compute_name_skeleton(name)))
+}
+
 /// Validates a new `name`, indexes it, and returns its stored spelling. The caller checks for an exact duplicate.
 pub(crate) fn reserve_name(
     transaction: &mut dyn Transaction,
     namespace: Namespace,
     name: &str,
 ) -> Result<String, ClientError> {
-    let cleaned_name = clean_name(name);
-    if !(1..=MAX_NAME_LENGTH).contains(&cleaned_name.chars().count()) || name.trim().contains(char::is_control) {
-        return Err(ClientError::InvalidName(name.to_owned()));
-    }
+    let cleaned_name = validate_name(name)?;
     let similar_names = NAME_SKELETONS.get(transaction, &(namespace, compute_name_skeleton(name)))?;
     match similar_names.filter(|names| !names.contains(&cleaned_name)).and_then(|mut names| names.pop()) {
         Some(existing_name) => Err(ClientError::ConfusableName { name: cleaned_name, existing_name }),

@@ -43,6 +43,11 @@ impl ClientOptions {
         }
     }
 
+    /// Returns these options, completed by the `config.toml` of a `data_directory` that has no identity yet.
+    pub(crate) fn merge_config_file(self, data_directory: &Path) -> Result<Self, StoreError> {
+        Ok(self.merge(apply_config_file(None, data_directory)?))
+    }
+
     /// Stores these options, merged with those of a backup, in a new identity's first `transaction`.
     pub(crate) fn initialize(
         &self,

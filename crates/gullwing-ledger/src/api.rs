@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
-use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::revocation_log::{LogSegment, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
 
@@ -74,6 +74,8 @@ pub enum Request {
         /// The page has the newest records before this position.
         end_position: u64,
     },
+    /// Reads the genesis, for a client that has only its hash. It needs no quorum.
+    GetGenesis,
 }
 
 /// A validator's answer.
@@ -106,6 +108,8 @@ pub enum Response {
     Revocations(LogSegment),
     /// The result of [`Request::ReadDebitLog`].
     DebitLog(DebitLogPage),
+    /// The result of [`Request::GetGenesis`]. The caller verifies it against the network's id.
+    Genesis(Box<Genesis>),
 }
 
 /// Consecutive records of an issuer.

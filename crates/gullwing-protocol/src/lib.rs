@@ -19,6 +19,7 @@ pub mod fragment;
 pub mod genesis;
 pub mod hash;
 pub mod identity;
+pub mod invitation;
 pub mod kem;
 pub mod key_chain;
 pub mod mailbox;

@@ -1,6 +1,7 @@
 //! Messages, and their division into the parts that envelopes carry.
 
 mod header;
+mod instruction;
 
 use std::{fmt, io};
 
@@ -10,6 +11,7 @@ pub use self::header::{
     AcknowledgedRange, ConversationHeader, GroupId, MAX_MANDATORY_HEADER_LENGTH, MessageReference,
     StreamAcknowledgement, StreamEnd, StreamId, StreamQuery,
 };
+pub use self::instruction::Instruction;
 use crate::define_bytes_type;
 use crate::genesis::Coding;
 use crate::hash::compute_truncated_hash;
@@ -52,8 +54,10 @@ impl MessageKind {
     pub const TEXT: Self = Self(0);
     /// Only the envelope's route and header matter. Nothing is shown.
     pub const CONTROL: Self = Self(1);
+    /// An [`Instruction`].
+    pub const INSTRUCTION: Self = Self(2);
 
-    /// Returns whether the body is delivered to the application.
+    /// Returns whether the message has a body and a sequence number.
     pub fn is_content(self) -> bool {
         self != Self::CONTROL
     }

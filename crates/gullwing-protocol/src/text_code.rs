@@ -1,4 +1,4 @@
-//! The checksummed text form (Bech32m) of the values that people copy: contact links and vouchers.
+//! The checksummed text form (Bech32m) of the values that people copy: links and vouchers.
 
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Fe32, Fe32IterExt as _, Hrp};
@@ -63,6 +63,11 @@ pub(crate) struct TextCode {
 }
 
 impl TextCode {
+    /// Returns the longest payload of the form [`TextForm::LengthPrefixed`], in bytes, of a code with `prefix`.
+    pub(crate) const fn compute_max_payload_length(prefix: &str) -> usize {
+        (MAX_CODE_LENGTH - prefix.len() - 1 - CHECKSUM_LENGTH) * 5 / 8 - 3
+    }
+
     pub(crate) fn encode_payload(&self, form: TextForm, payload: &[u8]) -> String {
         let length = u16::try_from(payload.len()).expect("every payload is below Bech32m's length limit").to_le_bytes();
         let length = if form == TextForm::Fixed { &[] } else { length.as_slice() };

@@ -11,6 +11,7 @@ pub mod datagram;
 pub mod descriptor_budget;
 mod dialer;
 pub mod directory_download;
+pub mod genesis_download;
 pub mod host;
 pub mod ledger_client;
 pub mod link;

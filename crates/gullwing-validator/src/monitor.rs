@@ -45,6 +45,7 @@ impl Metrics {
             Request::Submit(_) => "submit",
             Request::Heartbeat => "heartbeat",
             Request::GetTime => "get_time",
+            Request::GetGenesis => "get_genesis",
             Request::Ping => "ping",
             Request::GetDirectory { .. } => "get_directory",
             Request::Query { .. } => "query",

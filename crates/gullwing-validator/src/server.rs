@@ -14,6 +14,7 @@ use gullwing_ledger::api::{
 use gullwing_ledger::report::Query;
 use gullwing_ledger::transaction::Transaction;
 use gullwing_protocol::directory::{DirectoryView, UpdateCache};
+use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
@@ -56,6 +57,7 @@ enum LazyResponse {
     Directory(watch::Receiver<Arc<DirectoryView>>, Timestamp),
     Answer(Arc<CertifiedState>, Query),
     Peer(io::Result<bytes::Bytes>),
+    Genesis(Arc<Genesis>),
 }
 
 impl LazyResponse {
@@ -65,6 +67,7 @@ impl LazyResponse {
             Self::Directory(view, since) => {
                 Response::Directory(updates.lock().get_update(&view.borrow(), since).map(|bytes| bytes.to_vec()))
             }
+            Self::Genesis(genesis) => Response::Genesis(Genesis::clone(&genesis).into()),
             Self::Peer(result) => Response::Peer(result.map(Vec::from).map_err(|error| error.to_string())),
             Self::Answer(state, query) => {
                 Response::Answer(Box::new(state.report.answer_query(&query, state.signature)))
@@ -154,6 +157,7 @@ impl Service {
             (Request::AppendDebitLog(_) | Request::ReadDebitLog { .. }, _) => LazyResponse::Ready(Response::CatchingUp),
             (Request::Heartbeat | Request::Ping, _) => LazyResponse::Ready(Response::Acknowledged),
             (Request::GetTime, _) => LazyResponse::Ready(Response::Time(self.inputs.clock.now())),
+            (Request::GetGenesis, _) => LazyResponse::Genesis(Arc::clone(&self.inputs.genesis)),
             (Request::GetRevocations(query), _) => {
                 let segment = self.ledger.read().await.revocation_log().get_segment(query);
                 LazyResponse::Ready(segment.map_or(Response::CatchingUp, Response::Revocations))

@@ -9,6 +9,7 @@ mod directory;
 mod history;
 mod identity;
 mod issuer;
+mod join;
 mod ledger;
 mod lists;
 mod localnet;
@@ -75,6 +76,8 @@ enum Command {
     Init(identity::InitArguments),
     /// Print the link with which others write to you
     Invite(contacts::InviteArguments),
+    /// Use a single-use invitation. Creates the identity if there is none
+    Join(join::JoinArguments),
     /// Add, list, verify, block and remove contacts
     #[command(subcommand)]
     Contact(contacts::ContactCommand),
@@ -189,7 +192,8 @@ fn parse_with_pasted_text() -> Option<ArgMatches> {
         ("contact", Some(("add", command))) => ("link", command),
         ("voucher", Some(("add", command))) | ("issuer", Some(("revoke", command))) => ("code", command),
         ("mailbox", Some(("publish", command))) => ("voucher", command),
-        ("init" | "recover", None) => ("voucher", command),
+        ("init" | "recover" | "invite", None) => ("voucher", command),
+        ("join", None) => ("link", command),
         _ => return None,
     };
     // Beside a separate code, such an argument may be a misquoted option, as in `"--mailbox work"`.
@@ -226,6 +230,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Localnet(command) => block_on(localnet::run_localnet_command(command))?,
         Command::Init(arguments) => block_on(identity::init_identity(context, arguments))?,
         Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,
+        Command::Join(arguments) => return block_on(join::join_network(context, arguments)),
         Command::Contact(command) => block_on(contacts::run_contact_command(context, command))?,
         Command::Send(arguments) => return block_on(send::send_message(context, arguments)),
         Command::Receive(arguments) => return block_on(receive::receive_messages(context, arguments)),

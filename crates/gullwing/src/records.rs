@@ -60,6 +60,13 @@ pub(crate) fn build_message_record(message: &Message) -> Value {
     if let Some(name) = &message.revoked_contact {
         record["revoked_contact"] = json!(name);
     }
+    if let Some(name) = &message.suggested_name {
+        record["suggested_name"] = json!(name);
+    }
+    if let Some(notice) = &message.notice {
+        (record["status"], record["notice"]) = (json!("notice"), json!(notice));
+        return record;
+    }
     let is_text = message.content_kind == MessageKind::TEXT.0;
     if !is_text {
         record["content_kind"] = json!(message.content_kind);
@@ -109,6 +116,7 @@ pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) ->
         "has_unacknowledged_move": contact.has_unacknowledged_move,
         "is_revoked": contact.is_revoked,
         "revoked_contact": contact.revoked_contact,
+        "suggested_name": contact.suggested_name,
     })
 }
 

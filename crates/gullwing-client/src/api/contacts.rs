@@ -38,6 +38,8 @@ pub struct Contact {
     pub is_revoked: bool,
     /// If this stands for a revoked device, the name of the contact whose device it was.
     pub revoked_contact: Option<String>,
+    /// The name that [`Client::accept_contact`] would give it.
+    pub suggested_name: Option<String>,
 }
 
 pub(crate) fn build_contacts(
@@ -65,6 +67,7 @@ pub(crate) fn build_contacts(
             has_unacknowledged_move,
             is_revoked: routes::is_contact_revoked(transaction, &record)?,
             revoked_contact: contacts::find_device_owner(transaction, &record)?,
+            suggested_name: contacts::suggestions::get_suggested_name(transaction, &record)?,
             name: record.name,
         })
     };
@@ -136,7 +139,7 @@ impl Client {
             let contact = find_contact(transaction, name)?;
             super::history::delete_contact_history(self.router(), transaction, contact.id)?;
             for conversation in &contact.conversations {
-                lifecycle::delete_conversation(transaction, conversation.id)?;
+                lifecycle::delete_conversation(self.router(), transaction, conversation.id)?;
             }
             reassembly::delete_contact_parts(transaction, contact.id)?;
             delete_contact_events(transaction, contact.id)?;

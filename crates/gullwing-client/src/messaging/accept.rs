@@ -3,12 +3,12 @@
 use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
 
 use super::attribution::{Relation, Sender, identify_sender};
-use super::messages::{CompletedMessage, insert_received_message};
+use super::messages::CompletedMessage;
 use super::reassembly::PartialMessage;
-use super::{announcements, contact_changes, headers, legacy_moves, moves, reassembly, routes};
+use super::{announcements, contact_changes, content, headers, legacy_moves, moves, reassembly, routes};
 use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
-use crate::model::event::{Delivery, Event};
+use crate::model::event::Event;
 use crate::model::ids::MailboxId;
 use crate::model::peer_state::PeerState;
 use crate::model::stream::FINAL_REPEAT_AGE;
@@ -73,13 +73,10 @@ pub(crate) fn accept_envelope(
         reassembly::save_parts(transaction, mailbox_id, envelope, &PartialMessage { contact_id, ..partial })?;
     }
     if let (Some(id), Some((contact, index)), Some((envelope_ids, body))) = (delivered_id, &contact, message) {
-        let (contact_id, conversation_id, mailbox) = (contact.id, contact.conversations[*index].id, mailbox.name);
+        let (conversation_id, mailbox, received) = (contact.conversations[*index].id, mailbox.name, attributed);
         let message =
-            CompletedMessage { id, contact_id, conversation_id, mailbox, received: attributed, is_forked, body };
-        events.push(Event::Delivered(Delivery {
-            envelope_ids,
-            ..insert_received_message(router, transaction, message)?
-        }));
+            CompletedMessage { id, contact, conversation_id, mailbox, received, is_forked, envelope_ids, body };
+        content::apply_content(router, transaction, message, events)?;
     }
     // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
     let conversation = conversation.filter(|conversation| {

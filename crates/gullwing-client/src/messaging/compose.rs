@@ -9,14 +9,14 @@ use gullwing_protocol::token::SpendableToken;
 use parking_lot::Mutex;
 
 use super::announcements::{compute_route_hash, record_route_save};
+use super::content::{self, Content};
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_destination};
+use crate::ClientError;
 use crate::conversations::{ConversationLog, Position, Save, SentMessage};
-use crate::model::message::MessageDirection;
 use crate::routing::Router;
 use crate::send::Saved;
 use crate::store::{StoreError, Transaction};
-use crate::{ClientError, history};
 
 /// A queued message with the keys and acknowledgements that its conversation has now.
 pub(crate) struct PreparedMessage {
@@ -96,11 +96,8 @@ pub(crate) fn prepare_message(
     };
     let mut log = ConversationLog::load(transaction, record.conversation_id)?;
     let header = ConversationHeader { requests_confirmation, ..build_header(transaction, &log, position)? };
-    let key = (MessageDirection::Outgoing, id);
-    let (kind, sent_at, body) = match history::get_record(transaction, key)?.zip(history::get_body(transaction, key)?) {
-        Some((entry, body)) => (entry.kind, entry.timestamp, body),
-        None => (MessageKind::CONTROL, router.now(), Vec::new()),
-    };
+    let Content { kind, timestamp: sent_at, body } = content::load_content(transaction, id)?
+        .unwrap_or_else(|| Content { kind: MessageKind::CONTROL, timestamp: router.now(), body: Vec::new() });
     let mut parts = split_message(record.seed, kind, sent_at, &body, router.genesis().parameters.coding)?;
     parts.iter_mut().for_each(|part| part.header = header.clone());
     let unsaved_position = position.filter(|position| {
@@ -237,7 +234,7 @@ impl PreparedMessage {
             sent.stream.record_save(position.sequence, epoch, matches!(record.payload, Payload::Repeat { .. }));
             let time =
                 position.take_seal_time(transaction, &sent.stream)?.filter(|time| *time != self.parts[0].sent_at);
-            time.map(|time| history::set_timestamp(transaction, self.id, time)).transpose()?;
+            time.map(|time| content::set_timestamp(transaction, self.id, time)).transpose()?;
         }
         let mut announcement_id = None;
         // The header of a control message may have been composed before its last request.

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use gullwing_protocol::time::Epoch;
 
 use super::announcements::schedule_repeat_check;
+use super::content::delete_unlisted_messages;
 use super::outbox::{
     OutboxRecord, Payload, fork_stream, list_conversation_records, open_stream, queue_control, withdraw_message,
 };
@@ -51,7 +52,12 @@ pub(crate) fn withdraw_conversation_messages(
 }
 
 /// Deletes the streams and the outbox of the conversation `id`, whose contact must still exist.
-pub(crate) fn delete_conversation(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+pub(crate) fn delete_conversation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    delete_unlisted_messages(router, transaction, id)?;
     withdraw_conversation_messages(transaction, id)?;
     UNCHECKED_IDS.remove(transaction, &(), &id)?;
     let identity_id = get_local_identity(transaction, id)?;
@@ -74,6 +80,7 @@ pub(crate) fn restart_conversation(
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<(), StoreError> {
+    delete_unlisted_messages(router, transaction, id)?;
     let old_log = ConversationLog::load(transaction, id)?;
     let (messages, identity_id) = (list_queued_messages(transaction, &old_log)?, get_local_identity(transaction, id)?);
     old_log.delete(transaction, identity_id)?;

@@ -100,7 +100,10 @@ pub(crate) fn add_contact(
 }
 
 /// Returns the contact that has the identity of `link`, or has only the generation 0 that it succeeds.
-fn find_owner(transaction: &mut dyn Transaction, link: &ContactLink) -> Result<Option<ContactRecord>, StoreError> {
+pub(crate) fn find_owner(
+    transaction: &mut dyn Transaction,
+    link: &ContactLink,
+) -> Result<Option<ContactRecord>, StoreError> {
     let owner = contacts::find_by_sender(transaction, SenderKey::Identity(link.certificate().identity_id()))?;
     let Some(endorsement) = link.route.endorsement().filter(|_| owner.is_none()) else { return Ok(owner) };
     let owner = contacts::find_by_sender(transaction, SenderKey::Identity(endorsement.predecessor().identity_id()))?;
@@ -192,6 +195,7 @@ pub(crate) fn set_name(
             contact.name = recipients::reserve_name(transaction, name)?;
         }
     }
+    contacts::suggestions::delete_suggestion(transaction, contact.id)?;
     let index = contact.get_reply_index();
     (contact.is_stranger, contact.conversations[index].is_accepted) = (false, true);
     Ok(())

@@ -2,9 +2,10 @@
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::MessageId;
 
-use crate::contacts::{self, ContactNames};
+use crate::contacts::{self, ContactNames, ContactRecord};
 use crate::history::{self, HistoryKey, HistoryRecord, Origin};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
@@ -34,11 +35,13 @@ pub(crate) fn build_message(
         direction,
         contact: names.name,
         revoked_contact: names.revoked_contact,
+        suggested_name: names.suggested_name,
         may_be_forged: record.origin.is_some_and(|origin| origin.is_forgeable),
         mailbox: record.mailbox.clone(),
         timestamp: record.timestamp,
         content_kind: record.kind.0,
         body: history::get_body(transaction, key)?.unwrap_or_default(),
+        notice: record.notice.clone(),
         is_pending: false,
         is_failed: false,
         delivery: None,
@@ -63,38 +66,44 @@ pub(crate) fn find_delivery(transaction: &mut dyn Transaction, id: MessageId) ->
 /// A message that its last envelope has completed.
 pub(crate) struct CompletedMessage<'a> {
     pub id: MessageId,
-    pub contact_id: ContactId,
+    /// The stored sender.
+    pub contact: &'a ContactRecord,
     pub conversation_id: ConversationId,
     /// The name of the local mailbox.
     pub mailbox: String,
     pub received: AttributedEnvelope<'a>,
     /// The result of applying its header.
     pub is_forked: bool,
+    pub envelope_ids: Vec<EnvelopeId>,
     pub body: Vec<u8>,
 }
 
-/// Adds `message`, whose contact must be stored, to the history. Returns its delivery without the envelopes.
-pub(crate) fn insert_received_message(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    message: CompletedMessage<'_>,
-) -> Result<Delivery, StoreError> {
-    let CompletedMessage { id, contact_id, conversation_id, mailbox, received, is_forked, body } = message;
-    let (part, header) = (&received.envelope.part, &received.envelope.part.header);
+pub(super) fn build_received_record(router: &Router, message: &CompletedMessage<'_>) -> HistoryRecord {
+    let (part, header) = (&message.received.envelope.part, &message.received.envelope.part.header);
     let origin = Origin {
-        conversation_id,
-        order: SenderOrder::new(header, part.sent_at.min(router.now()), is_forked),
+        conversation_id: message.conversation_id,
+        order: SenderOrder::new(header, part.sent_at.min(router.now()), message.is_forked),
         previous_id: header.previous.map(|previous| previous.id),
-        is_forgeable: received.attribution == Attribution::Forgeable,
+        is_forgeable: message.received.attribution == Attribution::Forgeable,
     };
-    let record = HistoryRecord {
+    HistoryRecord {
         kind: part.kind,
         group_id: header.group_id,
         timer_seconds: header.timer_seconds,
         origin: Some(origin),
-        ..HistoryRecord::new(contact_id, mailbox, part.sent_at)
-    };
-    history::insert_message(transaction, id, record, &body)?;
+        ..HistoryRecord::new(message.contact.id, message.mailbox.clone(), part.sent_at)
+    }
+}
+
+/// Adds the received message `id`, whose contact must be stored, to the history. Returns its delivery without the
+/// envelopes.
+pub(crate) fn insert_received_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    record: HistoryRecord,
+    body: &[u8],
+) -> Result<Delivery, StoreError> {
+    history::insert_message(transaction, id, record, &body.to_vec())?;
     find_delivery(transaction, id)?.ok_or_else(|| StoreError::Corrupt("a delivered message has no contact".into()))
 }
 
@@ -111,6 +120,7 @@ pub(crate) fn refresh_deliveries(store: &dyn Store, deliveries: &mut [Delivery])
             && let Some(names) = contacts::get_names(transaction, record.contact_id)?
         {
             (message.contact, message.revoked_contact, *order) = (names.name, names.revoked_contact, record.position);
+            message.suggested_name = names.suggested_name;
         }
         Ok::<_, StoreError>(())
     };

@@ -18,6 +18,7 @@ use crate::limits::MAX_IDEMPOTENCY_KEY_LENGTH;
 use crate::names::normalize_name;
 use crate::routing::Router;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
+use crate::unlisted::UnlistedMessage;
 
 /// The sends that had an idempotency key. Each is kept for the retention period of its last message.
 const SUBMISSIONS: Table<String, Submission> = Table::backed_up("idempotency_keys");
@@ -152,13 +153,7 @@ pub(crate) fn queue_message(
     let seed = message.seed.ok_or(ClientError::MessageWithoutSeed(id))?;
     check_conversation(router, transaction, message.conversation_id)?;
     confirm_conversation(transaction, message.conversation_id)?;
-    let mut log = ConversationLog::load(transaction, message.conversation_id)?;
-    // The stream is gone if the contact's link was replaced.
-    if message.position.is_none_or(|position| log.find_sent_log(position.stream_key).is_none()) {
-        open_stream(router, transaction, &mut log)?;
-        message.position = Some(log.append_message(transaction, id)?);
-        log.save(transaction)?;
-    }
+    assign_position(router, transaction, id, &mut message)?;
     if let Confirmation::Lost { .. } = message.confirmation {
         message.confirmation = Confirmation::Unconfirmed;
     }
@@ -168,6 +163,23 @@ pub(crate) fn queue_message(
         Some(OutboxRecord { payload: Payload::Content { .. }, .. }) => Ok(()),
         _ => Ok(OutboxRecord::new(seed, message.conversation_id, payload).save(transaction)?),
     }
+}
+
+/// Gives `message`, whose id is `id`, the next number of its conversation unless it has one. The caller saves it.
+pub(crate) fn assign_position(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    message: &mut SentMessage,
+) -> Result<(), StoreError> {
+    let mut log = ConversationLog::load(transaction, message.conversation_id)?;
+    // The stream is gone if the contact's link was replaced.
+    if message.position.is_none_or(|position| log.find_sent_log(position.stream_key).is_none()) {
+        open_stream(router, transaction, &mut log)?;
+        message.position = Some(log.append_message(transaction, id)?);
+        log.save(transaction)?;
+    }
+    Ok(())
 }
 
 /// Stops sending the messages `ids`, which are in the order of the history, and erases their states. Returns whether
@@ -181,6 +193,7 @@ pub(crate) fn delete_sent_messages(
     for &id in ids.iter().rev() {
         was_queued |= withdraw_message(transaction, id)?;
         SentMessage::delete(transaction, id)?;
+        UnlistedMessage::delete(transaction, id)?;
         let Some(key) = KEYS_BY_ID.get(transaction, &id)? else { continue };
         KEYS_BY_ID.delete(transaction, &id)?;
         let Some(mut submission) = SUBMISSIONS.get(transaction, &key)? else { continue };

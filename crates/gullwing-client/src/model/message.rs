@@ -7,6 +7,8 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
 
+use super::content::Notice;
+
 /// Whether a message was received or sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,6 +48,8 @@ pub struct Message {
     pub contact: String,
     /// If a revoked device wrote it, the name of the contact whose device that was. `contact` is then another name.
     pub revoked_contact: Option<String>,
+    /// If `contact` is a stranger, the name that [`crate::Client::accept_contact`] would give it.
+    pub suggested_name: Option<String>,
     /// Whether a thief may have written it: it arrived in a mailbox that this user has revoked, or the contact has since
     /// recovered from a backup that predates it.
     pub may_be_forged: bool,
@@ -57,6 +61,8 @@ pub struct Message {
     pub content_kind: u8,
     /// The content.
     pub body: Vec<u8>,
+    /// Present if it records what the contact's client has done. `body` is then empty.
+    pub notice: Option<Notice>,
     /// Whether it is outgoing, not saved yet, and being retried.
     pub is_pending: bool,
     /// Whether it is outgoing, not saved, and not retried until [`Client::resend_message`].

@@ -48,7 +48,7 @@ pub async fn skip_days(network: &TestNetwork, day_count: u32) {
 }
 
 /// Gives `user` enough valid tokens. Call it only after [`skip_days`].
-fn refill_tokens(network: &TestNetwork, user: &User, token_count: usize) {
+pub fn refill_tokens(network: &TestNetwork, user: &User, token_count: usize) {
     let tokens = (0..token_count).map(|_| get_signer(network).mint_token(&mut rand::rng()));
     user.import_tokens(tokens.collect()).unwrap();
 }

@@ -23,6 +23,7 @@ mod guard_samples;
 mod hedges;
 mod identity;
 mod indexes;
+mod invitations;
 mod late_responses;
 mod long_messages;
 mod lost_devices;

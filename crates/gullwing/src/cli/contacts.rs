@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, format_name};
+use super::output::{Output, format_name, format_suggestion};
 use super::prompts::read_text;
 use crate::records::{build_contact_change_record, build_contact_record};
 
@@ -27,6 +27,15 @@ pub(super) struct InviteArguments {
     /// Show the QR code on stderr even if stdout is not a terminal
     #[arg(long)]
     qr: bool,
+    /// Print an invitation for `join`, with which one person needs no network file and sends no link back
+    #[arg(long, requires = "name")]
+    single_use: bool,
+    /// What you will call that person
+    #[arg(long, requires = "single_use")]
+    name: Option<String>,
+    /// A voucher that pays for that person's messages. Anyone who sees the invitation can spend it
+    #[arg(long, value_name = "CODE", requires = "single_use")]
+    voucher: Option<String>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -40,6 +49,11 @@ pub(super) enum ContactCommand {
         /// The mailbox from which you write to this contact [default: a new one for a published link, else the default]
         #[arg(long, value_name = "NAME")]
         mailbox: Option<String>,
+    },
+    /// Give a stranger the name that is suggested for it, once you know that it is that person
+    Accept {
+        /// The suggested name, or the stranger's own
+        name: String,
     },
     /// List the contacts
     List,
@@ -73,8 +87,15 @@ pub(super) enum ContactCommand {
 }
 
 pub(super) async fn print_invitation(context: &Context, arguments: InviteArguments) -> anyhow::Result<()> {
-    let client = open_client(context).await?;
-    let link = client.get_link(arguments.mailbox.as_deref())?.encode(&client.network_id());
+    let voucher = arguments.voucher.as_deref().map(str::parse).transpose()?;
+    let (client, mailbox) = (open_client(context).await?, arguments.mailbox.as_deref());
+    let link = match &arguments.name {
+        Some(name) => client.create_invitation(name, voucher, mailbox).await?.encode(),
+        None => client.get_link(mailbox)?.encode(&client.network_id()),
+    };
+    if arguments.single_use && voucher.is_none() {
+        eprintln!("Without --voucher, only a person who has tokens or a voucher can use this invitation.");
+    }
     if arguments.qr || (io::stdout().is_terminal() && !context.output.is_json) {
         let code = QrCode::with_error_correction_level(link.to_uppercase(), EcLevel::L)?;
         for line in code.render::<Dense1x2>().build().lines() {
@@ -99,6 +120,10 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
                 );
             }
         }
+        ContactCommand::Accept { name } => {
+            let name = client.accept_contact(&name)?;
+            context.output.print_record(&json!({"name": name}), format!("Accepted {}.", format_name(&name)))?;
+        }
         ContactCommand::List => print_contacts(context.output, &client)?,
         ContactCommand::Rename { name, new_name } => client.rename_contact(&name, &new_name)?,
         ContactCommand::Verify { name } => {
@@ -118,6 +143,7 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
     let mut names_by_skeleton = BTreeMap::new();
     for contact in client.list_contacts()? {
         let (name, mailbox) = (format_name(&contact.name), format_name(&contact.mailbox));
+        let suggestion = format_suggestion(contact.suggested_name.as_deref());
         let blocked = if contact.is_blocked { ", blocked" } else { "" };
         let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
         let link_state = if contact.has_unacknowledged_move { ", may still have your old link" } else { "" };
@@ -126,7 +152,7 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
             None if contact.is_revoked => ", has revoked its device: messages wait for its new link".into(),
             None => String::new(),
         };
-        let text = format!("{name} (mailbox {mailbox}{blocked}{revocation}{conflict}{link_state})");
+        let text = format!("{name}{suggestion} (mailbox {mailbox}{blocked}{revocation}{conflict}{link_state})");
         output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
         // Only an earlier release can have stored such a pair.
         if let Some(other_name) = names_by_skeleton.insert(compute_name_skeleton(&contact.name), contact.name.clone()) {

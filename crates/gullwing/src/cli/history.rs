@@ -2,12 +2,12 @@
 
 use std::io;
 
-use gullwing_client::{DeliveryState, HistoryQuery, Message, MessageDirection, MessageId};
+use gullwing_client::{DeliveryState, HistoryQuery, Message, MessageDirection, MessageId, Notice};
 use gullwing_protocol::message::MessageKind;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, escape_text, format_name, format_time};
+use super::output::{Output, escape_text, format_name, format_suggestion, format_time};
 use super::wrapping::{get_column_count, wrap_line};
 use crate::records::build_message_record;
 
@@ -72,6 +72,7 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
     let list = message.list.as_ref().map(|list| format!(" (list {})", format_name(list))).unwrap_or_default();
     let delivery = message.delivery.map(|state| format!(", {}", describe_delivery(state))).unwrap_or_default();
     let body: String = match str::from_utf8(&message.body) {
+        _ if let Some(notice) = &message.notice => format!("\n  {}", describe_notice(notice, message)),
         _ if message.content_kind != MessageKind::TEXT.0 => {
             format!(
                 "\n  content of kind {}, which needs a later release: `gullwing --json history` has it",
@@ -89,12 +90,25 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
     };
     // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
     let text = format!(
-        "{preposition} {}{warning}{list}, mailbox {}, {time}{delivery}, id {}{body}",
+        "{preposition} {}{}{warning}{list}, mailbox {}, {time}{delivery}, id {}{body}",
         format_name(&message.contact),
+        format_suggestion(message.suggested_name.as_deref()),
         format_name(&message.mailbox),
         message.id
     );
     output.print_record(&build_message_record(message), text)
+}
+
+fn describe_notice(notice: &Notice, message: &Message) -> String {
+    match notice {
+        Notice::Joined if message.suggested_name.is_some() => {
+            "used your invitation. Make sure who it is, and then run `gullwing contact accept`".into()
+        }
+        Notice::Joined => "used your invitation".into(),
+        Notice::InvitationRefused => "tried an invitation that is used, expired or cancelled. If this is the person \
+            that you invited, someone else may have joined in their place: compare safety numbers"
+            .into(),
+    }
 }
 
 /// Escapes `text` before it is wrapped, because an escape is wider than its character.

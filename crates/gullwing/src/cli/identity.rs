@@ -61,13 +61,19 @@ pub(super) async fn create_client(context: &Context, network_file: &Path) -> any
     Ok(client)
 }
 
-pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -> anyhow::Result<()> {
-    let voucher = arguments.voucher.as_deref().map(str::parse::<Voucher>).transpose()?;
-    let client = create_client(context, &arguments.network_file).await?;
-    // In a pipe or a file, nobody might write the code down, and it would stay on the device.
+/// Gives a new identity its recovery code, if stdout is a terminal. In a pipe or a file, nobody might write the code
+/// down, and it would stay on the device.
+pub(super) fn offer_recovery_code(context: &Context, client: &Client) -> anyhow::Result<()> {
     if io::stdout().is_terminal() {
         client.set_first_recovery_code(&print_new_code(context.output)?).context("discard the code above")?;
     }
+    Ok(())
+}
+
+pub(super) async fn init_identity(context: &Context, arguments: InitArguments) -> anyhow::Result<()> {
+    let voucher = arguments.voucher.as_deref().map(str::parse::<Voucher>).transpose()?;
+    let client = create_client(context, &arguments.network_file).await?;
+    offer_recovery_code(context, &client)?;
     if let Some(voucher) = voucher {
         redeem_voucher(&client, &voucher).await.context("the identity was created, but it has no tokens yet")?;
     }

@@ -52,6 +52,11 @@ pub(super) fn format_name(name: &str) -> String {
     if clean_name(name) == name { name.to_owned() } else { format!("{name:?}") }
 }
 
+/// Returns what follows the name of a stranger for which `name` is suggested.
+pub(super) fn format_suggestion(name: Option<&str>) -> String {
+    name.map(|name| format!(" (not accepted yet as {name:?})")).unwrap_or_default()
+}
+
 /// Escapes the characters with which another party's text could control a terminal or reorder a line.
 pub(super) fn escape_text(text: &str) -> String {
     replace_controls(&text.replace("\r\n", "\n"), |control| control.escape_default().collect())

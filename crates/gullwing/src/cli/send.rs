@@ -42,10 +42,10 @@ pub(super) struct ResendArguments {
 }
 
 #[derive(Debug, clap::Args)]
-struct WaitArguments {
+pub(super) struct WaitArguments {
     /// The time without progress after which the message is left in the outbox as pending
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
-    timeout: Duration,
+    pub(super) timeout: Duration,
 }
 
 pub(super) async fn send_message(context: &Context, arguments: SendArguments) -> anyhow::Result<ExitCode> {
@@ -99,7 +99,7 @@ pub(super) async fn resend_message(context: &Context, arguments: ResendArguments
     finish_send(&client, &[&report]).await
 }
 
-async fn finish_send(client: &Client, reports: &[&SendReport]) -> anyhow::Result<ExitCode> {
+pub(super) async fn finish_send(client: &Client, reports: &[&SendReport]) -> anyhow::Result<ExitCode> {
     let is_pending = reports.iter().any(|report| report.status == SendStatus::Pending);
     if !is_pending {
         refill_tokens(client).await;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Client, ClientOptions, ContactLink, HistoryQuery, MessageId, PollMode, RecipientReport, RecoveryCode, Retirement,
-    SendOptions, Voucher,
+    Client, ClientOptions, ContactLink, HistoryQuery, Invitation, MessageId, PollMode, RecipientReport, RecoveryCode,
+    Retirement, SendOptions, Voucher,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -27,6 +27,18 @@ const DEFAULT_TIMEOUT_S: f64 = 30.0;
 enum Call {
     Invite {
         mailbox: Option<String>,
+        single_use: Option<bool>,
+        name: Option<String>,
+        voucher: Option<Voucher>,
+    },
+    Join {
+        link: String,
+        name: String,
+        timeout: Option<f64>,
+    },
+    #[serde(rename = "contact.accept")]
+    AcceptContact {
+        name: String,
     },
     Send {
         name: String,
@@ -175,7 +187,20 @@ pub(super) async fn call_method(
     let network_id = client.network_id();
     let build_link_record = |link: ContactLink| json!({"link": link.encode(&network_id)});
     Ok(match serde_json::from_value(parameters.into()).map_err(RpcError::from_parameter_error)? {
-        Call::Invite { mailbox } => build_link_record(client.get_link(mailbox.as_deref())?),
+        Call::Invite { mailbox, single_use: None | Some(false), name: None, voucher: None } => {
+            build_link_record(client.get_link(mailbox.as_deref())?)
+        }
+        Call::Invite { mailbox, single_use: Some(true), name: Some(name), voucher } => {
+            json!({"link": client.create_invitation(&name, voucher, mailbox.as_deref()).await?.encode()})
+        }
+        Call::Invite { .. } => {
+            return Err(RpcError::from_parameter_error("single_use needs name, and name and voucher need single_use"));
+        }
+        Call::Join { link, name, timeout } => {
+            let invitation = Invitation::parse(&link).map_err(RpcError::from_parameter_error)?;
+            build_send_record(&client.join(&invitation, &name, parse_timeout(timeout)?).await?)
+        }
+        Call::AcceptContact { name } => json!({"name": client.accept_contact(&name)?}),
         Call::Send { name, text, base64, timeout, confirm, idempotency_key } => {
             let options = SendOptions { requests_confirmation: confirm == Some(true), idempotency_key };
             convert_reports(

@@ -8,6 +8,7 @@ mod daemon;
 mod descriptor_limits;
 mod founding;
 mod harness;
+mod invitations;
 mod issuer_operation;
 mod local_network;
 mod mailboxes;

@@ -1,0 +1,13 @@
+//! The bodies that one client writes for another, and that no user reads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::invitation::InvitationSecret;
+
+/// The body of a [`super::MessageKind::INSTRUCTION`]. A client acknowledges and ignores one that it cannot decode. Any
+/// order of arrival has the same effect.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Instruction {
+    /// The sender has the recipient's invitation with this secret.
+    Join(InvitationSecret),
+}
