@@ -1,8 +1,10 @@
 //! A store that lives as long as its process.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::hash::BuildHasher as _;
 
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{AccessMode, Store, StoreError, Transaction, Value};
@@ -18,45 +20,72 @@ impl Clone for MemoryStore {
     }
 }
 
-type TableId = usize;
-type RecordKey = (TableId, Arc<[u8]>);
-
+/// One allocation, because the memory of a simulated device is rarely in the CPU's cache.
 #[derive(Clone)]
 struct Record {
+    /// The table's name, the key and the value.
+    bytes: Box<[u8]>,
+    table_length: usize,
+    key_length: usize,
     position: u64,
-    value: Box<[u8]>,
+}
+
+impl Record {
+    fn get_name(&self) -> RecordName<'_> {
+        self.bytes[..self.table_length + self.key_length].split_at(self.table_length)
+    }
+
+    fn copy_value(&self) -> Value {
+        self.bytes[self.table_length + self.key_length..].to_vec().into()
+    }
+}
+
+/// A table's name and a key.
+type RecordName<'a> = (&'a [u8], &'a [u8]);
+
+fn compute_hash(value: impl std::hash::Hash) -> u64 {
+    FixedState::default().hash_one(value)
 }
 
 /// All tables share two maps, because a map for each would dominate the memory of an idle client.
 #[derive(Clone, Default)]
 struct Records {
-    by_key: BTreeMap<RecordKey, Record>,
-    by_position: BTreeMap<(TableId, u64), Arc<[u8]>>,
-    table_ids: BTreeMap<Box<str>, TableId>,
+    by_name: HashTable<Record>,
+    /// The hash of each record's name, by the hash of its table's name and its position.
+    name_hashes: BTreeMap<(u64, u64), u64>,
     last_position: u64,
 }
 
 impl Records {
-    /// The tables that were never written share the id of the next new one, which has no records yet.
-    fn get_table_id(&self, table: &str) -> TableId {
-        self.table_ids.get(table).copied().unwrap_or(self.table_ids.len())
+    fn find_record(&mut self, name: RecordName<'_>) -> Option<&mut Record> {
+        self.by_name.find_mut(compute_hash(name), |record| record.get_name() == name)
     }
 
-    /// Sets or removes the record of `key`, and returns the previous one.
-    fn replace_record(&mut self, key: &RecordKey, record: Option<Record>) -> Option<Record> {
-        let previous = self.by_key.remove(key);
-        if let Some(previous) = &previous {
-            self.by_position.remove(&(key.0, previous.position));
+    /// Returns the record that has been replaced, whose position `record` then has.
+    fn put_record(&mut self, mut record: Record) -> Option<Record> {
+        let name = record.get_name();
+        if let Some(stored) = self.find_record(name) {
+            record.position = stored.position;
+            return Some(std::mem::replace(stored, record));
         }
-        if let Some(record) = record {
-            self.by_position.insert((key.0, record.position), key.1.clone());
-            self.by_key.insert(key.clone(), record);
-        }
-        previous
+        let name_hash = compute_hash(name);
+        self.name_hashes.insert((compute_hash(name.0), record.position), name_hash);
+        self.by_name.insert_unique(name_hash, record, |record| compute_hash(record.get_name()));
+        None
     }
 
-    fn list_keys(&self, table: TableId) -> impl Iterator<Item = &Arc<[u8]>> {
-        self.by_position.range((table, 0)..=(table, u64::MAX)).map(|(_, key)| key)
+    fn remove_record(&mut self, name: RecordName<'_>) -> Option<Record> {
+        let (record, _) =
+            self.by_name.find_entry(compute_hash(name), |record| record.get_name() == name).ok()?.remove();
+        self.name_hashes.remove(&(compute_hash(name.0), record.position));
+        Some(record)
+    }
+
+    fn list_records(&self, table: &str) -> impl Iterator<Item = &Record> {
+        let (table, table_hash) = (table.as_bytes(), compute_hash(table.as_bytes()));
+        self.name_hashes.range((table_hash, 0)..=(table_hash, u64::MAX)).filter_map(move |(&(_, position), &hash)| {
+            self.by_name.find(hash, |record| record.position == position && record.get_name().0 == table)
+        })
     }
 }
 
@@ -66,45 +95,48 @@ impl Store for MemoryStore {
     }
 }
 
+enum UndoStep {
+    Restore(Record),
+    /// Removes the record with this hash of its name and this position.
+    Remove {
+        name_hash: u64,
+        position: u64,
+    },
+}
+
 struct MemoryTransaction<'a> {
     records: MutexGuard<'a, Records>,
-    undo_log: Vec<(RecordKey, Option<Record>)>,
+    undo_log: Vec<UndoStep>,
 }
 
 impl Transaction for MemoryTransaction<'_> {
     fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
-        let table = self.records.get_table_id(table);
-        Ok(self.records.by_key.get(&(table, key.into())).map(|record| record.value.to_vec().into()))
+        Ok(self.records.find_record((table.as_bytes(), key)).map(|record| record.copy_value()))
     }
 
     fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        let key = (self.records.get_table_id(table), key.into());
-        if key.0 == self.records.table_ids.len() {
-            self.records.table_ids.insert(table.into(), key.0);
-        }
         self.records.last_position += 1;
-        let position = self.records.by_key.get(&key).map_or(self.records.last_position, |record| record.position);
-        let previous = self.records.replace_record(&key, Some(Record { position, value: value.into() }));
-        self.undo_log.push((key, previous));
+        let (bytes, position) = ([table.as_bytes(), key, value].concat().into(), self.records.last_position);
+        let previous =
+            self.records.put_record(Record { bytes, table_length: table.len(), key_length: key.len(), position });
+        let build_removal = || UndoStep::Remove { name_hash: compute_hash((table.as_bytes(), key)), position };
+        self.undo_log.push(previous.map_or_else(build_removal, UndoStep::Restore));
         Ok(())
     }
 
     fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
-        let key = (self.records.get_table_id(table), key.into());
-        let previous = self.records.replace_record(&key, None);
-        let existed = previous.is_some();
-        self.undo_log.push((key, previous));
-        Ok(existed)
+        let Some(previous) = self.records.remove_record((table.as_bytes(), key)) else { return Ok(false) };
+        self.undo_log.push(UndoStep::Restore(previous));
+        Ok(true)
     }
 
     fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
-        let table = self.records.get_table_id(table);
-        let keys = self.records.list_keys(table).take(limit);
-        Ok(keys.map(|key| (key.to_vec(), self.records.by_key[&(table, key.clone())].value.to_vec().into())).collect())
+        let records = self.records.list_records(table).take(limit);
+        Ok(records.map(|record| (record.get_name().1.to_vec(), record.copy_value())).collect())
     }
 
     fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
-        Ok(self.records.list_keys(self.records.get_table_id(table)).count())
+        Ok(self.records.list_records(table).count())
     }
 
     fn commit(mut self: Box<Self>) -> Result<(), StoreError> {
@@ -115,8 +147,55 @@ impl Transaction for MemoryTransaction<'_> {
 
 impl Drop for MemoryTransaction<'_> {
     fn drop(&mut self) {
-        while let Some((key, previous)) = self.undo_log.pop() {
-            self.records.replace_record(&key, previous);
+        while let Some(step) = self.undo_log.pop() {
+            match step {
+                UndoStep::Restore(record) => drop(self.records.put_record(record)),
+                UndoStep::Remove { name_hash, position } => {
+                    let record = self.records.by_name.find(name_hash, |record| record.position == position).cloned();
+                    self.records.remove_record(record.expect("the later steps are undone").get_name());
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt as _, SeedableRng as _};
+
+    use super::*;
+
+    /// Two of the names concatenate to the same bytes.
+    #[test]
+    fn matches_a_list_under_random_commits_and_rollbacks() {
+        let (store, mut rng, mut committed) = (MemoryStore::default(), StdRng::seed_from_u64(1), Vec::new());
+        for value in 0..=u8::MAX {
+            let (mut transaction, mut records) =
+                (store.begin_transaction(AccessMode::Write).unwrap(), committed.clone());
+            for _ in 0..8 {
+                let (table, key) = (["a", "aa"][rng.random_range(..2_usize)], vec![b'a'; rng.random_range(..5)]);
+                let index = records.iter().position(|(name, _): &((&str, Vec<u8>), u8)| *name == (table, key.clone()));
+                let stored_value = transaction.get_record(table, &key).unwrap().map(|bytes| bytes[0]);
+                assert_eq!(stored_value, index.map(|index| records[index].1));
+                if rng.random() {
+                    assert_eq!(transaction.delete_record(table, &key).unwrap(), index.is_some());
+                    index.map(|index| records.remove(index));
+                } else {
+                    transaction.put_record(table, &key, &[value]).unwrap();
+                    match index {
+                        Some(index) => records[index].1 = value,
+                        None => records.push(((table, key), value)),
+                    }
+                }
+                let listed = transaction.list_records(table, usize::MAX).unwrap();
+                let listed = listed.into_iter().map(|(key, bytes)| ((table, key), bytes[0]));
+                assert!(listed.eq(records.iter().filter(|(name, _)| name.0 == table).cloned()));
+            }
+            if rng.random() {
+                transaction.commit().unwrap();
+                committed = records;
+            }
         }
     }
 }
