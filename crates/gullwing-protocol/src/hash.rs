@@ -34,7 +34,10 @@ pub fn compute_truncated_hash<const LENGTH: usize>(
     *compute_hash(label, value).first_chunk().expect("LENGTH is at most 32")
 }
 
-/// Returns the Borsh encoding of `value`.
+/// Returns the Borsh encoding of `value`, without spare capacity. `borsh::to_vec` reserves 1 KiB, all of which a
+/// `Zeroizing` overwrites, and leaves copies of a longer secret in freed memory as it grows.
 pub fn encode_value(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(value).expect("a vector accepts every write")
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("the length fits in memory"));
+    value.serialize(&mut bytes).expect("a vector accepts every write");
+    bytes
 }
