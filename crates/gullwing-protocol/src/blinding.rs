@@ -7,6 +7,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, Scalar};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use parking_lot::Mutex;
 use sha2::{Digest as _, Sha512};
 
 use crate::hash::compute_hash;
@@ -28,11 +29,17 @@ pub(crate) fn derive_root_key(mailbox_seed: &Secret) -> [u8; 32] {
 
 /// Decodes a stored root key, which [`BlindingFactor::blind_public_key`] requires to be a curve point.
 pub(crate) fn read_root_key(reader: &mut impl std::io::Read) -> std::io::Result<[u8; 32]> {
-    let key = borsh::BorshDeserialize::deserialize_reader(reader)?;
-    match CompressedEdwardsY(key).decompress() {
-        Some(_) => Ok(key),
-        None => Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "root_key is not a curve point")),
+    /// Recently decoded keys, by their first byte. Every poll reads the same few, and a decompression takes a square
+    /// root. The initial value is a curve point too.
+    static CURVE_POINTS: [Mutex<[u8; 32]>; 256] = [const { Mutex::new([0; 32]) }; _];
+
+    let key: [u8; 32] = borsh::BorshDeserialize::deserialize_reader(reader)?;
+    let mut known_point = CURVE_POINTS[usize::from(key[0])].lock();
+    if *known_point != key && CompressedEdwardsY(key).decompress().is_none() {
+        return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "root_key is not a curve point"));
     }
+    *known_point = key;
+    Ok(key)
 }
 
 /// A multiplier of a root key. It is always a hash, so a sender that controls its input still cannot make
@@ -111,5 +118,19 @@ impl borsh::BorshDeserialize for BlindedSigningKey {
         let scalar = Scalar::from_canonical_bytes(scalar).into_option().ok_or(std::io::ErrorKind::InvalidData)?;
         let private_key = ExpandedSecretKey { scalar, hash_prefix };
         Ok(Self { public_key: OnceLock::new(), private_key })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_only_curve_points_also_when_a_key_repeats() {
+        for [first_byte, last_byte] in (0..=u8::MAX).flat_map(|first| [0, 0, 1, 1, 0].map(|last| [first, last])) {
+            let mut key = [0; 32];
+            (key[0], key[31]) = (first_byte, last_byte * 3);
+            assert_eq!(read_root_key(&mut &key[..]).is_ok(), CompressedEdwardsY(key).decompress().is_some(), "{key:?}");
+        }
     }
 }
