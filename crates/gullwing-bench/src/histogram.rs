@@ -27,8 +27,10 @@ impl Histogram {
 
     /// Returns the microseconds and count of each nonempty bucket, and empties the histogram.
     pub fn take_buckets(&mut self) -> Vec<(u64, u64)> {
-        let histogram = std::mem::take(self).0;
-        histogram.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+        let buckets =
+            self.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect();
+        self.0.reset();
+        buckets
     }
 
     /// Merges the result of [`Self::take_buckets`].
