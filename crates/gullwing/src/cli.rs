@@ -23,6 +23,7 @@ mod relay;
 mod send;
 mod settings;
 mod status;
+mod ui;
 mod validator;
 mod voucher;
 mod wrapping;
@@ -67,8 +68,10 @@ struct Arguments {
 
 #[derive(Debug, Subcommand)]
 enum Command {
+    /// Open the app
+    Ui(ui::UiArguments),
     /// Carry one message through a temporary local network, from its send to its settled credit
-    Demo,
+    Demo(demo::DemoArguments),
     /// Run a whole network on this machine
     #[command(subcommand)]
     Localnet(localnet::LocalnetCommand),
@@ -226,7 +229,8 @@ fn find_ignored_option(matches: &ArgMatches) -> Option<String> {
 fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> {
     crate::process::disable_core_dumps()?;
     match command {
-        Command::Demo => block_on(demo::run_demo(context.output))?,
+        Command::Ui(arguments) => block_on(ui::run_app(context, arguments))?,
+        Command::Demo(arguments) => block_on(demo::run_demo(context.output, arguments))?,
         Command::Localnet(command) => block_on(localnet::run_localnet_command(command))?,
         Command::Init(arguments) => block_on(identity::init_identity(context, arguments))?,
         Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,

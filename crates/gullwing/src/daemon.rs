@@ -16,7 +16,9 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::serve_connection;
-use self::notifications::Notifier;
+pub(crate) use self::json_rpc::{Parameters, RpcError, build_notification, handle_line};
+pub(crate) use self::methods::call_method;
+pub(crate) use self::notifications::{Notifier, Subscription};
 pub(crate) use self::socket::PrivateListener;
 
 /// Further connections wait until one closes.

@@ -17,3 +17,4 @@ pub mod ports;
 pub mod process;
 pub mod provision;
 mod records;
+mod ui;

@@ -19,7 +19,8 @@ pub fn init_logging(default_filter: &str) {
         result => (EnvFilter::new(default_filter), result.ok().and_then(Result::err)),
     };
     tracing_subscriber::fmt()
-        .with_env_filter(filter)
+        // The WebSocket library would log what the app sends, including passphrases.
+        .with_env_filter(filter.add_directive("tungstenite=off".parse().expect("the directive is valid")))
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // The report of a failed write would panic.

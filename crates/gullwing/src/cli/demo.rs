@@ -15,11 +15,13 @@ use gullwing_transport::ledger_client::LedgerClient;
 use serde_json::json;
 
 use super::output::{Output, show_progress};
+use super::ui::run_demo_apps;
 use crate::localnet::{LocalNetwork, LocalNetworkOptions, VOUCHER_FILE_NAME};
 use crate::monitoring_client::fetch_metric;
 use crate::process::{watch_hangup_signal, watch_termination_signals};
 use crate::provision::Role;
 
+const INTERRUPTION: &str = "the demo was interrupted";
 const MESSAGE: &str = "The convoy reached the clinic.";
 /// The smallest network, which starts fastest.
 const RELAY_COUNT: u16 = 24;
@@ -30,7 +32,17 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-pub(super) async fn run_demo(output: Output) -> anyhow::Result<()> {
+#[derive(Debug, clap::Args)]
+pub(super) struct DemoArguments {
+    /// Open the app for two users instead
+    #[arg(long)]
+    ui: bool,
+    /// With --ui, start no browser, and print the two URLs
+    #[arg(long, requires = "ui")]
+    no_open: bool,
+}
+
+pub(super) async fn run_demo(output: Output, arguments: DemoArguments) -> anyhow::Result<()> {
     let shutdown = watch_termination_signals()?;
     // The nodes would outlive a closed terminal.
     watch_hangup_signal(&shutdown)?;
@@ -38,19 +50,23 @@ pub(super) async fn run_demo(output: Output) -> anyhow::Result<()> {
     let progress = show_progress("Starting a local network");
     let options = LocalNetworkOptions {
         relay_count: Some(RELAY_COUNT),
-        epoch_seconds: Some(EPOCH_SECONDS),
+        epoch_seconds: (!arguments.ui).then_some(EPOCH_SECONDS),
         ..Default::default()
     };
     let mut network = LocalNetwork::start(directory.path(), &options).await?;
     let steps = async {
-        network.wait_until_ready().await?;
+        shutdown.run_until_cancelled(network.wait_until_ready()).await.context(INTERRUPTION)??;
         drop(progress);
+        if arguments.ui {
+            return run_demo_apps(directory.path(), arguments.no_open, &shutdown).await;
+        }
         let genesis = Arc::new(read_genesis(&directory.path().join(NETWORK_FILE_NAME))?);
-        Demo { network: &mut network, directory: directory.path(), genesis, output }.run_steps().await
+        let mut demo = Demo { network: &mut network, directory: directory.path(), genesis, output };
+        shutdown.run_until_cancelled(demo.run_steps()).await.context(INTERRUPTION)?
     };
-    let result = shutdown.run_until_cancelled(steps).await;
+    let result = steps.await;
     network.stop().await;
-    result.context("the demo was interrupted")?
+    result
 }
 
 struct Demo<'a> {

@@ -4,10 +4,10 @@ use gullwing_client::{ClientError, ErrorKind, MessageId};
 use serde_json::{Map, Value, json};
 
 /// A request's parameters, by name.
-pub(super) type Parameters = Map<String, Value>;
+pub(crate) type Parameters = Map<String, Value>;
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum RpcError {
+pub(crate) enum RpcError {
     #[error("invalid JSON: {0}")]
     Parse(String),
     #[error("invalid request: expected an object with jsonrpc=\"2.0\", a method, and a string or number as id")]
@@ -16,6 +16,9 @@ pub(super) enum RpcError {
     UnknownMethod(String),
     #[error("invalid params: {0}")]
     InvalidParameters(String),
+    /// Only the app can be locked.
+    #[error("the identity is locked")]
+    Locked,
     #[error(transparent)]
     Client(#[from] ClientError),
     /// The history keeps the message `id` as failed.
@@ -24,7 +27,7 @@ pub(super) enum RpcError {
 }
 
 impl RpcError {
-    pub(super) fn from_parameter_error(error: impl ToString) -> Self {
+    pub(crate) fn from_parameter_error(error: impl ToString) -> Self {
         Self::InvalidParameters(error.to_string())
     }
 
@@ -34,6 +37,7 @@ impl RpcError {
             Self::InvalidRequest => -32600,
             Self::UnknownMethod(_) => -32601,
             Self::InvalidParameters(_) => -32602,
+            Self::Locked => -32008,
             Self::Client(cause) | Self::FailedSend { cause, .. } => match cause.kind() {
                 ErrorKind::NotFound => -32000,
                 ErrorKind::AlreadyExists => -32001,
@@ -56,7 +60,7 @@ impl RpcError {
     }
 }
 
-pub(super) fn build_notification(method: &str, parameters: Value) -> Value {
+pub(crate) fn build_notification(method: &str, parameters: Value) -> Value {
     json!({"jsonrpc": "2.0", "method": method, "params": parameters})
 }
 
@@ -70,7 +74,7 @@ pub(super) fn build_response(id: Value, result: Result<Value, RpcError>) -> Valu
 }
 
 /// Runs a request, or the requests of a batch in order. Returns `None` if no response is due.
-pub(super) async fn handle_line<F: Future<Output = Result<Value, RpcError>>>(
+pub(crate) async fn handle_line<F: Future<Output = Result<Value, RpcError>>>(
     line: &str,
     call_method: impl Fn(String, Parameters) -> F,
 ) -> Option<Value> {

@@ -177,7 +177,7 @@ enum Call {
     Unknown,
 }
 
-pub(super) async fn call_method(
+pub(crate) async fn call_method(
     client: &Client,
     data_directory: &Path,
     method: String,

@@ -23,14 +23,14 @@ const PAGE_LENGTH: u32 = 64;
 
 /// Distributes the events of a client.
 #[derive(Clone)]
-pub(super) struct Notifier {
+pub(crate) struct Notifier {
     log_changes: watch::Sender<()>,
     transient_events: broadcast::Sender<Event>,
 }
 
 impl Notifier {
     /// Becomes the event handler of `client`.
-    pub(super) fn install(client: &Client) -> Result<Self, ClientError> {
+    pub(crate) fn install(client: &Client) -> Result<Self, ClientError> {
         client.open_event_log()?;
         let notifier =
             Self { log_changes: watch::Sender::new(()), transient_events: broadcast::Sender::new(TRANSIENT_CAPACITY) };
@@ -43,7 +43,7 @@ impl Notifier {
     }
 
     /// Returns the notifications from now on.
-    pub(super) fn subscribe(&self, client: Client) -> Result<Subscription, ClientError> {
+    pub(crate) fn subscribe(&self, client: Client) -> Result<Subscription, ClientError> {
         Ok(Subscription {
             log_changes: self.log_changes.subscribe(),
             transient_events: self.transient_events.subscribe(),
@@ -55,7 +55,7 @@ impl Notifier {
     }
 }
 
-pub(super) struct Subscription {
+pub(crate) struct Subscription {
     client: Client,
     log_changes: watch::Receiver<()>,
     transient_events: broadcast::Receiver<Event>,
@@ -72,7 +72,7 @@ impl Subscription {
     }
 
     /// Returns the next notifications, perhaps none. Cancel-safe.
-    pub(super) async fn receive_notifications(&mut self) -> anyhow::Result<Vec<Value>> {
+    pub(crate) async fn receive_notifications(&mut self) -> anyhow::Result<Vec<Value>> {
         let event = if std::mem::take(&mut self.is_disconnection_unreported) {
             Ok(Event::ConnectionChanged { is_connected: false })
         } else {

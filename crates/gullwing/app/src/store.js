@@ -1,0 +1,131 @@
+// What the page knows of the unlocked identity. It is only in memory, and the program is asked again after each change.
+
+import { translate, removeDirectionControls } from "./i18n.js";
+import { callMethod } from "./rpc.js";
+
+/** @import {AppState, Conversation, Mailbox, Message, Status, Warning} from "./types.js" */
+
+/**
+ * @typedef {{kind: "none" | "settings" | "tip-lines"} | {kind: "conversation", name: string, messageId?: string}} Route
+ */
+
+export const store = {
+  /** @type {AppState} */
+  app: { state: "locked", error: null, version: "", fixed_proxy: null },
+  /** @type {Status | undefined} */
+  status: undefined,
+  /** When the conversations were first shown. */
+  loadedAtMs: 0,
+  /** @type {Conversation[]} */
+  conversations: [],
+  /** @type {Warning[]} */
+  warnings: [],
+  /** @type {Mailbox[]} */
+  mailboxes: [],
+  /** @type {string | null} */
+  proxy: null,
+  route: /** @type {Route} */ ({ kind: "none" }),
+  /**
+   * The unsent text of each conversation.
+   * @type {Map<string, string>}
+   */
+  drafts: new Map(),
+};
+
+/** `change` follows each change of `store`. `stale` says that the history may have changed, and `deletion` that it has shrunk. */
+export const storeEvents = new EventTarget();
+
+/**
+ * Returns a function that runs `operation`, with at most one run at a time. Its promise resolves after a run that
+ * started after the call.
+ * @param {() => Promise<void>} operation
+ */
+export function coalesceCalls(operation) {
+  let running = Promise.resolve();
+  /** @type {Promise<void> | undefined} */
+  let queued;
+  const start = () => {
+    queued = undefined;
+    return operation();
+  };
+  return () => (queued ??= running = running.then(start, start));
+}
+
+const loadStore = coalesceCalls(async () => {
+  const methods = ["status", "conversation.list", "warning.list", "mailbox.list", "proxy.show"];
+  const [status, conversations, warnings, mailboxes, proxy] = await Promise.all(
+    methods.map((method) => callMethod(method)),
+  );
+  const getTime = (/** @type {Conversation} */ conversation) => conversation.last_message?.timestamp_ms ?? 0;
+  conversations
+    .reverse()
+    .sort((/** @type {Conversation} */ a, /** @type {Conversation} */ b) => getTime(b) - getTime(a));
+  Object.assign(store, { status, conversations, warnings, mailboxes, proxy: proxy.address });
+  storeEvents.dispatchEvent(new Event("change"));
+});
+
+export function refreshStore() {
+  storeEvents.dispatchEvent(new Event("stale"));
+  return loadStore();
+}
+
+/**
+ * Calls a method that changes the identity, and resolves when the page shows the change.
+ * @param {string} method
+ * @param {object} [parameters]
+ */
+export async function applyChange(method, parameters) {
+  try {
+    return await callMethod(method, parameters);
+  } finally {
+    await refreshStore();
+  }
+}
+
+/** @param {Route} route */
+export function navigate(route) {
+  store.route = route;
+  storeEvents.dispatchEvent(new Event("change"));
+}
+
+/** @param {string} name */
+export function findConversation(name) {
+  return store.conversations.find((conversation) => conversation.name === name);
+}
+
+/** @param {Message} message */
+export function getConversationName(message) {
+  return message.from ?? message.to ?? "";
+}
+
+/** @param {string} name */
+export function getDisplayName(name) {
+  const strangerId = /^stranger-([0-9a-f]{8})$/.exec(name)?.[1];
+  const { revoked_contact: owner, suggested_name } = (strangerId && findConversation(name)) || {};
+  if (owner) return translate("contact.revokedDevice", { name: owner });
+  if (suggested_name) return translate("invitation.pending", { name: suggested_name });
+  return strangerId ? translate("contact.stranger", { id: strangerId }) : removeDirectionControls(name);
+}
+
+/**
+ * Returns the name of the tip line on which `conversation` takes place, if it does.
+ * @param {Conversation} conversation
+ */
+export function findTipLine(conversation) {
+  return store.mailboxes.find((mailbox) => mailbox.is_published && mailbox.name === conversation.mailbox)?.name;
+}
+
+/** @param {string | undefined} name The contact, or undefined for the warnings that concern none. */
+export function listWarnings(name) {
+  return store.warnings.filter((warning) => (warning.name ?? warning.from) === name);
+}
+
+/**
+ * Like `applyChange`, for a method that deletes messages.
+ * @param {string} method
+ * @param {object} parameters
+ */
+export async function applyDeletion(method, parameters) {
+  await applyChange(method, parameters);
+  storeEvents.dispatchEvent(new Event("deletion"));
+}

@@ -1,0 +1,87 @@
+// The records of docs/daemon.md and docs/app.md, as far as the page reads them.
+
+/**
+ * @typedef {object} AppState
+ * @property {"absent" | "locked" | "unlocked"} state
+ * @property {string | null} error The failure of the store that has locked the identity.
+ * @property {string} version
+ * @property {string | null} fixed_proxy The proxy of the command line, which replaces the identity's.
+ */
+
+/**
+ * @typedef {object} Message
+ * @property {string} id
+ * @property {"delivered" | "notice" | "pending" | "failed" | "saved"} status
+ * @property {"unconfirmed" | "confirmed" | "expired" | "missing" | "former_mailbox"} [delivery]
+ * @property {string} [from]
+ * @property {string} [to]
+ * @property {string} mailbox
+ * @property {number} timestamp_ms
+ * @property {string} [text]
+ * @property {HistoryNotice} [notice]
+ * @property {boolean} [may_be_forged]
+ * @property {string} [revoked_contact]
+ */
+
+/**
+ * @typedef {object} HistoryNotice
+ * @property {string} type
+ */
+
+/**
+ * @typedef {object} Conversation
+ * @property {string} name
+ * @property {string | null} link
+ * @property {string} mailbox
+ * @property {boolean} is_stranger
+ * @property {string | null} suggested_name
+ * @property {boolean} is_verified
+ * @property {boolean} is_blocked
+ * @property {boolean} is_revoked
+ * @property {boolean} has_conflict
+ * @property {string | null} revoked_contact
+ * @property {number} unread_count
+ * @property {string | null} first_unread_id
+ * @property {Message | null} last_message
+ */
+
+/**
+ * @typedef {object} Warning
+ * @property {string} key
+ * @property {"missing" | "contact_changed"} status
+ * @property {string} [from] The sender of a missing message.
+ * @property {string} [name] The contact whose keys have changed.
+ * @property {"moved" | "conflict" | "replaced"} [reason]
+ * @property {boolean} [is_recovery]
+ */
+
+/**
+ * @typedef {object} Status
+ * @property {number} available_count
+ * @property {boolean} is_low_on_tokens
+ * @property {unknown[]} vouchers
+ * @property {{id: string, reason: string | null}[]} outbox
+ * @property {boolean | null} is_connected
+ * @property {boolean} has_recovery_code
+ * @property {boolean} is_revoked
+ * @property {boolean} has_pending_revocations
+ * @property {boolean} has_unchecked_contacts
+ */
+
+/**
+ * @typedef {object} Mailbox
+ * @property {string} name
+ * @property {boolean} is_default
+ * @property {boolean} is_published
+ * @property {boolean} is_retired
+ */
+
+/**
+ * A part of the window that follows the store while it is shown.
+ * @typedef {object} View
+ * @property {HTMLElement} element
+ * @property {() => void} update
+ * @property {() => void} focus
+ */
+
+export {};

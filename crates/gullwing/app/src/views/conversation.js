@@ -1,0 +1,113 @@
+// One conversation: its header, messages, warnings and composer.
+
+import { createIconButton, createMenuButton } from "../controls/buttons.js";
+import { convertNotices } from "../controls/feedback.js";
+import { createAvatar } from "../controls/identity.js";
+import { createElement, createIcon, renderList } from "../dom.js";
+import { translate } from "../i18n.js";
+import { applyChange, findConversation, findTipLine, getDisplayName } from "../store.js";
+import { createComposer } from "./composer.js";
+import {
+  openBlockDialog,
+  openClearDialog,
+  openNameDialog,
+  openRemoveDialog,
+  openReplaceLinkDialog,
+  openVerificationDialog,
+} from "./contacts.js";
+import { createTimeline } from "./timeline.js";
+import { listBlockingNotices, listConversationNotices } from "./warnings.js";
+
+/** @import {Action} from "../controls/buttons.js" */
+/** @import {Conversation, View} from "../types.js" */
+
+/**
+ * @param {string} name
+ * @param {string | undefined} messageId The message to show first.
+ * @param {HTMLElement} backButton
+ * @returns {View}
+ */
+export function createConversationView(name, messageId, backButton) {
+  const timeline = createTimeline(name, messageId);
+  const composer = createComposer(name, timeline.showNewest);
+  const title = createElement("div", { class: "conversation-title", tabindex: -1 });
+  const notices = createElement("div", { class: "conversation-notices", "aria-live": "polite" });
+  // Only a phone shows these here, because it has no sidebar.
+  const identityNotices = createElement("div", { class: "conversation-notices narrow-only" });
+  const verifyButton = createIconButton("shield", translate("verification.open"), () => openVerificationDialog(name));
+  const menuButton = createMenuButton("more", translate("conversation.menu"), () =>
+    listActions(findConversation(name)),
+  );
+  const element = createElement(
+    "div",
+    { class: "conversation" },
+    createElement("div", { class: "bar" }, backButton, title, verifyButton, menuButton),
+    identityNotices,
+    timeline.element,
+    notices,
+    composer.element,
+  );
+  const update = () => {
+    const conversation = findConversation(name);
+    if (!conversation) return;
+    const { is_verified, is_blocked, revoked_contact } = conversation;
+    const state = [is_verified, is_blocked, revoked_contact, findTipLine(conversation)];
+    renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
+    renderList(notices, convertNotices(listConversationNotices(conversation)));
+    renderList(identityNotices, convertNotices(listBlockingNotices()));
+    composer.element.hidden = is_blocked || !!revoked_contact;
+    verifyButton.hidden = !!revoked_contact;
+    timeline.update();
+  };
+  // On a touch screen, the keyboard would cover the messages.
+  const focus = () => (composer.element.hidden || matchMedia("(pointer: coarse)").matches ? title : composer).focus();
+  return { element, update, focus };
+}
+
+/** @param {Conversation} conversation */
+function createTitle(conversation) {
+  const tipLine = findTipLine(conversation);
+  const verification = conversation.is_verified
+    ? createElement("span", { class: "verified" }, createIcon("shieldCheck"), translate("verification.verified"))
+    : createElement("span", {}, translate("verification.unverified"));
+  return createElement(
+    "div",
+    {},
+    createAvatar(conversation),
+    createElement(
+      "div",
+      {},
+      createElement("h2", {}, createElement("bdi", {}, getDisplayName(conversation.name))),
+      createElement(
+        "p",
+        {},
+        verification,
+        tipLine && createElement("span", {}, createIcon("inbox"), translate("tipLines.via", { name: tipLine })),
+      ),
+    ),
+  );
+}
+
+/**
+ * @param {Conversation | undefined} conversation
+ * @returns {(Action | false)[]}
+ */
+function listActions(conversation) {
+  if (!conversation) return [];
+  const { name, is_stranger, is_blocked, revoked_contact } = conversation;
+  const isWritable = !revoked_contact && !is_blocked;
+  return [
+    isWritable && {
+      label: translate(is_stranger ? "contact.addStranger" : "contact.rename"),
+      icon: "rename",
+      run: () => openNameDialog(conversation),
+    },
+    isWritable &&
+      !is_stranger && { label: translate("contact.replaceLink"), icon: "link", run: () => openReplaceLinkDialog(name) },
+    is_blocked
+      ? { label: translate("contact.unblock"), icon: "block", run: () => applyChange("contact.unblock", { name }) }
+      : { label: translate("contact.block"), icon: "block", run: () => openBlockDialog(name) },
+    { label: translate("contact.clear"), icon: "trash", style: "danger", run: () => openClearDialog(name) },
+    { label: translate("contact.remove"), icon: "close", style: "danger", run: () => openRemoveDialog(conversation) },
+  ];
+}

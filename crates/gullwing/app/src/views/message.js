@@ -1,0 +1,247 @@
+// One message: its bubble, its state and its actions.
+
+import { createButton, createMenuButton } from "../controls/buttons.js";
+import { copyText, createNotice } from "../controls/feedback.js";
+import { openDialog, openFormDialog } from "../controls/surfaces.js";
+import { createElement, createIcon, generateId, setChildren } from "../dom.js";
+import { formatDateTime, formatTime, translate } from "../i18n.js";
+import { applyChange, applyDeletion, getDisplayName, refreshStore, store } from "../store.js";
+import { createNoticeLine, describeNotice } from "./notices.js";
+
+/** @import {Action} from "../controls/buttons.js" */
+/** @import {IconName, ListItem} from "../dom.js" */
+/** @import {Message} from "../types.js" */
+
+/** @typedef {"pending" | "failed" | NonNullable<Message["delivery"]>} SendState */
+
+/** @type {Record<SendState, {icon: IconName, needsAction?: boolean}>} */
+const SEND_STATES = {
+  pending: { icon: "clock" },
+  unconfirmed: { icon: "check" },
+  confirmed: { icon: "checkDouble" },
+  failed: { icon: "error", needsAction: true },
+  expired: { icon: "error", needsAction: true },
+  missing: { icon: "error", needsAction: true },
+  former_mailbox: { icon: "error", needsAction: true },
+};
+
+/** A longer text is folded. */
+const MAX_SHOWN_LENGTH = 1500;
+const MAX_SHOWN_LINE_COUNT = 30;
+const LONG_WORD_PART = /(\S{200})/u;
+const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
+
+/**
+ * @param {Message} message
+ * @returns {SendState | undefined} Undefined for a received message.
+ */
+function getSendState({ status, delivery }) {
+  if (status === "delivered" || status === "notice") return undefined;
+  return status === "saved" ? (delivery ?? "unconfirmed") : status;
+}
+
+/** @param {Message} message */
+export function createStateIcon(message) {
+  const state = getSendState(message);
+  if (!state) return undefined;
+  const [{ icon, needsAction }, label] = [SEND_STATES[state], translate(`state.${state}`)];
+  const attributes = {
+    class: needsAction ? "state-icon danger" : "state-icon",
+    role: "img",
+    "aria-label": label,
+    title: label,
+  };
+  return createElement("span", attributes, createIcon(icon));
+}
+
+/** @param {Message} message */
+export function describeContent(message) {
+  if (message.notice) return describeNotice(message.notice);
+  return message.text ?? translate("message.unsupported");
+}
+
+/**
+ * @param {Message} message
+ * @param {{hasPrevious: boolean, hasNext: boolean, isLast: boolean, isHighlighted: boolean}} position
+ * @returns {ListItem}
+ */
+export function createMessageItem(message, position) {
+  return {
+    key: `${message.from ? "received" : "sent"}:${message.id}`,
+    state: [message, position],
+    build: () => createMessage(message, position),
+  };
+}
+
+/**
+ * @param {Message} message
+ * @param {Parameters<typeof createMessageItem>[1]} position
+ */
+function createMessage(message, { hasPrevious, hasNext, isLast, isHighlighted }) {
+  if (message.notice) return createNoticeLine(message, message.notice);
+  const state = getSendState(message);
+  const isUnverified = message.may_be_forged || message.revoked_contact;
+  const bubble = createElement(
+    "div",
+    { class: "bubble", id: generateId() },
+    createElement(
+      "span",
+      { class: "visually-hidden" },
+      message.from ? getDisplayName(message.from) : translate("message.you"),
+    ),
+    isUnverified &&
+      createElement("p", { class: "bubble-warning" }, createIcon("alert"), translate("message.unverified")),
+    createText(message),
+    createElement(
+      "span",
+      { class: "bubble-meta" },
+      createElement("time", {}, formatTime(message.timestamp_ms)),
+      createStateIcon(message),
+    ),
+  );
+  const menuButton = createMenuButton("more", translate("message.menu"), () => listActions(message));
+  menuButton.classList.add("message-menu");
+  menuButton.tabIndex = -1;
+  menuButton.setAttribute("aria-describedby", bubble.id);
+  const classes = {
+    [state ? "sent" : "received"]: true,
+    "has-previous": hasPrevious,
+    "has-next": hasNext,
+    "is-highlighted": isHighlighted,
+    "is-unsent": state === "failed",
+  };
+  const className = ["message", ...Object.keys(classes).filter((name) => classes[name])].join(" ");
+  const footer = state && createStateFooter(message, state, isLast);
+  return createElement(
+    "li",
+    { class: className, "data-id": message.id },
+    createElement("div", { class: "message-row" }, bubble, menuButton),
+    footer,
+  );
+}
+
+/**
+ * Returns `text` with a break opportunity in each very long word. The layout of a cursive one takes quadratic time.
+ * @param {string} text
+ */
+function splitLongWords(text) {
+  return text.split(LONG_WORD_PART).flatMap((part, index) => (index % 2 ? [part, createElement("wbr")] : [part]));
+}
+
+/** @param {Message} message */
+function createText({ text }) {
+  if (!text)
+    return createElement(
+      "p",
+      { class: "bubble-text placeholder" },
+      translate(text === "" ? "message.empty" : "message.unsupported"),
+    );
+  const start = text.slice(0, MAX_SHOWN_LENGTH).split("\n", MAX_SHOWN_LINE_COUNT).join("\n");
+  const element = createElement(
+    "p",
+    { class: FEW_EMOJI.test(text) ? "bubble-text emoji" : "bubble-text", dir: "auto" },
+    splitLongWords(start),
+  );
+  if (start !== text) {
+    const onclick = () => setChildren(element, splitLongWords(text));
+    element.append("… ", createElement("button", { class: "text-button", onclick }, translate("message.readMore")));
+  }
+  return element;
+}
+
+/**
+ * Spells out a state that needs the user, and that of the newest message.
+ * @param {Message} message
+ * @param {SendState} state
+ * @param {boolean} isLast
+ */
+function createStateFooter(message, state, isLast) {
+  const label = translate(`state.${state}`);
+  if (!SEND_STATES[state].needsAction)
+    return isLast && createElement("p", { class: "message-footer", "aria-hidden": "true" }, label);
+  // Any other state can mean that a thief has the contact's device, which the details explain.
+  const [actionLabel, onclick] =
+    state === "failed"
+      ? [translate("common.retry"), () => resendMessage(message)]
+      : [translate("message.details"), () => openDetailsDialog(message)];
+  return createElement(
+    "p",
+    { class: "message-footer danger" },
+    label,
+    createElement("button", { class: "text-button", onclick }, actionLabel),
+  );
+}
+
+/** @param {Message} message */
+function resendMessage({ id }) {
+  const result = applyChange("resend", { id });
+  void refreshStore();
+  return result;
+}
+
+/**
+ * @param {Message} message
+ * @returns {(Action | false)[]}
+ */
+function listActions(message) {
+  const { text } = message;
+  return [
+    !!text && { label: translate("message.copy"), icon: "copy", run: () => copyText(text) },
+    { label: translate("message.details"), icon: "info", run: () => openDetailsDialog(message) },
+    { label: translate("common.delete"), icon: "trash", style: "danger", run: () => openDeleteDialog(message) },
+  ];
+}
+
+/** @param {Message} message */
+function openDetailsDialog(message) {
+  const [dialog, state] = [openDialog(), getSendState(message)];
+  const parameters = { name: getDisplayName(message.from ?? message.to ?? "") };
+  const stateNotice =
+    state &&
+    createNotice({
+      level: SEND_STATES[state].needsAction ? "warning" : "info",
+      icon: SEND_STATES[state].icon,
+      title: translate(`state.${state}`),
+      text: translate(`state.${state}Text`, parameters),
+      detail: store.status?.outbox.find(({ id }) => id === message.id)?.reason ?? undefined,
+    });
+  const createFact = (/** @type {string} */ term, /** @type {string} */ value) => [
+    createElement("dt", {}, term),
+    createElement("dd", {}, createElement("bdi", {}, value)),
+  ];
+  const resend = () => {
+    dialog.close();
+    return resendMessage(message);
+  };
+  const content = [
+    stateNotice,
+    (message.may_be_forged || !!message.revoked_contact) &&
+      createNotice({ level: "danger", text: translate("message.unverifiedText") }),
+    createElement(
+      "dl",
+      { class: "facts" },
+      createFact(translate(state ? "message.to" : "message.from"), parameters.name),
+      createFact(translate("message.written"), formatDateTime(message.timestamp_ms)),
+      createFact(translate("message.mailbox"), message.mailbox),
+    ),
+    state &&
+      state !== "confirmed" &&
+      createElement(
+        "div",
+        { class: "form-buttons" },
+        createButton({ label: translate("message.resend"), icon: "refresh", run: resend }),
+      ),
+  ];
+  dialog.showStep({ title: translate("message.detailsTitle"), content });
+}
+
+/** @param {Message} message */
+function openDeleteDialog({ id }) {
+  openFormDialog({
+    title: translate("message.deleteTitle"),
+    text: translate("message.deleteText"),
+    submitLabel: translate("common.delete"),
+    isDangerous: true,
+    submit: () => applyDeletion("history.delete", { id }),
+  });
+}

@@ -1,0 +1,150 @@
+// The window of an unlocked identity: the sidebar, and beside it the view of the route.
+
+import { createButton, createIconButton } from "../controls/buttons.js";
+import { announce, createErrorNotice, createProgress } from "../controls/feedback.js";
+import { replaceDocument, showScreen } from "../controls/surfaces.js";
+import { createElement, setChildren } from "../dom.js";
+import { translate } from "../i18n.js";
+import { addNotificationListener, callMethod } from "../rpc.js";
+import {
+  findConversation,
+  getConversationName,
+  getDisplayName,
+  navigate,
+  refreshStore,
+  store,
+  storeEvents,
+} from "../store.js";
+import { openAddContactDialog } from "./contacts.js";
+import { createConversationView } from "./conversation.js";
+import { openInvitationDialog } from "./invitations.js";
+import { describeContent } from "./message.js";
+import { showRestored } from "./recovery.js";
+import { createSettingsView } from "./settings.js";
+import { createSidebar } from "./sidebar.js";
+import { createTipLinesView } from "./tip_lines.js";
+
+/** @import {Route} from "../store.js" */
+/** @import {Message, View} from "../types.js" */
+
+/** A revocation, an expiry, a new day and the changes of other programs have no notification. */
+const REFRESH_INTERVAL_MS = 5000;
+/** Of a backlog, a screen reader reads only the first message. */
+const MIN_ANNOUNCEMENT_INTERVAL_MS = 1000;
+
+/** @returns {Promise<void>} */
+export async function startSession() {
+  replaceDocument(createElement("main", { class: "screen" }, createProgress(translate("common.loading"))));
+  try {
+    await refreshStore();
+  } catch (error) {
+    const content = [createErrorNotice(error), createButton({ label: translate("common.retry"), run: startSession })];
+    return showScreen({ title: translate("app.name"), hasLogo: true, content });
+  }
+  if (store.status?.has_unchecked_contacts) showRestored(startSession);
+  else showShell();
+}
+
+function showShell() {
+  const [sidebar, pane] = [createSidebar(), createElement("main", { class: "pane" })];
+  const shell = createElement("div", { class: "shell" }, sidebar.element, pane);
+  /** @type {{route: Route, view: View} | undefined} */
+  let shown;
+  const update = () => {
+    if (!shell.isConnected) return;
+    if (store.route.kind === "conversation" && !findConversation(store.route.name)) store.route = { kind: "none" };
+    const { route } = store;
+    const unreadCount = store.conversations.reduce((sum, conversation) => sum + conversation.unread_count, 0);
+    document.title = unreadCount ? translate("app.unreadTitle", { count: unreadCount }) : translate("app.name");
+    shell.classList.toggle("has-view", route.kind !== "none");
+    sidebar.update();
+    if (shown?.route === route) return shown.view.update();
+    const isFirstView = !shown;
+    shown = { route, view: createView(route) };
+    setChildren(pane, shown.view.element);
+    shown.view.update();
+    if (!isFirstView) (route.kind === "none" ? sidebar : shown.view).focus();
+  };
+  store.loadedAtMs = performance.now();
+  replaceDocument(shell);
+  update();
+  storeEvents.addEventListener("change", update);
+  followIdentity(shell);
+  addEventListener("keydown", (event) => handleShortcut(event, sidebar.focusSearch));
+}
+
+/** @param {HTMLElement} shell The updates end when it leaves the document. */
+function followIdentity(shell) {
+  let lastAnnouncementMs = 0;
+  addNotificationListener((method, parameters) => {
+    if (method === "state") return;
+    void refreshStore();
+    if (method !== "receive" || !["delivered", "notice"].includes(parameters.status)) return;
+    if (Date.now() - lastAnnouncementMs > MIN_ANNOUNCEMENT_INTERVAL_MS) announceMessage(parameters);
+    lastAnnouncementMs = Date.now();
+  });
+  setInterval(() => shell.isConnected && !document.hidden && refreshStore(), REFRESH_INTERVAL_MS);
+  addEventListener("focus", refreshStore);
+  document.addEventListener("visibilitychange", refreshStore);
+}
+
+/**
+ * A message of another conversation than the open one is not read aloud.
+ * @param {Message} message
+ */
+function announceMessage(message) {
+  const isOpen = store.route.kind === "conversation" && store.route.name === getConversationName(message);
+  const name = getDisplayName(message.from ?? "");
+  announce(translate(isOpen ? "message.spoken" : "message.arrived", { name, text: describeContent(message) }));
+}
+
+/**
+ * @param {KeyboardEvent} event
+ * @param {() => void} focusSearch
+ */
+function handleShortcut(event, focusSearch) {
+  const hasModifier = event.ctrlKey || event.metaKey;
+  if (hasModifier && event.shiftKey && event.code === "KeyL") void callMethod("app.lock");
+  else if (document.querySelector("dialog[open], .menu:popover-open") || event.defaultPrevented || event.isComposing)
+    return;
+  else if (hasModifier && event.code === "KeyK") focusSearch();
+  else if (event.altKey && event.key === "ArrowDown") openAdjacentConversation(1);
+  else if (event.altKey && event.key === "ArrowUp") openAdjacentConversation(-1);
+  else if (event.key === "Escape") navigate({ kind: "none" });
+  else return;
+  event.preventDefault();
+}
+
+/** @param {number} offset */
+function openAdjacentConversation(offset) {
+  const { route, conversations } = store;
+  const index = conversations.findIndex(({ name }) => route.kind === "conversation" && route.name === name);
+  const conversation = conversations[index < 0 ? 0 : index + offset];
+  if (conversation) navigate({ kind: "conversation", name: conversation.name });
+}
+
+/**
+ * @param {Route} route
+ * @returns {View}
+ */
+function createView(route) {
+  const backButton = createIconButton("back", translate("common.back"), () => navigate({ kind: "none" }));
+  backButton.classList.add("back-button");
+  if (route.kind === "conversation") return createConversationView(route.name, route.messageId, backButton);
+  if (route.kind === "settings") return createSettingsView(backButton);
+  if (route.kind === "tip-lines") return createTipLinesView(backButton);
+  const element = createElement(
+    "div",
+    { class: "empty-state" },
+    createElement("img", { class: "logo", src: "/logo.svg", alt: "" }),
+    createElement("h2", {}, translate("home.title")),
+    createElement("p", {}, translate("home.text")),
+    createElement(
+      "div",
+      { class: "button-row" },
+      createButton({ label: translate("contact.add"), icon: "userAdd", run: openAddContactDialog }),
+      createButton({ label: translate("invitation.open"), icon: "mail", run: openInvitationDialog }),
+    ),
+  );
+  return { element, update() {}, focus() {} };
+}

@@ -1,0 +1,125 @@
+// Tip lines, which are published mailboxes.
+
+import { createButton } from "../controls/buttons.js";
+import { createEmptyState } from "../controls/feedback.js";
+import { createTextField } from "../controls/forms.js";
+import { createLinkCard } from "../controls/identity.js";
+import { createPage, createSectionItem } from "../controls/pages.js";
+import { openDialog, openFormDialog } from "../controls/surfaces.js";
+import { createElement } from "../dom.js";
+import { explainErrors } from "../errors.js";
+import { translate } from "../i18n.js";
+import { callMethod, ErrorCode } from "../rpc.js";
+import { applyChange, store } from "../store.js";
+import { createVoucherField } from "./secrets.js";
+
+/** @import {Row} from "../controls/pages.js" */
+/** @import {Mailbox} from "../types.js" */
+
+/** @param {HTMLElement} backButton */
+export function createTipLinesView(backButton) {
+  const createOpenButton = () =>
+    createButton({ label: translate("tipLines.create"), icon: "add", style: "primary", run: openCreationDialog });
+  return createPage(translate("tipLines.title"), backButton, () => {
+    const tipLines = store.mailboxes.filter((mailbox) => mailbox.is_published);
+    const buildEmptyState = () =>
+      createEmptyState("inbox", translate("tipLines.emptyTitle"), translate("tipLines.text"), createOpenButton());
+    if (tipLines.length === 0) return [{ key: "empty", state: null, build: buildEmptyState }];
+    return [
+      { key: "text", state: null, build: () => createElement("p", { class: "lead" }, translate("tipLines.text")) },
+      createSectionItem(translate("tipLines.own"), tipLines.map(describeTipLine)),
+      { key: "create", state: null, build: () => createElement("div", { class: "button-row" }, createOpenButton()) },
+    ];
+  });
+}
+
+/**
+ * @param {Mailbox} mailbox
+ * @returns {Row}
+ */
+function describeTipLine({ name, is_retired }) {
+  const count = store.conversations.filter((conversation) => conversation.mailbox === name).length;
+  return {
+    icon: "inbox",
+    title: name,
+    text: translate(is_retired ? "tipLines.retired" : "tipLines.sources", { count }),
+    actions: [
+      !is_retired && { label: translate("link.show"), run: () => openLinkDialog(name) },
+      !is_retired && { label: translate("tipLines.replaceVoucher"), run: () => openVoucherDialog(name) },
+      !is_retired && { label: translate("tipLines.retire"), run: () => openRetirementDialog(name) },
+    ],
+  };
+}
+
+/** @param {string} name */
+async function openLinkDialog(name) {
+  const { link } = await callMethod("invite", { mailbox: name });
+  const content = [await createLinkCard(link)];
+  openDialog().showStep({ title: name, text: translate("tipLines.linkText"), content });
+}
+
+/**
+ * @param {string} name
+ * @param {ReturnType<typeof createVoucherField>} voucher
+ */
+async function publishMailbox(name, voucher) {
+  const explainRefusal = explainErrors(voucher.input, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
+  await applyChange("mailbox.publish", { name, voucher: await voucher.readValue() }).catch(explainRefusal);
+}
+
+function openCreationDialog() {
+  const name = createTextField(translate("tipLines.name"), { hint: translate("contact.nameHint") });
+  const voucher = createVoucherField({ isOptional: true, hint: translate("tipLines.voucherHint") });
+  const explainName = explainErrors(name.input, {
+    [ErrorCode.ALREADY_EXISTS]: "tipLines.duplicate",
+    [ErrorCode.INVALID_VALUE]: "contact.invalidName",
+  });
+  /** The mailbox of an attempt whose publication has failed. */
+  let createdName = "";
+  const dialog = openFormDialog({
+    title: translate("tipLines.create"),
+    content: [name.element, voucher.element],
+    submitLabel: translate("tipLines.submit"),
+    submit: async (showProgress) => {
+      await voucher.readValue();
+      showProgress(translate("tipLines.progress"));
+      if (!createdName) {
+        // Published first without the voucher, the mailbox is listed and can be closed even if that is refused.
+        await callMethod("mailbox.create", { name: name.input.value }).catch(explainName);
+        [createdName, name.input.readOnly] = [name.input.value, true];
+        await applyChange("mailbox.publish", { name: createdName });
+      }
+      await publishMailbox(createdName, voucher);
+      dialog.close();
+      await openLinkDialog(createdName);
+    },
+  });
+}
+
+/** @param {string} name */
+function openVoucherDialog(name) {
+  const voucher = createVoucherField({ hint: translate("tipLines.voucherHint") });
+  const dialog = openFormDialog({
+    title: translate("tipLines.replaceVoucher"),
+    text: translate("tipLines.replaceVoucherText"),
+    content: [voucher.element],
+    submitLabel: translate("common.save"),
+    submit: async (showProgress) => {
+      showProgress(translate("tipLines.progress"));
+      await publishMailbox(name, voucher);
+      dialog.close();
+      await openLinkDialog(name);
+    },
+  });
+}
+
+/** @param {string} name */
+function openRetirementDialog(name) {
+  openFormDialog({
+    title: translate("tipLines.retireTitle", { name }),
+    text: translate("tipLines.retireText"),
+    submitLabel: translate("tipLines.retire"),
+    isDangerous: true,
+    submit: () => applyChange("mailbox.retire", { name }),
+  });
+}

@@ -1,0 +1,120 @@
+// The figures of docs/app.md. experiments/app-latency/measure runs this behind a slow link.
+
+import fs from "node:fs";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { callMethod, findRow, openPage, openUnlockedApp, startApp, unlockApp } from "./browser.js";
+import { createDirectory, createUser, readVoucher } from "./programs.js";
+
+const MESSAGE_COUNT = 100_000;
+const CONTACT_COUNT = 500;
+const SAMPLE_COUNT = 300;
+const SEND_INTERVAL_MS = 200;
+
+function printPercentiles(label, durationsMs) {
+  const sorted = durationsMs.toSorted((a, b) => a - b);
+  const getPercentile = (fraction) => Math.round(sorted[Math.ceil(fraction * sorted.length) - 1]);
+  console.log(
+    `${label}: n=${sorted.length} p50=${getPercentile(0.5)} p99=${getPercentile(0.99)} max=${getPercentile(1)} ms`,
+  );
+}
+
+/** Returns a user with a large store. Without a voucher, its messages to Alice fail at once and stay in the history. */
+async function createLargeUser(t, aliceLink) {
+  const [bob, others] = await Promise.all([createUser({ voucher: null }), createUser({ voucher: null })]);
+  const memoryDirectory = fs.mkdtempSync("/dev/shm/gullwing-");
+  t.after(() => fs.rmSync(memoryDirectory, { recursive: true }));
+  fs.cpSync(bob.directory, memoryDirectory, { recursive: true });
+  const apps = await Promise.all([memoryDirectory, others.directory].map((directory) => startApp(t, directory)));
+  const [page, othersPage] = await Promise.all(apps.map((app) => openPage(t, app.url)));
+  await Promise.all([page, othersPage].map((page) => unlockApp(page)));
+  await callMethod(page, "contact.add", { name: "Alice", link: aliceLink });
+  await page.evaluate(async (count) => {
+    const { callMethod } = await import("/rpc.js");
+    const generateWord = () =>
+      Math.random()
+        .toString(36)
+        .slice(2, 4 + 6 * Math.random());
+    const sendMessages = async () => {
+      while (count-- > 0) {
+        const text = Array.from({ length: 1 + 30 * Math.random() }, generateWord).join(" ");
+        await callMethod("send", { name: "Alice", text }).catch(() => {});
+      }
+    };
+    await Promise.all([sendMessages(), sendMessages()]);
+  }, MESSAGE_COUNT);
+  for (let index = 0; index < CONTACT_COUNT; index++) {
+    const { link } = await callMethod(othersPage, "mailbox.create", { name: `mailbox ${index}` });
+    await callMethod(page, "contact.add", { name: `Contact ${index}`, link });
+  }
+  await Promise.all(apps.map((app) => app.program.stop()));
+  const directory = createDirectory();
+  fs.cpSync(memoryDirectory, directory, { recursive: true });
+  return { directory, link: bob.link };
+}
+
+/** Returns the time from a click on the row of Alice to the frame after the one that has her messages. */
+function measureOpening(page) {
+  return findRow(page, "Alice").evaluate(async (row) => {
+    const startMs = performance.now();
+    row.click();
+    while (!document.querySelector(".message")) await new Promise(requestAnimationFrame);
+    await new Promise(requestAnimationFrame);
+    return performance.now() - startMs;
+  });
+}
+
+test("latencies", async (t) => {
+  const alice = await createUser();
+  const bob = await createLargeUser(t, alice.link);
+  await alice.run("contact", "add", "Bob", bob.link);
+  const [alicePage, bobPage] = [await openUnlockedApp(t, alice.directory), await openUnlockedApp(t, bob.directory)];
+  await callMethod(bobPage, "voucher.add", { code: readVoucher() });
+  const openingDurations = [];
+  for (let index = 0; index < 50; index++) {
+    await bobPage.keyboard.press("Escape");
+    await sleep(100);
+    openingDurations.push(await measureOpening(bobPage));
+  }
+  printPercentiles("opening a conversation", openingDurations);
+
+  await findRow(alicePage, "Bob").click();
+  await bobPage.evaluate(() => {
+    window.latencies = new Map();
+    const recordMessages = () => {
+      for (const { textContent } of document.querySelectorAll(".received .bubble-text")) {
+        if (!window.latencies.has(textContent)) window.latencies.set(textContent, Date.now() - Number(textContent));
+      }
+    };
+    new MutationObserver(() => requestAnimationFrame(recordMessages)).observe(document.querySelector(".messages"), {
+      childList: true,
+    });
+  });
+  for (let index = 0; index < SAMPLE_COUNT; index++) {
+    await alicePage.getByRole("textbox").evaluate((input) => {
+      input.value = String(Date.now());
+      input.dispatchEvent(new KeyboardEvent("keydown", { key: "Enter" }));
+    });
+    await sleep(2 * SEND_INTERVAL_MS * Math.random());
+  }
+  await bobPage.waitForFunction((count) => window.latencies.size === count, SAMPLE_COUNT);
+  const latencies = await bobPage.evaluate(() => [...window.latencies.values()]);
+  printPercentiles("from Enter to the recipient's screen", latencies);
+  console.log(
+    `slow messages: ${latencies.flatMap((latency, index) => (latency > 800 ? `#${index}=${latency}` : [])).join(" ")}`,
+  );
+
+  for (const [label, method, parameters] of [
+    ["listing the conversations", "conversation.list", {}],
+    ["a search without a match", "history", { search: "no such text", limit: 30 }],
+  ]) {
+    const durations = [];
+    for (let index = 0; index < 3; index++) {
+      const startMs = performance.now();
+      await callMethod(bobPage, method, parameters);
+      durations.push(performance.now() - startMs);
+    }
+    printPercentiles(label, durations);
+  }
+});

@@ -1,0 +1,113 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import http from "node:http";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+
+import { findMessage, findRow, openPage, sendText, startApp, waitForText, waitUntil } from "./browser.js";
+import { createDirectory, createUser, startProgram } from "./programs.js";
+
+const UPGRADE_HEADERS = {
+  connection: "upgrade",
+  upgrade: "websocket",
+  "sec-websocket-version": 13,
+  "sec-websocket-key": "dGhlIHNhbXBsZSBub25jZQ==",
+};
+
+/** Returns the status, headers and text of the response of the server at `url`. */
+function sendRequest(url, path, headers, body) {
+  return new Promise((resolve, reject) => {
+    const request = http.request({
+      host: url.hostname,
+      port: url.port,
+      path,
+      method: body === undefined ? "GET" : "POST",
+      headers,
+      agent: false,
+    });
+    request.on("response", async (response) =>
+      resolve({
+        status: response.statusCode,
+        headers: response.headers,
+        text: Buffer.concat(await response.toArray()).toString(),
+      }),
+    );
+    request.on("upgrade", (response, socket) => resolve({ status: response.statusCode, socket: socket.destroy() }));
+    request.on("error", reject).end(body);
+  });
+}
+
+test("refuses another host, another origin, a wrong token and a reused launch code", async (t) => {
+  const directory = createDirectory();
+  const url = new URL((await startApp(t, directory)).url);
+  const [code, { origin }] = [url.hash.slice(1), url];
+  const getStatus = async (...request) => (await sendRequest(url, ...request)).status;
+  assert.equal(url.hostname, "127.0.0.1");
+  for (const name of ["app", "app/launch.html", "app/url"])
+    assert.equal(fs.statSync(`${directory}/${name}`).mode & 0o077, 0);
+  assert.equal(await getStatus("/", { host: `other.test:${url.port}` }), 421);
+  assert.equal(await getStatus("/../Cargo.toml", { origin }), 404);
+  assert.equal(await getStatus("/session", {}, code), 403);
+  assert.equal(await getStatus("/session", { origin: "http://127.0.0.1:1" }, code), 403);
+  assert.equal(await getStatus("/session", { origin }, ""), 401);
+  assert.equal(await getStatus("/session", { origin }, "a".repeat(1000)), 413);
+  const { text: token } = await sendRequest(url, "/session", { origin }, code);
+  assert.equal(await getStatus("/session", { origin }, code), 401);
+
+  const getUpgradeStatus = (headers) =>
+    getStatus("/rpc", { ...UPGRADE_HEADERS, origin, "sec-websocket-protocol": `gullwing, ${token}`, ...headers });
+  assert.equal(await getUpgradeStatus({}), 101);
+  assert.equal(await getUpgradeStatus({ "sec-websocket-protocol": "gullwing" }), 401);
+  assert.equal(await getUpgradeStatus({ "sec-websocket-protocol": `gullwing, ${code}` }), 401);
+  assert.equal(await getUpgradeStatus({ origin: "http://other.test" }), 403);
+  assert.equal(await getUpgradeStatus({ host: `other.test:${url.port}` }), 421);
+
+  const { headers } = await sendRequest(url, "/", {});
+  assert.match(headers["content-security-policy"], /^default-src 'none';.* frame-ancestors 'none'/);
+  assert.equal(headers["cache-control"], "no-store");
+  await waitForText(await openPage(t, url.href), "This address has already been used");
+});
+
+test("a second command opens the running app, whose locked identity answers no call", async (t) => {
+  const { directory } = await createUser();
+  const first = await startApp(t, directory);
+  await waitForText(await openPage(t, first.url), "Gullwing is locked");
+  const second = await startApp(t, directory);
+  assert.equal(await second.program.exitCode, 0);
+  const page = await openPage(t, second.url);
+  await waitForText(page, "Gullwing is locked");
+  const callHistory = async () => (await import("/rpc.js")).callMethod("history").catch((error) => error.code);
+  assert.equal(await page.evaluate(callHistory), -32008);
+});
+
+test("starts a browser with its own profile and no secret in its arguments, and ends with it", async (t) => {
+  const [directory, programDirectory] = [`${createDirectory()}/a #1`, createDirectory()];
+  const script = `#!/bin/sh\nprintf '%s\\n' "$@" > "$0.new"; mv "$0.new" "$0.arguments"; until [ -e "$0.closed" ]; do sleep 0.1; done`;
+  fs.writeFileSync(`${programDirectory}/chromium`, script, { mode: 0o700 });
+  const program = startProgram(["--data-dir", directory, "ui"], { PATH: `${programDirectory}:${process.env.PATH}` });
+  t.after(program.stop);
+  const browserArguments = await waitUntil(() => fs.readFileSync(`${programDirectory}/chromium.arguments`, "utf8"));
+  const [profileDirectory, pageUrl] = ["user-data-dir", "app"].map(
+    (name) => new RegExp(`^--${name}=(.*)`, "m").exec(browserArguments)[1],
+  );
+  const [, url, code] = /url=(.*#(.*))"/.exec(fs.readFileSync(fileURLToPath(pageUrl), "utf8"));
+  assert.ok(!browserArguments.includes(code));
+  assert.equal(fs.statSync(profileDirectory).mode & 0o077, 0);
+  await waitForText(await openPage(t, url), "Welcome to Gullwing");
+  fs.writeFileSync(`${programDirectory}/chromium.closed`, "");
+  assert.equal(await program.exitCode, 0);
+  assert.ok(!fs.existsSync(profileDirectory));
+});
+
+test("the demo serves two contacts", async (t) => {
+  const program = startProgram(["demo", "--ui", "--no-open"]);
+  t.after(program.stop);
+  const records = [JSON.parse(await program.readLine()), JSON.parse(await program.readLine())];
+  const [alice, bob] = await Promise.all(
+    ["Alice", "Bob"].map((name) => openPage(t, records.find((record) => record.name === name).url)),
+  );
+  await Promise.all([findRow(alice, "Bob").click(), findRow(bob, "Alice").click()]);
+  await sendText(alice, "Hello");
+  await findMessage(bob, "Hello").waitFor();
+  assert.equal(await program.stop(), 0);
+});

@@ -1,0 +1,180 @@
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { once } from "node:events";
+import net from "node:net";
+import { test } from "node:test";
+
+import {
+  checkScreen,
+  clickButton,
+  findMessage,
+  findRow,
+  openPage,
+  openUnlockedApp,
+  sendText,
+  startApp,
+  unlockApp,
+  waitForText,
+  waitUntil,
+} from "./browser.js";
+import {
+  createContacts,
+  createDirectory,
+  createUser,
+  NETWORK_FILE,
+  PASSPHRASE,
+  readVoucher,
+  runCommand,
+} from "./programs.js";
+
+test("creates an identity, and refuses each bad input before it stores anything", async (t) => {
+  const directory = createDirectory();
+  const page = await openPage(t, (await startApp(t, directory)).url);
+  await waitForText(page, "Welcome to Gullwing");
+  await checkScreen(page, "welcome");
+  await page.getByRole("button", { name: "Create an identity" }).click();
+  await clickButton(page, "Continue");
+  await waitForText(page, "This is required.");
+  await page
+    .getByLabel("Network file")
+    .setInputFiles({ name: "photo.jpg", mimeType: "image/jpeg", buffer: Buffer.from([255, 216, 0]) });
+  await clickButton(page, "Continue");
+  await waitForText(page, "not a valid network file");
+  await page.getByLabel("Network file").setInputFiles(NETWORK_FILE);
+  await page.getByLabel("Voucher").fill(readVoucher().slice(0, -3));
+  await clickButton(page, "Continue");
+  await waitForText(page, "not a valid voucher");
+  await checkScreen(page, "network");
+  await page.getByLabel("Voucher").fill(readVoucher());
+  await clickButton(page, "Continue");
+
+  const passphrase = await page.locator(".suggestion strong").textContent();
+  for (const [first, second, expectedText] of [
+    ["Password123!", "Password123!", "could guess that"],
+    [passphrase, PASSPHRASE, "passphrases differ"],
+  ]) {
+    await page.getByLabel("New passphrase").fill(first);
+    await page.getByLabel("Repeat the passphrase").fill(second);
+    await clickButton(page, "Continue");
+    await waitForText(page, expectedText);
+  }
+  await checkScreen(page, "passphrase");
+  await page.getByLabel("Repeat the passphrase").fill(passphrase);
+  await clickButton(page, "Continue");
+
+  await waitForText(page, "Write down your recovery code");
+  await checkScreen(page, "recovery code");
+  const words = await page.getByRole("listitem").allTextContents();
+  await clickButton(page, "I have written it down");
+  await page.getByLabel("Recovery code").fill(words.with(4, "wrongword").join(" "));
+  await clickButton(page, "Continue");
+  await waitForText(page, "Word 5 is missing or different");
+  assert.deepEqual(fs.readdirSync(directory), ["app"]);
+  await page.getByLabel("Recovery code").fill(words.join(", ").toUpperCase());
+  await clickButton(page, "Continue");
+  await waitForText(page, "No conversations yet");
+  await checkScreen(page, "empty");
+
+  const [status] = await runCommand(directory, ["status"], { GULLWING_PASSPHRASE: passphrase });
+  assert.ok(status.has_recovery_code && status.token_count > 0);
+});
+
+test("locks, keeps nothing in the page or the browser's storage, and changes the passphrase", async (t) => {
+  const { alice, bob } = await createContacts();
+  const { url, program } = await startApp(t, alice.directory);
+  const page = await openPage(t, url);
+  await page.getByLabel("Passphrase").fill("incorrect");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "That passphrase is not correct.");
+  await checkScreen(page, "unlock");
+  await unlockApp(page);
+  await findRow(page, "Bob").click();
+  await sendText(page, "secret text");
+  await findMessage(page, "secret text").getByRole("img", { name: "Sent" }).waitFor();
+
+  assert.ok(fs.existsSync(`${alice.directory}/client.db-wal`));
+  await clickButton(page, "Settings");
+  await checkScreen(page, "settings");
+  await clickButton(page, "Change passphrase");
+  const newPassphrase = await page.locator(".suggestion strong").textContent();
+  await page.getByLabel("Current passphrase").fill(PASSPHRASE);
+  await page.getByLabel("New passphrase").fill(newPassphrase);
+  await page.getByLabel("Repeat the passphrase").fill(newPassphrase);
+  await clickButton(page, "Save");
+  await waitForText(page, "Passphrase changed.");
+
+  await page.keyboard.press("Control+Shift+L");
+  await waitForText(page, "Gullwing is locked");
+  assert.doesNotMatch(await page.content(), /secret text|Bob/);
+  const storage = await page.evaluate(async () => [
+    Object.keys(sessionStorage),
+    localStorage.length,
+    document.cookie,
+    await indexedDB.databases(),
+    location.hash,
+  ]);
+  assert.deepEqual(storage, [["session-token"], 0, "", [], ""]);
+  // SQLite removes its write-ahead log when the last reference to the client, which has the keys, is dropped.
+  await waitUntil(() => assert.ok(!fs.existsSync(`${alice.directory}/client.db-wal`)));
+
+  await bob.run("send", "Alice", "while locked");
+  await unlockApp(page, newPassphrase);
+  await findRow(page, "Bob").getByRole("img", { name: "1 unread message" }).waitFor();
+  await clickButton(page, "Settings");
+  await clickButton(page, "Quit");
+  await waitForText(page, "Gullwing has stopped");
+  assert.equal(await program.exitCode, 0);
+  assert.ok(!fs.existsSync(`${alice.directory}/app`));
+});
+
+test("sends only through the proxy once one is set", async (t) => {
+  const { alice } = await createContacts();
+  const proxy = net.createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  t.after(() => proxy.close());
+  const proxyConnection = once(proxy, "connection");
+  const page = await openUnlockedApp(t, alice.directory);
+  await clickButton(page, "Settings");
+  await clickButton(page, "Change connection");
+  await page.getByLabel("Connect through Tor").check();
+  await page.getByLabel("SOCKS5 address").fill("no port");
+  await page.getByLabel("Passphrase", { exact: true }).fill(PASSPHRASE);
+  await clickButton(page, "Save");
+  await waitForText(page, "Enter a host and a port");
+  await checkScreen(page, "proxy");
+  await page.getByLabel("SOCKS5 address").fill(`127.0.0.1:${proxy.address().port}`);
+  await clickButton(page, "Save");
+  await waitForText(page, "Through the proxy 127.0.0.1");
+
+  await findRow(page, "Bob").click();
+  for (const text of ["first", "second"]) await sendText(page, text);
+  await proxyConnection;
+  await findMessage(page, "second").waitFor();
+  await clickButton(page, "Lock");
+  await unlockApp(page);
+  await findRow(page, "Bob").click();
+  await waitForText(page, "Check that your proxy is running");
+  for (const text of ["first", "second"])
+    await findMessage(page, text).getByRole("img", { name: "Waiting to be sent" }).waitFor();
+  await checkScreen(page, "offline");
+
+  await clickButton(page, "Settings");
+  await clickButton(page, "Change connection");
+  await page.getByLabel("Connect directly").check();
+  await page.getByLabel("Passphrase", { exact: true }).fill(PASSPHRASE);
+  await clickButton(page, "Save");
+  await findRow(page, "Bob").getByRole("img", { name: "Sent, not yet confirmed" }).waitFor();
+});
+
+test("asks an identity without a recovery code to create one", async (t) => {
+  const user = await createUser({ hasRecoveryCode: false });
+  const page = await openUnlockedApp(t, user.directory);
+  await clickButton(page, "Create recovery code");
+  await waitForText(page, "Write down your recovery code");
+  const words = await page.locator(".recovery-words li").allTextContents();
+  await clickButton(page, "I have written it down");
+  await page.getByRole("textbox", { name: "Recovery code" }).fill(words.join(" "));
+  await clickButton(page, "Continue");
+  await waitForText(page, "Your recovery code is active");
+  await page.getByText("You have no recovery code").waitFor({ state: "detached" });
+  assert.ok((await user.run("status"))[0].has_recovery_code);
+});

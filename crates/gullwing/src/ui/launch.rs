@@ -1,0 +1,110 @@
+//! The single-use code with which a browser gets the session token, and the private files that pass it to the browser.
+//! A command line would show it to other users.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine as _};
+use gullwing_runtime::files::{
+    DirectoryLock, FileError, WithPath as _, create_private_directory, lock_directory, replace_file,
+};
+use subtle::ConstantTimeEq as _;
+
+const DIRECTORY_NAME: &str = "app";
+
+/// 256 random bits as text.
+pub(super) struct Secret(String);
+
+impl Secret {
+    pub(super) fn generate() -> Self {
+        Self(BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()))
+    }
+
+    pub(super) fn matches(&self, text: &[u8]) -> bool {
+        self.0.as_bytes().ct_eq(text).into()
+    }
+
+    pub(super) fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// The files with the current launch URL. They count only while a server has the lock of their directory.
+pub(crate) struct LaunchFiles {
+    directory: PathBuf,
+}
+
+impl LaunchFiles {
+    /// Creates their directory in `data_directory`, unless it exists.
+    pub(crate) fn create(data_directory: &Path) -> Result<Self, FileError> {
+        let directory = std::path::absolute(data_directory).with_path(data_directory)?.join(DIRECTORY_NAME);
+        create_private_directory(&directory).map(|()| Self { directory })
+    }
+
+    /// Returns whether a server is running.
+    pub(crate) fn has_server(&self) -> bool {
+        let lock_result = lock_directory(&self.directory).map_err(std::io::Error::from);
+        lock_result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    }
+
+    pub(crate) fn read_url(&self) -> Result<String, FileError> {
+        std::fs::read_to_string(self.get_url_path()).with_path(&self.get_url_path())
+    }
+
+    /// Returns the path of a page that redirects to the URL.
+    pub(crate) fn get_page_path(&self) -> PathBuf {
+        self.directory.join("launch.html")
+    }
+
+    fn get_url_path(&self) -> PathBuf {
+        self.directory.join("url")
+    }
+
+    fn write_url(&self, url: &str) -> Result<(), FileError> {
+        let page = format!("<!doctype html><title>Gullwing</title><meta http-equiv=refresh content=\"0;url={url}\">");
+        replace_file(&self.get_page_path(), page.as_bytes())?;
+        replace_file(&self.get_url_path(), url.as_bytes())
+    }
+}
+
+/// The code of a running server. Dropping it removes the files.
+pub(super) struct LaunchCode {
+    code: Mutex<Secret>,
+    files: LaunchFiles,
+    address: SocketAddr,
+    _lock: DirectoryLock,
+}
+
+impl LaunchCode {
+    pub(super) fn publish(files: LaunchFiles, address: SocketAddr) -> Result<Self, FileError> {
+        let lock = lock_directory(&files.directory)?;
+        let launch_code = Self { code: Secret::generate().into(), files, address, _lock: lock };
+        launch_code.write_files(&launch_code.code.lock().expect("the mutex is new"))?;
+        Ok(launch_code)
+    }
+
+    /// Returns whether `text` is the code, and then replaces the code.
+    pub(super) fn redeem(&self, text: &[u8]) -> bool {
+        let mut code = self.code.lock().expect("no holder of the mutex panics");
+        let is_valid = code.matches(text);
+        if is_valid {
+            *code = Secret::generate();
+            if let Err(error) = self.write_files(&code) {
+                tracing::warn!(%error, "no further window can be opened");
+            }
+        }
+        is_valid
+    }
+
+    fn write_files(&self, code: &Secret) -> Result<(), FileError> {
+        self.files.write_url(&format!("http://{}/#{}", self.address, code.as_str()))
+    }
+}
+
+impl Drop for LaunchCode {
+    fn drop(&mut self) {
+        // Files that remain do not count without the lock.
+        _ = std::fs::remove_dir_all(&self.files.directory);
+    }
+}

@@ -1,0 +1,107 @@
+//! The methods of an unlocked identity: the daemon's, and those that depend on the app's record of what the user has seen.
+
+use std::path::Path;
+use std::time::Duration;
+
+use gullwing_client::{
+    Client, ClientError, ContactLink, ConversationSummary, Event, Invitation, MessageId, NetworkId, Warning, clean_name,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::daemon::{Parameters, RpcError, call_method};
+use crate::records::{build_contact_change_record, build_contact_record, build_message_record, build_missing_record};
+
+/// The characters of a last message that a row of the list can show.
+const PREVIEW_LENGTH: usize = 160;
+
+/// After this, the follower sends the message to the inviter.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+#[serde(tag = "method", deny_unknown_fields)]
+enum Call {
+    #[serde(rename = "conversation.list")]
+    ListConversations {},
+    #[serde(rename = "conversation.mark_read")]
+    MarkRead { id: MessageId },
+    /// Like `contact.rename`, and returns the name as it is stored.
+    #[serde(rename = "conversation.rename")]
+    RenameConversation { name: String, new_name: String },
+    #[serde(rename = "warning.list")]
+    ListWarnings {},
+    #[serde(rename = "warning.dismiss")]
+    DismissWarning { key: String },
+    /// Like `contact.add`, or for an invitation `join`. It fails instead of replacing the link of an existing contact.
+    #[serde(rename = "contact.create")]
+    CreateContact { name: String, link: String, mailbox: Option<String> },
+    #[serde(rename = "contact.set_verified")]
+    SetVerified { name: String, safety_number: Option<String> },
+    #[serde(other)]
+    Daemon,
+}
+
+pub(super) async fn call_session_method(
+    client: &Client,
+    data_directory: &Path,
+    method: String,
+    mut parameters: Parameters,
+) -> Result<Value, RpcError> {
+    parameters.insert("method".into(), method.clone().into());
+    let network_id = &client.network_id();
+    Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
+        Call::ListConversations {} => {
+            client.list_conversations()?.iter().map(|summary| build_summary_record(summary, network_id)).collect()
+        }
+        Call::MarkRead { id } => client.mark_read(id)?.into(),
+        Call::RenameConversation { name, new_name } => {
+            client.rename_contact(&name, &new_name)?;
+            json!({"name": clean_name(&new_name)})
+        }
+        Call::ListWarnings {} => {
+            client.list_warnings()?.iter().filter_map(|warning| build_warning_record(warning, network_id)).collect()
+        }
+        Call::DismissWarning { key } => {
+            client.dismiss_warning(key.parse().map_err(RpcError::from_parameter_error)?)?.into()
+        }
+        Call::CreateContact { name, link, mailbox } => {
+            if let Ok(invitation) = Invitation::parse(&link) {
+                client.join(&invitation, &name, JOIN_TIMEOUT).await?;
+                return Ok(json!({"name": clean_name(&name)}));
+            }
+            let link = ContactLink::parse(&link, network_id).map_err(RpcError::from_parameter_error)?;
+            if client.list_contacts()?.iter().any(|contact| clean_name(&contact.name) == clean_name(&name)) {
+                return Err(ClientError::DuplicateContact(name).into());
+            }
+            client.add_contact_to_mailbox(&name, &link, mailbox.as_deref())?;
+            json!({"name": clean_name(&name)})
+        }
+        Call::SetVerified { name, safety_number } => client.set_verified_number(&name, safety_number)?.into(),
+        Call::Daemon => call_method(client, data_directory, method, parameters).await?,
+    })
+}
+
+fn build_summary_record(summary: &ConversationSummary, network_id: &NetworkId) -> Value {
+    let mut record = build_contact_record(&summary.contact, network_id);
+    record["unread_count"] = json!(summary.unread_count);
+    record["first_unread_id"] = json!(summary.first_unread_id);
+    record["last_message"] = summary.last_message.as_ref().map(build_message_record).into();
+    if let Some(message) = record["last_message"].as_object_mut() {
+        message.remove("base64");
+        if let Some(Value::String(text)) = message.get_mut("text") {
+            *text = text.chars().take(PREVIEW_LENGTH).collect();
+        }
+    }
+    record
+}
+
+/// The key is a string, because a number of JavaScript has 53 bits.
+fn build_warning_record(warning: &Warning, network_id: &NetworkId) -> Option<Value> {
+    let mut record = match &warning.event {
+        Event::Missing(missing) => build_missing_record(missing),
+        Event::ContactChanged(change) => build_contact_change_record(change, network_id),
+        _ => return None,
+    };
+    record["key"] = warning.key.to_string().into();
+    Some(record)
+}
