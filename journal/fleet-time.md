@@ -24,7 +24,7 @@ Four fifths were within 9% of the median speed, and the extremes were 0.64 and 1
 | Poll to delivered, typical and slowest 1% | 1.1 and 35.5 s | 0.25 and 0.4 s | Likewise |
 | The window's 7.4 million polls and 522,000 sends | 120 s | 60 s | The schedule |
 | Their CPU time, spread over all cores | 46 s | about 6 s | The public-key operations alone: 17% of the relays' samples and 21% of the devices' |
-| Packets a second, before the overload | 3.7 million | 1.9 million | One address per poll at three holders. Two addresses make it 2.6 million |
+| Packets a second, before the overload | 3.7 million | 2.6 million | One datagram each way per hop and holder: two addresses at three holders, or one holder for a frequent poll, and the deliveries and sends |
 
 | Seconds from the rollover until a machine's | Half of the machines | 90% | The last | Long tail |
 | --- | --- | --- | --- | --- |
@@ -43,8 +43,8 @@ Four fifths were within 9% of the median speed, and the extremes were 0.64 and 1
 | --- | --- | --- |
 | Computing: relays | 14 | 18 |
 | Computing: devices | 22 | 29 |
-| Sending: the kernel time of both | 10 | 16 |
-| Sending: the tunnel, interrupts and the emulated delay | 25 | 30 |
+| Sending: the kernel time of both | 10 | at most 16 |
+| Sending: the tunnel, interrupts and the emulated delay | 25 | at most 30 |
 | Withheld by the hypervisor | 4 | 22 |
 | Idle, waiting for the disk, which was busy 35% of the time | 2 | 3 |
 | Idle, waiting for requests or responses | 24 | 74 |
@@ -54,12 +54,12 @@ the hypervisor withheld up to 24% of their cores. Their polls started up to 39 s
 
 **The machines were busy, and then the overload fed itself.** The polls stayed at 125,000 a second:
 
-| Seconds into the window | Median machine | Devices' datagrams to receive guards, k/s | New sessions, k/s | Refused connections, k/s | Send p99, s |
+| Seconds into the window | Median machine | Devices' datagrams to receive guards, k/s | New sessions, k/s | Refused connections, k/s | Send p99 in the middle second, s |
 | --- | --- | --- | --- | --- | --- |
-| 0 to 10 | 66% busy | 445 | 54 | 0 | 1.0 |
-| 20 to 30 | 76% | 596 | 61 | 1 | 3.3 |
-| 40 to 50 | 91% | 1,054 | 93 | 13 | 16.7 |
-| 50 to 60 | 94% | 1,362 | 150 | 95 | 22.2 |
+| 0 to 5 | 66% busy | 445 | 54 | 0 | 0.7 |
+| 20 to 25 | 76% | 596 | 61 | 1 | 2.0 |
+| 40 to 45 | 91% | 1,054 | 93 | 13 | 8.0 |
+| 50 to 55 | 95% | 1,362 | 150 | 95 | 19.4 |
 
 Only this size showed the following:
 
