@@ -77,7 +77,18 @@ The status update first waited for the response even while a segment was unackno
 
 If UDP between all relays is suddenly dropped, that looks like a new queue. A model tester did so with 24 relays on real processes. The next sends were saved after a median of 9 to 11 s and at most
 22 s, in five runs. Before, it was 2.5 to 3 s and at most 10 s, in four. The likely causes are the threefold timeouts of a shared silence, and repeated probes that empty the budget before
-the first dial. Neither was confirmed. Reserving one dial's cost from the probes is the next thing to try.
+the first dial.
+
+A simulation of 60 relays reproduces it (`links_replace_sessions_within_seconds_when_udp_between_relays_is_blocked`, 24 seeds):
+
+| Change, cumulative | The next send, median and longest |
+| --- | --- |
+| None | 20 s, 41 s |
+| Other retries leave the cost of one dial; a refused first dial is repeated at each tick; the first silent peer keeps its timeouts while no packet arrives; a timely link ends a shared silence | 4.2 s, 21 s |
+| A timely dial is refunded twice | 3.9 s, 6.2 s |
+
+The four changes of the second row were not measured apart. The congestion tests did not change beyond their noise. A full poll still takes a median of 11 s there, because each idle
+middle finds the block by itself.
 
 ## What remains
 

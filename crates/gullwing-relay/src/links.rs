@@ -118,6 +118,8 @@ pub(crate) struct Links {
     budget: TrafficBudget,
     /// The cells since the last tick on links that were opened without a delay.
     response_count: usize,
+    /// When the last of them arrived.
+    timely_link_time: Instant,
     /// By how much the network's queues lengthened a round trip at the last tick.
     network_delay: Duration,
     /// The same with the queues inside relays.
@@ -183,6 +185,7 @@ impl Links {
             monitor: Monitor::default(),
             budget: TrafficBudget::default(),
             response_count: 0,
+            timely_link_time: Instant::now(),
             network_delay: Duration::ZERO,
             queueing_delay: Duration::ZERO,
             last_tick: (Instant::now(), Duration::ZERO),
@@ -292,10 +295,13 @@ impl Links {
             && silence < MAX_TIMELY_DIAL_DURATION
             && self.queueing_delay.is_zero()
         {
-            self.budget.refund_retry(retry);
+            // As in a slow start, the dials double in each round trip while they show no queue.
+            (0..2).for_each(|_| self.budget.refund_retry(retry));
             entry.connection.is_timely = true;
         }
-        self.response_count += usize::from(entry.connection.is_timely);
+        if entry.connection.is_timely {
+            (self.response_count, self.timely_link_time) = (self.response_count + 1, now);
+        }
         Some(node)
     }
 

@@ -48,8 +48,10 @@ pub enum Retry {
     Hello,
     /// A TCP dial for cells that no session carries.
     CellDial,
-    /// A TCP dial to a silent peer. The kernel repeats it several times.
+    /// The first TCP dial to a silent peer. The kernel repeats it several times.
     ProbeDial,
+    /// A later one.
+    Redial,
 }
 
 impl Retry {
@@ -59,7 +61,16 @@ impl Retry {
             Self::Probe | Self::Request => 250.0,
             Self::CellDial => 1_000.0,
             Self::Hello => 1_500.0,
-            Self::ProbeDial => 4_000.0,
+            Self::ProbeDial | Self::Redial => 4_000.0,
+        }
+    }
+
+    /// Returns the balance that it must leave. Only a first dial can show that UDP is blocked, so the other retries leave enough
+    /// for one.
+    fn get_reserve(self) -> f64 {
+        match self {
+            Self::Probe | Self::Request | Self::Hello | Self::Redial => Self::ProbeDial.get_cost(),
+            Self::CellDial | Self::ProbeDial => 0.0,
         }
     }
 
@@ -69,7 +80,7 @@ impl Retry {
         match self {
             Self::Probe | Self::Request => (0, Duration::from_secs(2)),
             Self::Hello => (1, Duration::from_secs(20)),
-            Self::CellDial | Self::ProbeDial => (2, Duration::from_secs(30)),
+            Self::CellDial | Self::ProbeDial | Self::Redial => (2, Duration::from_secs(30)),
         }
     }
 }
@@ -195,9 +206,11 @@ impl TrafficBudget {
     /// Returns whether `retry` may be sent, and if so charges it.
     pub fn admit_retry(&self, retry: Retry) -> bool {
         let (state, now, (index, interval)) = (&mut *self.state.lock(), Instant::now(), retry.get_floor());
-        let is_admitted = state.retry_balance >= retry.get_cost() || now >= state.retry_times[index] + interval;
+        let available_balance = (state.retry_balance - retry.get_reserve()).max(0.0);
+        let is_admitted = available_balance >= retry.get_cost() || now >= state.retry_times[index] + interval;
         if is_admitted {
-            (state.retry_balance, state.retry_times[index]) = ((state.retry_balance - retry.get_cost()).max(0.0), now);
+            state.retry_balance -= retry.get_cost().min(available_balance);
+            state.retry_times[index] = now;
         }
         is_admitted
     }
@@ -246,7 +259,7 @@ mod tests {
             round_trip_ms.into_iter().for_each(|time_ms| record_round_trips(budget, time_ms));
             advance(SECOND).await;
             budget.record_responses(response_count);
-            for (count, retry) in counts.iter_mut().zip([Retry::Probe, Retry::ProbeDial]) {
+            for (count, retry) in counts.iter_mut().zip([Retry::Probe, Retry::Redial]) {
                 *count += (0..1000).filter(|_| budget.admit_retry(retry)).count();
             }
         }
@@ -256,7 +269,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_timely_responses_refill_the_retry_budget_and_no_kind_starves_another() {
         let budget = TrafficBudget::default();
-        let cases = [(None, 1000, 3840), (None, 0, 30), (None, 1, 240), (Some(2000), 1000, 30)];
+        let cases = [(None, 1000, 2880), (None, 0, 30), (None, 1, 240), (Some(2000), 1000, 30)];
         for (round_trip_ms, response_count, expected_probe_count) in cases {
             assert_eq!(count_retries(&budget, round_trip_ms, response_count).await, [expected_probe_count, 2]);
         }
@@ -265,7 +278,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn admits_a_burst_and_then_a_constant_rate_of_each_kind_without_a_response() {
         let cases =
-            [(Retry::Request, 64, 30), (Retry::Hello, 10, 3), (Retry::CellDial, 16, 2), (Retry::ProbeDial, 4, 2)];
+            [(Retry::Request, 48, 30), (Retry::Hello, 8, 3), (Retry::CellDial, 16, 2), (Retry::ProbeDial, 4, 2)];
         for (retry, expected_burst_count, expected_count_per_minute) in cases {
             let (budget, mut counts) = (TrafficBudget::default(), Vec::new());
             for _ in 0..=60 {
@@ -278,6 +291,18 @@ mod tests {
                 "{retry:?}"
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn other_retries_leave_the_cost_of_one_dial() {
+        let budget = TrafficBudget::default();
+        for _ in 0..25 {
+            advance(SECOND).await;
+            for retry in [Retry::Redial, Retry::Hello, Retry::Request, Retry::Probe] {
+                while budget.admit_retry(retry) {}
+            }
+        }
+        assert_eq!([(); 2].map(|()| budget.admit_retry(Retry::ProbeDial)), [true, false]);
     }
 
     #[tokio::test(start_paused = true)]

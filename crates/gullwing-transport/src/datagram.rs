@@ -98,6 +98,7 @@ pub struct DatagramEndpoint {
     /// Its samples without a delay since the last tick.
     timely_response_count: usize,
     timely_response_time: Instant,
+    arrival_time: Instant,
     /// The larger of that estimate and the budget's, at the last tick.
     queueing_delay: Duration,
     responsive_peers: Vec<NodeId>,
@@ -129,6 +130,7 @@ impl DatagramEndpoint {
             link_delays: DelayEstimator::default(),
             timely_response_count: 0,
             timely_response_time: Instant::now(),
+            arrival_time: Instant::now(),
             queueing_delay: Duration::ZERO,
             responsive_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
@@ -335,6 +337,11 @@ impl DatagramEndpoint {
     /// Returns when a packet was last acknowledged without a queueing delay.
     pub fn get_timely_response_time(&self) -> Instant {
         self.timely_response_time
+    }
+
+    /// Returns when a relay's packet last arrived, however late.
+    pub fn get_arrival_time(&self) -> Instant {
+        self.arrival_time
     }
 
     /// Returns the number of packets that were acknowledged without a queueing delay since the last call.

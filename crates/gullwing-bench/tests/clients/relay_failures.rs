@@ -76,3 +76,19 @@ fn replaces_guards_that_crash_while_they_are_connected() {
         fixture.assert_delivered_once(&["first", "second"]).await;
     });
 }
+
+#[test]
+fn links_replace_sessions_within_seconds_when_udp_between_relays_is_blocked() {
+    run_all_seeds(async |fixture| {
+        fixture.assert_saved_and_delivered(550).await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        fixture.world.network.add_tap(|route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            let is_between_relays = matches!([route.source, route.destination], [Machine::Relay(_), Machine::Relay(_)]);
+            if is_between_relays && matches!(packet, Packet::Datagram { .. }) {
+                transit.copy_count = 0;
+            }
+        });
+        fixture.save_text("first", Duration::from_secs(10)).await;
+        fixture.assert_delivered_once(&["first"]).await;
+    });
+}

@@ -158,13 +158,18 @@ impl Peer {
         self.silence.iter_mut().for_each(|silence| silence.duration = silence.duration.max(duration));
     }
 
+    /// Repeats the last [`PeerAction::FallBack`] at the next tick.
+    pub(super) fn postpone_fallback(&mut self) {
+        self.silence.iter_mut().for_each(|silence| silence.next_link = None);
+    }
+
     pub(super) fn get_silence(&self) -> Option<Duration> {
         self.silence.as_ref().map(|silence| silence.duration)
     }
 
-    /// Returns whether the peer has owed a response only since after `time`.
-    pub(super) fn has_silence_after(&self, time: Instant) -> bool {
-        self.silence.as_ref().is_some_and(|silence| silence.started_at > time)
+    /// Returns since when the peer has owed a response.
+    pub(super) fn get_silence_start(&self) -> Option<Instant> {
+        self.silence.as_ref().map(|silence| silence.started_at)
     }
 
     /// Returns whether the failure detector is already probing the peer.

@@ -66,19 +66,28 @@ impl PeerTable {
 
     /// Returns the nodes that need an action, each with its link. `get_timeouts` is told whether a node is one of several
     /// that have fallen silent since `last_response_time`, which a queue explains better than their failure does.
+    ///
+    /// A queue keeps delivering late packets. If none has arrived since `last_arrival_time`, UDP may be blocked, so the
+    /// first node that has fallen silent since then keeps its usual timeouts, and its link shows which it is.
     pub(super) fn handle_tick(
         &mut self,
         tick: (Instant, Duration),
-        last_response_time: Instant,
+        [last_response_time, last_arrival_time]: [Instant; 2],
         get_timeouts: impl Fn(&NodeId, bool) -> Timeouts,
         rng: &mut impl Rng,
     ) -> Vec<(NodeId, Option<LinkId>, PeerAction)> {
         let mut actions = Vec::new();
         (self.timeout_count, self.had_silent_peer) = (0, false);
-        let has_shared_silence =
-            self.peers.values().filter(|peer| peer.has_silence_after(last_response_time)).nth(1).is_some();
+        let list_silences = |time| {
+            let starts = self.peers.iter().filter_map(|(&node, peer)| Some((peer.get_silence_start()?, node)));
+            starts.filter(move |&(start, _)| start > time)
+        };
+        let has_shared_silence = list_silences(last_response_time).nth(1).is_some();
+        let first_silent_node = list_silences(last_arrival_time).min().map(|(_, node)| node);
         for (&node, peer) in &mut self.peers {
-            let is_shared = has_shared_silence && peer.has_silence_after(last_response_time);
+            let is_shared = has_shared_silence
+                && peer.get_silence_start() > Some(last_response_time)
+                && Some(node) != first_silent_node;
             actions.extend(
                 peer.handle_tick(tick, || get_timeouts(&node, is_shared), rng).map(|action| (node, peer.link, action)),
             );
@@ -95,7 +104,12 @@ mod tests {
     use crate::links::peer::tests::{TICK, build_timeouts};
 
     fn run_tick(table: &mut PeerTable) {
-        table.handle_tick((Instant::now() + TICK, TICK), Instant::now(), |_, _| build_timeouts(), &mut rand::rng());
+        table.handle_tick(
+            (Instant::now() + TICK, TICK),
+            [Instant::now(); 2],
+            |_, _| build_timeouts(),
+            &mut rand::rng(),
+        );
     }
 
     const NODES: [NodeId; 2] = [NodeId([1; 32]), NodeId([2; 32])];
@@ -122,7 +136,12 @@ mod tests {
                 assert_eq!(is_shared, expected);
                 build_timeouts()
             };
-            table.handle_tick((Instant::now(), TICK), last_response_time, get_timeouts, &mut rand::rng());
+            table.handle_tick(
+                (Instant::now(), TICK),
+                [last_response_time, Instant::now()],
+                get_timeouts,
+                &mut rand::rng(),
+            );
         }
     }
 

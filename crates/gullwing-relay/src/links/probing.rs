@@ -76,9 +76,10 @@ impl Links {
             compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), delay)
                 .with_relay_count(relay_count as u32)
         };
-        let last_response_time =
-            self.datagrams.as_ref().map_or(self.last_tick.0, DatagramEndpoint::get_timely_response_time);
-        let mut actions = self.peers.handle_tick(self.last_tick, last_response_time, get_timeouts, &mut self.rng);
+        let response_times = self.datagrams.as_ref().map_or([self.last_tick.0; 2], |endpoint| {
+            [endpoint.get_timely_response_time().max(self.timely_link_time), endpoint.get_arrival_time()]
+        });
+        let mut actions = self.peers.handle_tick(self.last_tick, response_times, get_timeouts, &mut self.rng);
         // Every peer has the same chance of the remaining retry budget.
         actions.shuffle(&mut self.rng);
         for (node, link, action) in actions {
@@ -107,11 +108,12 @@ impl Links {
                 }
                 (PeerAction::FallBack, Some(descriptor)) => match link {
                     Some(id) => self.probe_link(&node, id),
-                    None => self.redial_peer(descriptor),
+                    None if self.redial_peer(descriptor, Retry::ProbeDial) => {}
+                    None => self.peers.update_peer(node, Peer::postpone_fallback),
                 },
                 (PeerAction::Reconnect, Some(descriptor)) => {
                     link.inspect(|&id| self.abandon_link(node, id));
-                    self.redial_peer(descriptor);
+                    self.redial_peer(descriptor, Retry::Redial);
                 }
             }
         }
@@ -135,13 +137,15 @@ impl Links {
         self.peers.update_peer(node, |peer| peer.link = None);
     }
 
-    /// Probes `node` on a new link, or else starts a session if it has none.
-    fn redial_peer(&mut self, node: &NodeDescriptor) {
-        if let Some(id) = self.open_link(node, Retry::ProbeDial) {
+    /// Probes `node` on a new link, or else starts a session if it has none. Returns whether it has dialed.
+    fn redial_peer(&mut self, node: &NodeDescriptor, retry: Retry) -> bool {
+        let link = self.open_link(node, retry);
+        if let Some(id) = link {
             self.probe_link(&node.id, id);
         } else if let Some(endpoint) = &mut self.datagrams {
             endpoint.try_send(node, &[], Delivery::BestEffort, false, self.last_tick.0);
         }
+        link.is_some()
     }
 
     /// Returns whether this relay or most of its peers are short of CPU time or bandwidth, so that silence says little.

@@ -108,6 +108,7 @@ impl DatagramEndpoint {
         if let Some(session) = self.sessions.get_mut(&id) {
             let (peer, had_low_mtu) = (session.peer, session.has_low_mtu());
             let cells = session.open_packet(body, source, now, &mut self.loss_rate)?;
+            self.arrival_time = now;
             if let Some((round_trip_time, delay)) = session.take_delay_sample() {
                 self.link_delays.add_sample(peer, round_trip_time, delay, now);
                 if delay.is_zero() {
