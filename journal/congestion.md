@@ -70,3 +70,17 @@ Neither fix has been run on several machines. Explicit polls still dial every gu
   unfinished and members late, both make rounds repeat, and every member asks every other. A budget of rounds per relay would bound that, at the price of slower repair after a mass failure.
 - A probe in one session would halve the probes' packets, but a suspended session needs its own.
 - The warm-up could open its sessions over ten minutes instead of 40 s, and probe only at the end. It took about 45 cores in the fleet run of 5ca0824.
+
+## Dials to dead and slow relays
+
+A later run of `fleet-window.toml` had 5,000 TCP dials a second while it was quiet, 20,000 in the overload, and 30,000 `Unreachable` refusals a second from the first second of the window.
+
+- **The refusals are mostly correct.** They were 4.7% of the fetches, and 4.8% of the relays were dead. A suspended app's directory still lists those.
+- **The quiet dials fit the dead relays.** 1,000 forwarders each redial about 96 of them every 25 s, which is 4,000 a second (calculated). At 4 kB each, that is a
+  forwarder's whole retry budget, so none was left for a live peer's lost hello.
+- **In an overload, every forwarder dials each relay that is 1.1 s late.** Its machine then gets thousands of TLS handshakes.
+
+Both kinds of dial now [wait longer](../docs/relay-links.md#failure-detection) in a large network. Only a unit test shows that.
+
+The forwarders open their sessions when the guards change, an hour before the rollover, and a session lasted exactly an hour. About a million would have ended in the 40 s before the rollover
+(calculated), which no workload shows, because monotonic clocks do not run fast. A session now lasts 45 to 60 minutes.

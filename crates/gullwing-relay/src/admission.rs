@@ -93,7 +93,7 @@ impl Controller {
 
     fn add_sample(&mut self, delay: Duration, target_delay: Duration) {
         let previous_delay = self.get_queueing_delay();
-        self.delays.add_sample(if delay < MIN_SIGNIFICANT_DELAY { Duration::ZERO } else { delay });
+        self.delays.add_sample(discard_insignificant_delay(delay));
         let delay = self.get_queueing_delay();
         let ratio = delay.div_duration_f64(target_delay);
         // Samples become rarer as the delay grows, so each covers more time.
@@ -138,8 +138,10 @@ struct AdmissionState {
     last_refusal_time: Option<Instant>,
     /// The direction of the circuits for which the relay is a guard.
     direction: Direction,
-    /// The shortest standing delay of that direction's request queue since the last sample.
-    request_delay: Option<Duration>,
+    /// The shortest standing delay of each direction's request queue since the last sample.
+    request_delays: [Option<Duration>; 2],
+    /// The delay of each direction's requests at this relay's CPU or disk.
+    own_delays: [MedianFilter<WINDOW_LENGTH>; 2],
     /// The age of the running commit.
     commit_delay: Duration,
     /// The sessions and iterations since the last sample.
@@ -149,7 +151,22 @@ struct AdmissionState {
     rng: StdRng,
 }
 
+fn discard_insignificant_delay(delay: Duration) -> Duration {
+    if delay < MIN_SIGNIFICANT_DELAY { Duration::ZERO } else { delay }
+}
+
 impl AdmissionState {
+    /// Takes a sample whose timer has fired `timer_delay` late.
+    fn add_sample(&mut self, timer_delay: Duration) {
+        let disk_delay = self.commit_delay.saturating_sub(USUAL_COMMIT_DURATION) / COMMIT_DELAY_DIVISOR;
+        let delays = std::mem::take(&mut self.request_delays)
+            .map(|delay| discard_insignificant_delay(disk_delay.max(timer_delay + delay.unwrap_or_default())));
+        self.own_delays.iter_mut().zip(delays).for_each(|(filter, delay)| filter.add_sample(delay));
+        let remote_delay = self.storage_monitor.get_delay(Instant::now()).max(self.network_delay);
+        let target_delay = if self.direction == Direction::Send { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
+        self.controller.add_sample(delays[self.direction as usize].max(remote_delay), target_delay);
+    }
+
     fn record_event(&mut self) {
         self.event_count += 1;
         if self.event_count == MIN_EVENTS_PER_IDLE_SAMPLE {
@@ -179,7 +196,8 @@ impl AdmissionControl {
             next_sample_time: Instant::now(),
             last_refusal_time: None,
             direction: Direction::Receive,
-            request_delay: None,
+            request_delays: [None; 2],
+            own_delays: Default::default(),
             commit_delay: Duration::ZERO,
             event_count: 0,
             activity: Arc::default(),
@@ -231,6 +249,11 @@ impl AdmissionControl {
         delay.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
+    /// Returns the delay that a request of `direction` must expect at this relay's own CPU or disk.
+    pub(crate) fn get_own_delay_ms(&self, direction: Direction) -> u16 {
+        self.state.lock().own_delays[direction as usize].compute_median().as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
     /// Postpones the next sample until the end of a pause of the event loop, which is no sign of overload.
     pub(crate) fn record_pause(&self, end_time: Instant) {
         let next_sample_time = &mut self.state.lock().next_sample_time;
@@ -242,8 +265,9 @@ impl AdmissionControl {
         let mut state = self.state.lock();
         if direction == state.direction {
             state.record_event();
-            state.request_delay = Some(delay.min(state.request_delay.unwrap_or(delay)));
         }
+        let shortest_delay = state.request_delays[direction as usize].get_or_insert(delay);
+        *shortest_delay = delay.min(*shortest_delay);
     }
 
     /// Sets the age of the running commit, which is zero if none runs.
@@ -293,7 +317,8 @@ impl AdmissionControl {
             let mut state = self.state.lock();
             state.event_count = 0;
             state.next_sample_time = Instant::now() + MAX_SAMPLE_INTERVAL;
-            (state.controller.is_idle(), Arc::clone(&state.activity).notified_owned())
+            let has_delay = state.own_delays.iter().flat_map(MedianFilter::samples).any(|delay| !delay.is_zero());
+            (state.controller.is_idle() && !has_delay, Arc::clone(&state.activity).notified_owned())
         };
         let start = Instant::now();
         let mut sample_time = start + if is_idle { IDLE_SAMPLE_INTERVAL } else { BUSY_SAMPLE_INTERVAL };
@@ -314,21 +339,10 @@ impl AdmissionControl {
         loop {
             let sample_time = self.wait_for_sample().await;
             let listed_direction = directory.borrow().find_relay(&id).map(|entry| entry.class.direction);
-            let AdmissionState {
-                controller,
-                storage_monitor,
-                network_delay,
-                direction,
-                request_delay,
-                commit_delay,
-                ..
-            } = &mut *self.state.lock();
-            *direction = listed_direction.unwrap_or(*direction);
-            let target_delay = if *direction == Direction::Send { SEND_TARGET_DELAY } else { RECEIVE_TARGET_DELAY };
-            let cpu_delay = sample_time.elapsed() + request_delay.take().unwrap_or_default();
-            let own_delay = cpu_delay.max(commit_delay.saturating_sub(USUAL_COMMIT_DURATION) / COMMIT_DELAY_DIVISOR);
-            controller
-                .add_sample(own_delay.max(storage_monitor.get_delay(Instant::now())).max(*network_delay), target_delay);
+            let state = &mut *self.state.lock();
+            state.direction = listed_direction.unwrap_or(state.direction);
+            state.add_sample(sample_time.elapsed());
+            let controller = &state.controller;
             self.metrics.queueing_delay_ms.set(controller.get_queueing_delay().as_millis() as i64);
             let probability = controller.get_admission_probability(Duration::ZERO);
             self.metrics.refused_client_percent.set((100.0 * (1.0 - probability)) as i64);
@@ -381,6 +395,22 @@ mod tests {
         for _ in 0..20 {
             tokio::time::advance(Duration::from_secs(1)).await;
             assert!((0..MIN_SESSIONS_PER_SECOND).all(|_| admission.admit_connection().is_ok()));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reports_waiting_polls_only_to_recipients_guards_whatever_its_own_direction() {
+        for own_direction in [Direction::Send, Direction::Receive] {
+            let metrics = Arc::new(Metrics::register(&mut Default::default()));
+            let admission = AdmissionControl::new(rand::make_rng(), TrafficBudget::default(), metrics);
+            admission.state.lock().direction = own_direction;
+            for _ in 0..WINDOW_LENGTH {
+                admission.record_request_delay(Direction::Receive, Duration::from_millis(500));
+                admission.state.lock().add_sample(Duration::from_millis(20));
+            }
+            let delays_ms =
+                [Direction::Send, Direction::Receive].map(|direction| admission.get_own_delay_ms(direction));
+            assert_eq!(delays_ms, [20, 520]);
         }
     }
 

@@ -130,6 +130,7 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
         wrap_store: Box::new(|store| store),
         run_replication: Box::new(|context| Box::pin(crate::replication::run_replication(context))),
         rng: rand::make_rng(),
+        set_priority: crate::cpu_priority::create_priority_setter(),
         sleep_thread: Some(std::thread::sleep),
         retirement: CancellationToken::new(),
         monitoring_listener: None,

@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::timer::LoopTimer;
 use crate::context::RelayContext;
+use crate::cpu_priority::{CpuPriority, PrioritySetter};
 use crate::directory_server::DirectoryServer;
 use crate::guard::Guard;
 use crate::links::{LinkEvent, TICK_INTERVAL};
@@ -77,10 +78,17 @@ pub(crate) struct EventLoop {
     /// Whether the relay was a guard and middle for recipients at the last tick. It then stores no epoch that accepts
     /// puts, so a sender's request is a validator's probe.
     forwards_polls: bool,
+    priority: CpuPriority,
+    set_priority: PrioritySetter,
 }
 
 impl EventLoop {
-    pub(crate) fn new(mut context: RelayContext, sources: EventSources, mailboxes: MailboxService) -> Self {
+    pub(crate) fn new(
+        mut context: RelayContext,
+        sources: EventSources,
+        mailboxes: MailboxService,
+        set_priority: PrioritySetter,
+    ) -> Self {
         let epoch_duration = context.directory.parameters().calendar.epoch_duration();
         let EventSources { directory, to_replication, mut from_replication, shutdown } = sources;
         let directories = stream::unfold(directory, |mut directory| async {
@@ -100,6 +108,8 @@ impl EventLoop {
             to_replication,
             is_stopping: false,
             forwards_polls: false,
+            priority: CpuPriority::Normal,
+            set_priority,
             storage_requests: Vec::new(),
             guard: Guard::default(),
             mailboxes,
@@ -236,6 +246,10 @@ impl EventLoop {
         if let Some(entry) = directory.find_relay(id) {
             let phase = directory.parameters().calendar.get_forwarding_phase(clock.now());
             self.forwards_polls = entry.class == OperatorClass { phase, direction: Direction::Receive };
+            let priority = CpuPriority::for_class(entry.class, &directory.parameters().calendar, clock.now());
+            if std::mem::replace(&mut self.priority, priority) != priority {
+                (self.set_priority)(priority);
+            }
             links.set_direction(entry.class.direction);
             links.warm_up_links(entry, directory, clock.now());
             links.monitor_next_hops(entry, directory, clock.now());

@@ -12,6 +12,7 @@ mod channels;
 pub mod claims;
 pub mod config;
 mod context;
+mod cpu_priority;
 mod data_directory;
 mod directory_server;
 mod error;
@@ -35,6 +36,7 @@ pub mod store;
 #[cfg(test)]
 mod test_fixture;
 
+pub use self::cpu_priority::{CpuPriority, PrioritySetter};
 pub use self::data_directory::{
     RelayIdentity, describe_relay, init_relay, open_relay, open_relay_without_monitoring, read_config,
     request_retirement, run_relay,

@@ -32,6 +32,7 @@ use crate::admission::AdmissionControl;
 use crate::claims::{ClaimsContext, ClaimsStatus, VerifyingStore, finish_claims, run_claims};
 use crate::config::RelayConfig;
 use crate::context::RelayContext;
+use crate::cpu_priority::PrioritySetter;
 use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
 use crate::greeting::StatusSource;
@@ -86,6 +87,8 @@ pub struct RelayInputs {
     pub rng: StdRng,
     /// Lets a busy relay pause until a batch has arrived. `None` if the relay shares its thread.
     pub sleep_thread: Option<ThreadSleep>,
+    /// Applies the priority of the relay's current role to its process.
+    pub set_priority: PrioritySetter,
     /// When cancelled, the relay leaves the directory, hands its fragments over and stops.
     pub retirement: CancellationToken,
     /// The socket for `/health`, `/metrics` and `/status`.
@@ -236,7 +239,8 @@ impl Node {
         let sources =
             EventSources { directory: self.directory.subscribe(), to_replication, from_replication, shutdown };
         let pacer = self.inputs.sleep_thread.map(|sleep_thread| Pacer::new(sleep_thread, receive_capacity));
-        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes).run(pacer)).id())
+        let set_priority = std::mem::replace(&mut self.inputs.set_priority, Box::new(drop));
+        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes, set_priority).run(pacer)).id())
     }
 
     /// Loads the revocation log, and starts the tasks that follow it and submit payments.

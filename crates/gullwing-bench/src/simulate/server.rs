@@ -57,6 +57,7 @@ impl ServerEnvironment {
             run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng,
             retirement: CancellationToken::new(),
+            set_priority: Box::new(drop),
             sleep_thread: None,
             monitoring_listener: None,
             lock: None,

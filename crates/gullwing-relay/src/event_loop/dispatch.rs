@@ -8,6 +8,7 @@ use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, MA
 
 use super::EventLoop;
 use crate::context::RelayContext;
+use crate::cpu_priority::CpuPriority;
 use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks};
 use crate::links::{LinkEvent, LinkId};
 use crate::metrics::Metrics;
@@ -18,6 +19,8 @@ const BATCH_LENGTH: usize = 128;
 /// The same for recipients' requests at a guard that refuses connections. A hello waits for the whole iteration, and
 /// its client sends further hellos unless the refusal arrives within its hedge timeout.
 const REFUSING_BATCH_LENGTH: usize = 16;
+/// The same at a relay that stores sends. A put waits for about four iterations, from its arrival to its response.
+const STORING_BATCH_LENGTH: usize = 32;
 
 impl EventLoop {
     pub(super) fn handle_link_event(&mut self, event: LinkEvent) {
@@ -57,7 +60,7 @@ impl EventLoop {
             (Ok(Cell::StatusRequest), _) => {
                 // A relay that probes on a link has missed a response, so the datagrams to it may be lost.
                 peer.inspect(|peer| links.suspend_sessions(peer));
-                self.send_status(link, peer.is_some());
+                self.send_status(link, peer);
             }
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
@@ -105,7 +108,7 @@ impl EventLoop {
         match cell {
             Cell::ToMiddle { tag, layer } => self.admit_request(peer, Role::Middle, tag, layer),
             Cell::ToDestination { tag, layer } => self.admit_request(peer, Role::Storage, tag, layer),
-            Cell::StatusRequest => self.context.send_response(&peer, self.context.status_source.build_status()),
+            Cell::StatusRequest => self.context.send_response(&peer, self.build_status(Some(peer))),
             cell => {
                 self.context.links.charge_bytes(length);
                 self.handle_response(peer, cell);
@@ -113,10 +116,21 @@ impl EventLoop {
         }
     }
 
-    fn send_status(&mut self, link: LinkId, is_node: bool) {
-        let RelayContext { status_source, links, now, .. } = &mut self.context;
-        if links.admit_client_cells(link, 1, *now) {
-            links.send_status(link, status_source.build_status(), is_node, *now);
+    /// A relay gets the delay of its own direction's requests, so waiting polls make no guard refuse sends.
+    fn build_status(&self, peer: Option<NodeId>) -> Cell {
+        let mut status = self.context.status_source.build_status();
+        let relay = peer.and_then(|peer| self.context.directory.find_relay(&peer));
+        if let (Cell::Status { queueing_delay_ms, .. }, Some(relay)) = (&mut status, relay) {
+            *queueing_delay_ms = self.context.admission.get_own_delay_ms(relay.class.direction);
+        }
+        status
+    }
+
+    fn send_status(&mut self, link: LinkId, peer: Option<NodeId>) {
+        let now = self.context.now;
+        if self.context.links.admit_client_cells(link, 1, now) {
+            let status = self.build_status(peer);
+            self.context.links.send_status(link, status, peer.is_some(), now);
             self.guard.record_status(&self.context, link);
         }
     }
@@ -193,9 +207,12 @@ impl EventLoop {
         for (direction, queue) in
             [(Direction::Send, &mut self.send_requests), (Direction::Receive, &mut self.receive_requests)]
         {
-            context.admission.record_request_delay(direction, queue.get_standing_delay(BATCH_LENGTH, context.now));
-            let is_refusing = direction == Direction::Receive && context.admission.is_refusing_connections(context.now);
-            let batch_length = if is_refusing { REFUSING_BATCH_LENGTH } else { BATCH_LENGTH };
+            let batch_length = match direction {
+                Direction::Receive if self.priority == CpuPriority::Normal => STORING_BATCH_LENGTH,
+                Direction::Receive if context.admission.is_refusing_connections(context.now) => REFUSING_BATCH_LENGTH,
+                _ => BATCH_LENGTH,
+            };
+            context.admission.record_request_delay(direction, queue.get_standing_delay(batch_length, context.now));
             let mut served_count = 0;
             while served_count < batch_length
                 && let Some(request) = queue.pop(context.now)

@@ -26,6 +26,8 @@ const SILENT_PROBE_INTERVAL_PER_RELAY: Duration = Duration::from_millis(4);
 const MAX_SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// It grows to at most the duration of the silence divided by this.
 const SILENCE_DIVISOR: u32 = 3;
+/// For a relay that the directory lists as inactive, this multiple of that growth postpones each retry.
+const INACTIVE_BACKOFF_FACTOR: u32 = 6;
 /// The time after which a link to a silent peer, or the attempt to open one, is replaced.
 const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(8));
 /// A link's handshake takes this many round trips, and a session's takes one.
@@ -57,6 +59,17 @@ pub(super) struct Timeouts {
     relay_count: u32,
     /// Multiplies all timeouts.
     factor: f32,
+    cause: SilenceCause,
+}
+
+/// The likely reason for a peer's silence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SilenceCause {
+    Unknown,
+    /// Its session has worked, and those of other peers still do. It is overloaded or down, and a link would not help.
+    Peer,
+    /// The directory lists it as inactive, and will list its return too.
+    Departure,
 }
 
 impl Timeouts {
@@ -70,6 +83,7 @@ impl Timeouts {
             extension,
             relay_count: 0,
             factor: 1.0,
+            cause: SilenceCause::Unknown,
         }
     }
 
@@ -79,6 +93,25 @@ impl Timeouts {
 
     pub(super) fn with_relay_count(self, relay_count: u32) -> Self {
         Self { relay_count, ..self }
+    }
+
+    pub(super) fn with_cause(self, cause: SilenceCause) -> Self {
+        Self { cause, ..self }
+    }
+
+    /// Returns the most that a long silence adds to [`SILENT_PROBE_INTERVAL`]. It is zero in a small network.
+    fn get_max_backoff(&self) -> Duration {
+        let max_interval = MAX_SILENT_PROBE_INTERVAL.min(SILENT_PROBE_INTERVAL_PER_RELAY * self.relay_count);
+        max_interval.saturating_sub(SILENT_PROBE_INTERVAL)
+    }
+
+    /// Returns by how much the cause postpones the first dial, and every retry.
+    fn get_postponements(&self) -> [Duration; 2] {
+        match self.cause {
+            SilenceCause::Unknown => [Duration::ZERO; 2],
+            SilenceCause::Peer => [self.get_max_backoff(), Duration::ZERO],
+            SilenceCause::Departure => [self.get_max_backoff() * INACTIVE_BACKOFF_FACTOR; 2],
+        }
     }
 }
 
@@ -109,14 +142,6 @@ struct Silence {
     next_probe: Option<Duration>,
     next_link: Option<Duration>,
     redial_backoff: Backoff,
-}
-
-impl Silence {
-    /// Returns the time to add to [`SILENT_PROBE_INTERVAL`] in a network of `relay_count` relays.
-    fn get_probe_backoff(&self, relay_count: u32) -> Duration {
-        let max_interval = MAX_SILENT_PROBE_INTERVAL.min(SILENT_PROBE_INTERVAL_PER_RELAY * relay_count);
-        max_interval.min(self.duration / SILENCE_DIVISOR).saturating_sub(SILENT_PROBE_INTERVAL)
-    }
 }
 
 /// The reachability of one node.
@@ -240,8 +265,11 @@ impl Peer {
         silence.duration += if timeouts.factor > 1.0 { elapsed.div_f32(timeouts.factor) } else { elapsed };
         let duration = silence.duration;
         silence.is_reported |= duration >= timeouts.report;
-        let backoff = silence.get_probe_backoff(timeouts.relay_count);
-        if duration >= silence.next_link.unwrap_or(DATAGRAM_TIMEOUT + timeouts.extension) {
+        let backoff =
+            timeouts.get_max_backoff().min((duration / SILENCE_DIVISOR).saturating_sub(SILENT_PROBE_INTERVAL));
+        let [dial_delay, retry_delay] = timeouts.get_postponements();
+        let fallback_time = DATAGRAM_TIMEOUT + timeouts.extension + dial_delay;
+        if duration >= silence.next_link.map_or(fallback_time, |time| time + retry_delay) {
             let delay =
                 silence.redial_backoff.next_delay(rng) + LINK_ROUND_TRIP_COUNT * timeouts.extension.max(backoff);
             if silence.next_link.replace(duration + delay).is_none() {
@@ -250,7 +278,7 @@ impl Peer {
             self.next_probation = rng.random_range(Duration::ZERO..MAX_PROBATION.min(duration / 2));
             return Some(if self.remaining_demand.is_zero() { PeerAction::Remove } else { PeerAction::Reconnect });
         }
-        if duration < silence.next_probe.unwrap_or(timeouts.probe) {
+        if duration < silence.next_probe.map_or(timeouts.probe, |time| time + retry_delay) {
             return None;
         }
         let interval = if silence.is_reported { SILENT_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
@@ -327,6 +355,29 @@ pub(super) mod tests {
                 [RepeatProbe, Reconnect].map(|kind| actions.iter().flatten().filter(|&action| *action == kind).count());
             assert!(expected_probes.contains(&counts[0]) && expected_redials.contains(&counts[1]), "counts={counts:?}");
         }
+    }
+
+    #[test]
+    fn a_large_network_postpones_the_dials_that_cannot_help_until_their_cause_changes() {
+        use SilenceCause::{Departure, Unknown};
+        let list_actions = |peer: &mut Peer, relay_count, cause, tick_count| {
+            let timeouts = build_timeouts().with_relay_count(relay_count).with_cause(cause);
+            let run_tick = |_| peer.handle_tick((Instant::now() + TICK, TICK), || timeouts, &mut rand::rng());
+            (0..tick_count).map(run_tick).collect::<Vec<_>>()
+        };
+        for (relay_count, cause, expected_tick) in
+            [(3000, Unknown, 10), (3000, SilenceCause::Peer, 100), (3000, Departure, 550), (250, Departure, 10)]
+        {
+            let mut peer = Peer::default();
+            peer.admit_request();
+            let actions = list_actions(&mut peer, relay_count, cause, 600);
+            assert_eq!(actions.iter().position(|action| *action == Some(FallBack)), Some(expected_tick), "{cause:?}");
+            assert!(peer.is_silent());
+        }
+        let mut peer = Peer::default();
+        peer.admit_request();
+        assert_eq!(list_actions(&mut peer, 3000, Departure, 500).iter().flatten().count(), 1);
+        assert_eq!(list_actions(&mut peer, 3000, Unknown, 2), [Some(FallBack), Some(RepeatProbe)]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::connection::ConnectionState;
 use super::monitor::ROUND_INTERVAL;
-use super::peer::{Peer, PeerAction, Timeouts};
+use super::peer::{Peer, PeerAction, SilenceCause, Timeouts};
 use super::{LinkEntry, LinkId, Links, TICK_INTERVAL, find_node};
 
 /// The time between the ticks of a relay that forwards sends, while it awaits a peer.
@@ -22,6 +22,8 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
 /// The delay that is assumed while a new queue may still hold the responses that would measure it.
 const SHARED_SILENCE_DELAY: Duration = Duration::from_millis(200);
+/// For how long a relay's packet shows that UDP works. Shorter than the silence after which a link is tried.
+const ARRIVAL_MEMORY: Duration = Duration::from_secs(1);
 
 fn compute_timeouts(
     endpoint: Option<&DatagramEndpoint>,
@@ -69,12 +71,20 @@ impl Links {
     /// Advances every peer's timeouts to the last tick.
     pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
         let relay_count = directory.directory().relays.len();
+        let has_recent_arrival = (self.datagrams.as_ref())
+            .is_some_and(|endpoint| self.last_tick.0 < endpoint.get_arrival_time() + ARRIVAL_MEMORY);
         let get_timeouts = |node: &NodeId, is_shared: bool| {
             let has_session =
                 || self.datagrams.as_ref().is_some_and(|endpoint| endpoint.get_session_round_trip_time(node).is_some());
             let delay = self.queueing_delay.max(SHARED_SILENCE_DELAY * (is_shared && has_session()).into());
+            let cause = match directory.find_relay(node) {
+                Some(relay) if !relay.is_active() => SilenceCause::Departure,
+                _ if has_recent_arrival && has_session() => SilenceCause::Peer,
+                _ => SilenceCause::Unknown,
+            };
             compute_timeouts(self.datagrams.as_ref(), node, self.monitor.is_active(), delay)
                 .with_relay_count(relay_count as u32)
+                .with_cause(cause)
         };
         let response_times = self.datagrams.as_ref().map_or([self.last_tick.0; 2], |endpoint| {
             [endpoint.get_timely_response_time().max(self.timely_link_time), endpoint.get_arrival_time()]

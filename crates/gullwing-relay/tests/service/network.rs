@@ -111,6 +111,7 @@ impl TestNetwork {
             run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng: rand::make_rng(),
             retirement: CancellationToken::new(),
+            set_priority: Box::new(drop),
             sleep_thread: None,
             monitoring_listener: None,
             lock: None,

@@ -26,6 +26,9 @@ use crate::socket::DatagramSocket;
 
 /// The age at which a session stops sending. It bounds the recorded traffic that a seized relay's memory reveals.
 pub(super) const SESSION_LIFETIME: Duration = Duration::from_secs(3600);
+/// A random share of this shortens it. The sessions that open when the guards change, an hour before the rollover, would
+/// otherwise all end at the rollover.
+const LIFETIME_JITTER_S: u32 = 900;
 /// The encoded length of a [`Header`].
 pub(super) const HEADER_LENGTH: usize = 8;
 /// For how long the responder may send after a packet. The initiator's firewall or NAT may drop later packets.
@@ -198,9 +201,11 @@ impl Session {
     }
 
     fn is_current(&self, now: Instant) -> bool {
+        // Both ends have the id.
+        let jitter = Duration::from_secs((self.id.get() % LIFETIME_JITTER_S).into());
         !self.has_low_mtu()
             && !self.cipher.is_exhausted()
-            && now < self.created_at + SESSION_LIFETIME
+            && now + jitter < self.created_at + SESSION_LIFETIME
             && (self.cipher.side == Side::Initiator || now < self.received_at + RESPONSE_PERIOD)
     }
 

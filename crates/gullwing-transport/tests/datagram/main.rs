@@ -208,6 +208,20 @@ async fn erases_the_keys_of_an_expired_session() {
     assert_eq!(initiator.deliver_frames(&mut responder), frames);
 }
 
+#[tokio::test(start_paused = true)]
+async fn sessions_that_start_together_end_at_different_times() {
+    for (age_s, expected_counts) in [(2699, 0..=0), (3150, 1..=39), (3600, 40..=40)] {
+        let mut ended_count = 0;
+        for _ in 0..40 {
+            let (mut initiator, _responder) = connect_nodes().await;
+            initiator.advance_time(age_s).await;
+            assert!(initiator.try_send(&build_frames(1, 9)));
+            ended_count += usize::from(initiator.endpoint.is_dialing());
+        }
+        assert!(expected_counts.contains(&ended_count), "age_s={age_s} ended_count={ended_count}");
+    }
+}
+
 /// Exchanges the datagrams of ten round trips that satisfy `arrives`, and returns the frames that `receiver` gets.
 fn exchange_datagrams(sender: &mut Node, receiver: &mut Node, mut arrives: impl FnMut(&Vec<u8>) -> bool) -> Vec<Bytes> {
     let run_round_trip = |_| {
