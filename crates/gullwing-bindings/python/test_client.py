@@ -16,6 +16,7 @@ from gullwing import (
     Event,
     EventHandler,
     EventListener,
+    GroupState,
     GullwingError,
     Message,
     PollMode,
@@ -105,6 +106,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertIsNotNone(message.notice)
         self.assertEqual(message.suggested_name, "carol")
         await self.save_message(self.alice, self.alice.accept_contact("carol"), b"welcome")
+
+    async def test_writes_to_a_group(self) -> None:
+        await self.alice.create_group("team", ["bob"], TIMEOUT)
+        await self.bob.poll(PollMode.FULL, TIMEOUT)
+        self.assertEqual([group.state for group in self.bob.list_groups()], [GroupState.INVITED])
+        await self.bob.accept_group("team", TIMEOUT)
+        await self.bob.send_message("team", b"hello", TIMEOUT)
+        messages = (await self.alice.poll(PollMode.FULL, TIMEOUT)).delivered
+        self.assertEqual([(other.group, other.body) for other in messages if not other.notice], [("team", b"hello")])
+        self.assertEqual(len(self.bob.list_history("team")[-1].copies), 1)
 
     async def test_delivers_a_message_once_and_a_reply_to_the_stranger(self) -> None:
         body = bytes(range(256)) * 10

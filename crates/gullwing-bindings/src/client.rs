@@ -51,7 +51,7 @@ impl Client {
         Ok(self.inner.send(&contact, &body, timeout).await?.into())
     }
 
-    /// Sends to the contact `name`, or to each member of the list `name`, within one `timeout`. A message that fails
+    /// Sends to the contact `name`, or to each member of the list or group `name`, within one `timeout`. A message that fails
     /// stays in the history for `resend_message`. A later call with the same `idempotency_key` continues this one.
     #[uniffi::method(default(requests_confirmation = false, idempotency_key = None))]
     pub async fn send_message(
@@ -204,6 +204,16 @@ impl Client {
     /// Creates a list to which `send_message` can write. Its members do not learn of each other.
     pub fn create_broadcast_list(&self, name: &str, members: Vec<String>) -> Result<(), GullwingError> {
         Ok(self.inner.create_broadcast_list(name, &members)?)
+    }
+
+    /// Adds `contact` to the list `name`.
+    pub fn add_list_member(&self, name: &str, contact: &str) -> Result<(), GullwingError> {
+        Ok(self.inner.add_list_member(name, contact)?)
+    }
+
+    /// Removes `contact` from the list `name`.
+    pub fn remove_list_member(&self, name: &str, contact: &str) -> Result<(), GullwingError> {
+        Ok(self.inner.remove_list_member(name, contact)?)
     }
 
     /// Removes a list. Its members and their messages stay.

@@ -90,6 +90,14 @@ pub enum Notice {
     Joined,
     /// The sender has an invitation that someone else has used, or that has expired or was cancelled.
     InvitationRefused,
+    /// The sender invites the user to the group that it administers.
+    GroupInvitation,
+    MembersChanged {
+        added: Vec<String>,
+        removed: Vec<String>,
+    },
+    /// The sender has removed the user from the group, or closed it.
+    RemovedFromGroup,
 }
 
 /// An entry of the history.
@@ -127,6 +135,30 @@ pub struct Message {
     /// Present if it records what the contact's client has done. `body` is then empty.
     #[uniffi(default = None)]
     notice: Option<Notice>,
+    /// The group to which it was written.
+    #[uniffi(default = None)]
+    group: Option<String>,
+    /// If it was sent to a group, what became of it for each member.
+    #[uniffi(default = [])]
+    copies: Vec<MessageCopy>,
+}
+
+/// What one member of a group was sent of a message.
+#[derive(uniffi::Record)]
+pub struct MessageCopy {
+    id: String,
+    contact: String,
+    is_pending: bool,
+    is_failed: bool,
+    delivery: DeliveryState,
+}
+
+impl From<gullwing_client::MessageCopy> for MessageCopy {
+    fn from(
+        gullwing_client::MessageCopy { id, contact, is_pending, is_failed, delivery }: gullwing_client::MessageCopy,
+    ) -> Self {
+        Self { id: id.to_string(), contact, is_pending, is_failed, delivery }
+    }
 }
 
 impl From<gullwing_client::Message> for Message {
@@ -147,6 +179,8 @@ impl From<gullwing_client::Message> for Message {
             content_kind: message.content_kind,
             suggested_name: message.suggested_name,
             notice: message.notice,
+            group: message.group,
+            copies: message.copies.into_iter().map(Into::into).collect(),
         }
     }
 }
@@ -167,6 +201,10 @@ impl From<gullwing_client::SendReport> for SendReport {
         let relays = report.relays.iter().map(ToString::to_string).collect();
         Self { id: report.id.to_string(), status: report.status, relays, pending_reason: report.pending_reason }
     }
+}
+
+pub fn convert_reports(reports: Vec<gullwing_client::SendReport>) -> Vec<SendReport> {
+    reports.into_iter().map(Into::into).collect()
 }
 
 /// The result of a send for one recipient.
@@ -314,6 +352,9 @@ pub struct Contact {
     /// The name that `accept_contact` would give it.
     #[uniffi(default = None)]
     suggested_name: Option<String>,
+    /// Whether it gets its confirmations within seconds.
+    #[uniffi(default = false)]
+    confirms_immediately: bool,
 }
 
 impl Contact {
@@ -329,6 +370,7 @@ impl Contact {
             revoked_contact: contact.revoked_contact,
             is_stranger: contact.is_stranger,
             suggested_name: contact.suggested_name,
+            confirms_immediately: contact.confirms_immediately,
         }
     }
 }

@@ -4,6 +4,7 @@ mod backup;
 pub(crate) mod contacts;
 mod data_directory;
 pub(crate) mod events;
+pub(crate) mod groups;
 pub(crate) mod history;
 mod invitations;
 pub(crate) mod lists;

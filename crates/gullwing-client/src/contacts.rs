@@ -13,7 +13,9 @@ pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, F
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
 use crate::model::peer_state::PeerState;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{ClientError, names};
+use crate::{ClientError, groups, names};
+
+pub(crate) const STRANGER_PREFIX: &str = "stranger-";
 
 const CONTACTS: Table<ContactId, ContactRecord> = Table::backed_up("contacts_v4");
 const CONTACTS_BY_NAME: Table<String, ContactId> = Table::backed_up("contacts_by_name");
@@ -23,6 +25,8 @@ const CONTACTS_BY_REVOCATION: Table<RevocationId, ContactId> = Table::backed_up(
 const CONTACTS_BY_CONVERSATION: Table<ConversationId, ContactId> = Table::backed_up("contacts_by_conversation");
 /// The safety numbers that the user has compared.
 const VERIFIED_NUMBERS: Table<ContactId, String> = Table::backed_up("verified_safety_numbers");
+/// The contacts whose confirmations have no random delay.
+const IMMEDIATE_CONFIRMATIONS: Table<ContactId, ()> = Table::backed_up("immediate_confirmations");
 /// The senders of the contacts that were removed while they were blocked.
 const BLOCKED_SENDERS: Table<SenderKey, ()> = Table::backed_up("blocked_senders");
 /// The same from earlier releases, which kept only a hash from which no [`SenderKey`] derives.
@@ -125,7 +129,7 @@ pub(crate) fn create_stranger(
     conversation.last_written_at = Timestamp(1);
     let mut id = ContactId(compute_hash("gullwing/v4/contact-id", &sender));
     loop {
-        let name = format!("stranger-{}", hex::encode(&id.0[..4]));
+        let name = format!("{STRANGER_PREFIX}{}", hex::encode(&id.0[..4]));
         if !CONTACTS.contains(transaction, &id)? && !CONTACTS_BY_NAME.contains(transaction, &name)? {
             return Ok(ContactRecord::new(id, name, sender, conversation));
         }
@@ -136,6 +140,9 @@ pub(crate) fn create_stranger(
 /// Stores `contact`, and updates the indexes and the watched revocations if their keys have changed.
 pub(crate) fn save_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
     let previous = get_contact(transaction, contact.id)?;
+    if previous.as_ref().is_some_and(|previous| !previous.has_same_routes(contact)) {
+        groups::request_synchronization(transaction, Epoch(0))?;
+    }
     if previous.as_ref().is_none_or(|previous| !previous.has_same_index_keys(contact)) {
         let revocation_ids = contact.list_revocation_ids();
         // The status of a later generation follows from that of the one which is still watched.
@@ -232,6 +239,8 @@ pub(crate) fn delete_contact(transaction: &mut dyn Transaction, id: ContactId) -
     get_contact(transaction, id)?.map_or(Ok(()), |contact| delete_index_entries(transaction, &contact, &[]))?;
     set_verified_number(transaction, id, None)?;
     suggestions::delete_suggestion(transaction, id)?;
+    IMMEDIATE_CONFIRMATIONS.delete(transaction, &id)?;
+    groups::request_synchronization(transaction, Epoch(0))?;
     CONTACTS.delete(transaction, &id).map(drop)
 }
 
@@ -250,6 +259,21 @@ pub(crate) fn set_verified_number(
     match number {
         Some(number) => VERIFIED_NUMBERS.put(transaction, &id, number),
         None => VERIFIED_NUMBERS.delete(transaction, &id).map(drop),
+    }
+}
+
+pub(crate) fn confirms_immediately(transaction: &mut dyn Transaction, id: ContactId) -> Result<bool, StoreError> {
+    IMMEDIATE_CONFIRMATIONS.contains(transaction, &id)
+}
+
+pub(crate) fn set_immediate_confirmations(
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+    is_immediate: bool,
+) -> Result<(), StoreError> {
+    match is_immediate {
+        true => IMMEDIATE_CONFIRMATIONS.put(transaction, &id, &()),
+        false => IMMEDIATE_CONFIRMATIONS.delete(transaction, &id).map(drop),
     }
 }
 

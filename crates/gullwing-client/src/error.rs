@@ -4,7 +4,10 @@ use gullwing_protocol::genesis::GenesisError;
 use gullwing_protocol::message::{MessageId, MessageTooLong};
 use gullwing_runtime::config::ConfigError;
 
-use crate::limits::{MAX_IDEMPOTENCY_KEY_LENGTH, MAX_MEMBER_COUNT, MAX_NAME_LENGTH};
+use crate::limits::{
+    MAX_GROUP_SIZE, MAX_IDEMPOTENCY_KEY_LENGTH, MAX_MEMBER_COUNT, MAX_MEMBERSHIP_COUNT, MAX_NAME_LENGTH,
+};
+use crate::model::group::GroupState;
 use crate::routing::RoutingError;
 use crate::send::SendError;
 use crate::store::StoreError;
@@ -65,6 +68,40 @@ pub enum ClientError {
         /// The number of its members.
         member_count: usize,
     },
+    /// No group has this name.
+    #[error("unknown group {0:?}")]
+    UnknownGroup(String),
+    /// A group has this name.
+    #[error("group {0:?} already exists")]
+    DuplicateGroup(String),
+    /// The user's relation to a group does not allow the operation.
+    #[error("group {name:?} {}", describe_group_state(*.state))]
+    NotMember {
+        /// The group's name.
+        name: String,
+        /// That relation.
+        state: GroupState,
+    },
+    /// Another party administers this group.
+    #[error("only the administrator can change group {0:?}")]
+    NotAdministrator(String),
+    /// This group has reached a limit.
+    #[error(
+        "group {0:?} is full: the limits are {MAX_GROUP_SIZE} members, and {MAX_MEMBERSHIP_COUNT} invitations in all"
+    )]
+    FullGroup(String),
+    /// This group has no member that is not blocked.
+    #[error("group {0:?} has no member to write to")]
+    EmptyGroup(String),
+    /// A list or group lacks this contact.
+    #[error("contact {0:?} is not a member")]
+    UnknownMember(String),
+    /// The members could tell each other that two identities have one owner.
+    #[error("contact {0:?} knows you by another identity than the group does: add its link with the group's mailbox")]
+    MixedIdentities(String),
+    /// The sender or the recipient of this message has left its group.
+    #[error("message {0} is not sent: you or its recipient are no longer in the group")]
+    EndedMembership(MessageId),
     /// No mailbox has this name.
     #[error("unknown mailbox {0:?}")]
     UnknownMailbox(String),
@@ -156,6 +193,15 @@ pub enum ClientError {
     Store(#[from] StoreError),
 }
 
+fn describe_group_state(state: GroupState) -> &'static str {
+    match state {
+        GroupState::Invited => "is not accepted yet",
+        GroupState::Member => "still has you as a member: leave it first",
+        GroupState::Left => "is one that you have left",
+        GroupState::Removed => "no longer has you as a member",
+    }
+}
+
 /// What an application can do about a [`ClientError`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ErrorKind {
@@ -187,6 +233,7 @@ impl ClientError {
             | Self::InvalidProxy(_)
             | Self::AmbiguousSuggestion(_)
             | Self::ForeignInvitation
+            | Self::FullGroup(_)
             | Self::IncorrectRecoveryCode
             | Self::UnrecoverableLink
             | Self::MessageTooLong(_)
@@ -195,6 +242,11 @@ impl ClientError {
             | Self::Routing(RoutingError::Directory(_))
             | Self::Store(StoreError::EmptyPassphrase) => ErrorKind::InvalidArgument,
             Self::BlockedContact(_)
+            | Self::NotMember { .. }
+            | Self::NotAdministrator(_)
+            | Self::EmptyGroup(_)
+            | Self::MixedIdentities(_)
+            | Self::EndedMembership(_)
             | Self::RetiredMailbox(_)
             | Self::LastMailbox(_)
             | Self::ContactWithoutMailbox(_)
@@ -209,6 +261,8 @@ impl ClientError {
             Self::UnknownContact(_)
             | Self::UnknownSuggestion(_)
             | Self::UnknownList(_)
+            | Self::UnknownGroup(_)
+            | Self::UnknownMember(_)
             | Self::UnknownMailbox(_)
             | Self::UnknownMessage(_)
             | Self::UnknownCursor { .. }
@@ -217,6 +271,7 @@ impl ClientError {
             | Self::ConfusableName { .. }
             | Self::DuplicateLink(_)
             | Self::DuplicateList(_)
+            | Self::DuplicateGroup(_)
             | Self::DuplicateMailbox(_)
             | Self::RecoveryCodeExists
             | Self::IdempotencyKeyConflict(_)

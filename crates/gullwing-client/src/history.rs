@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
 use gullwing_protocol::time::Timestamp;
 
+use crate::groups::derive_thread_id;
 use crate::model::content::Notice;
 use crate::model::ids::{ContactId, ConversationId};
 use crate::model::message::MessageDirection;
@@ -47,6 +49,7 @@ impl Entry {
 /// A message without its body.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct HistoryRecord {
+    /// The other party, or the thread of a message that was sent to a group.
     pub contact_id: ContactId,
     /// The name of the local mailbox, which outlasts the mailbox.
     pub mailbox: String,
@@ -75,7 +78,14 @@ pub(crate) struct Origin {
 impl HistoryRecord {
     /// Returns the id under which the user reads it.
     pub(crate) fn get_thread_id(&self) -> ContactId {
-        self.contact_id
+        self.group_id.map_or(self.contact_id, derive_thread_id)
+    }
+
+    /// Returns the partitions that list it: that of all messages, its thread, and its sender's messages to groups.
+    pub(crate) fn list_partitions(&self) -> impl Iterator<Item = Option<ContactId>> + use<> {
+        let sender_partition =
+            self.group_id.and(self.origin).map(|_| Some(list_contact_partitions(self.contact_id)[1]));
+        [None, Some(self.get_thread_id())].into_iter().chain(sender_partition)
     }
 
     /// Returns the record of a sent text.
@@ -93,6 +103,11 @@ impl HistoryRecord {
             position,
         }
     }
+}
+
+/// Returns the partitions of the direct messages of the contact `id`, and of its messages to groups.
+pub(crate) fn list_contact_partitions(id: ContactId) -> [ContactId; 2] {
+    [id, ContactId(compute_hash("gullwing/v4/group-author", &id))]
 }
 
 /// Adds the new message `id`, which is a received one if `record` has an origin. Returns the stored record.
@@ -129,7 +144,7 @@ pub(crate) fn insert_record(
             ranks::insert_rank(transaction, &origin, commit, previous.and_then(|previous| previous.position.rank))?
         }
     };
-    for partition in [None, Some(record.get_thread_id())] {
+    for partition in record.list_partitions() {
         ENTRIES.insert(transaction, &partition, &Entry::new(key, record.position))?;
     }
     RECORDS.put(transaction, &key, &record).map(|()| record)
@@ -193,7 +208,7 @@ pub(crate) fn list_entries(
 /// Removes the record with `key` from its table and from the indexes, and returns it.
 fn take_record(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Option<HistoryRecord>, StoreError> {
     let Some(record) = get_record(transaction, key)? else { return Ok(None) };
-    for partition in [None, Some(record.get_thread_id())] {
+    for partition in record.list_partitions() {
         ENTRIES.remove(transaction, &partition, &Entry::new(key, record.position))?;
     }
     if let Some(origin) = &record.origin {
@@ -208,7 +223,7 @@ pub(crate) fn delete_message(transaction: &mut dyn Transaction, key: HistoryKey)
     Ok(take_record(transaction, key)?.is_some())
 }
 
-/// Deletes the messages exchanged with `contact_id`, and returns their keys, oldest first.
+/// Deletes the messages of the partition `contact_id`, and returns their keys, oldest first.
 pub(crate) fn delete_contact_messages(
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
@@ -217,7 +232,13 @@ pub(crate) fn delete_contact_messages(
     let mut conversation_ids = BTreeSet::new();
     for entry in &entries {
         let key = entry.get_key();
-        conversation_ids.extend(get_record(transaction, key)?.and_then(|record| Some(record.origin?.conversation_id)));
+        let record = get_record(transaction, key)?;
+        // The direct messages of its sender stay.
+        if record.as_ref().is_some_and(|record| record.group_id.is_some()) {
+            delete_message(transaction, key)?;
+            continue;
+        }
+        conversation_ids.extend(record.and_then(|record| Some(record.origin?.conversation_id)));
         ENTRIES.remove(transaction, &None, entry)?;
         RECORDS.delete(transaction, &key)?;
         BODIES.delete(transaction, &key)?;
@@ -234,7 +255,9 @@ pub(crate) fn reassign_history(
     contact_id: ContactId,
     map_conversation: impl Fn(ConversationId) -> ConversationId,
 ) -> Result<(), StoreError> {
-    for key in ENTRIES.list(transaction, &Some(source_id))?.iter().map(Entry::get_key) {
+    let [direct_entries, group_entries] =
+        list_contact_partitions(source_id).map(|partition| ENTRIES.list(transaction, &Some(partition)));
+    for key in direct_entries?.iter().chain(&group_entries?).map(Entry::get_key) {
         let Some(record) = take_record(transaction, key)? else { continue };
         let origin =
             record.origin.map(|origin| Origin { conversation_id: map_conversation(origin.conversation_id), ..origin });

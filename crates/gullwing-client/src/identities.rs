@@ -62,7 +62,15 @@ pub(crate) fn get_identity(
     transaction: &mut dyn Transaction,
     id: LocalIdentityId,
 ) -> Result<IdentityRecord, StoreError> {
-    IDENTITIES.get(transaction, &id)?.ok_or_else(|| StoreError::Corrupt("an identity's record is missing".into()))
+    find_identity(transaction, id)?.ok_or_else(|| StoreError::Corrupt("an identity's record is missing".into()))
+}
+
+/// Returns the identity `id`, unless it is deleted.
+pub(crate) fn find_identity(
+    transaction: &mut dyn Transaction,
+    id: LocalIdentityId,
+) -> Result<Option<IdentityRecord>, StoreError> {
+    IDENTITIES.get(transaction, &id)
 }
 
 pub(crate) fn list_identities(transaction: &mut dyn Transaction) -> Result<Vec<IdentityRecord>, StoreError> {

@@ -36,6 +36,7 @@ mod contacts;
 mod conversations;
 mod error;
 mod event_log;
+mod groups;
 mod history;
 mod identities;
 mod invitations;
@@ -52,6 +53,7 @@ mod scheduler;
 mod search;
 pub mod store;
 mod unlisted;
+mod withheld;
 
 use gullwing_delivery::receive;
 pub use gullwing_delivery::receive::PollMode;
@@ -66,10 +68,11 @@ pub use gullwing_routing as routing;
 
 pub use self::api::contacts::Contact;
 pub use self::api::events::EventPage;
+pub use self::api::groups::{Group, GroupMember};
 pub use self::api::history::HistoryQuery;
 pub use self::api::lists::BroadcastList;
 pub use self::api::mailboxes::Mailbox;
-pub use self::api::overview::{ConversationSummary, Warning};
+pub use self::api::overview::{ConversationSummary, GroupSummary, Warning};
 pub use self::api::recovery::{RecoveryOptions, RecoveryPlan, RecoveryReport};
 pub use self::api::retained_events::RetainedEvent;
 pub use self::api::send::RecipientReport;
@@ -84,7 +87,8 @@ pub use self::model::content::Notice;
 pub use self::model::event::{
     ContactChange, ContactChangeReason, Delivery, Event, MissingMessage, OverlapWait, PendingMessage,
 };
-pub use self::model::message::{DeliveryState, Message, MessageDirection};
+pub use self::model::group::GroupState;
+pub use self::model::message::{DeliveryState, Message, MessageCopy, MessageDirection};
 pub use self::model::send_report::{EnvelopeReport, OutboxEntry, SendReport, SendStatus};
 pub use self::names::{clean_name, compute_name_skeleton, validate_name};
 pub use self::options::ClientOptions;

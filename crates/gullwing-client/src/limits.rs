@@ -6,3 +6,7 @@ pub(crate) const MAX_NAME_LENGTH: usize = 64;
 pub(crate) const MAX_MEMBER_COUNT: usize = 256;
 /// The longest idempotency key, in bytes.
 pub(crate) const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 256;
+/// The most members and invitees of a group, besides its administrator.
+pub(crate) const MAX_GROUP_SIZE: usize = 100;
+/// The most invitations in the lifetime of a group. The removals of all fit one message.
+pub(crate) const MAX_MEMBERSHIP_COUNT: usize = 2000;

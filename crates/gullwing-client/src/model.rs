@@ -3,6 +3,7 @@
 pub(crate) mod attribution;
 pub(crate) mod content;
 pub(crate) mod event;
+pub(crate) mod group;
 pub(crate) mod ids;
 pub(crate) mod message;
 pub(crate) mod order;

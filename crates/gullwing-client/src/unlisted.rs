@@ -1,24 +1,36 @@
 //! The sent messages that the history does not list. Each is numbered, confirmed and repeated like any other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{GroupId, MembershipId, MessageId};
 use gullwing_protocol::time::Timestamp;
 
-use crate::store::{StoreError, Table, Transaction};
+use crate::store::{Index, StoreError, Table, Transaction};
 
 const UNLISTED_MESSAGES: Table<MessageId, UnlistedMessage> = Table::backed_up("unlisted_messages");
+const IDS_BY_PARENT: Index<MessageId, MessageId> = Index::backed_up("unlisted_ids_by_parent");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnlistedMessage {
     pub timestamp: Timestamp,
+    pub audience: Option<Audience>,
     pub source: BodySource,
+}
+
+/// The group that a message concerns.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Audience {
+    pub group_id: GroupId,
+    /// If present, the message is sealed only while this membership lasts.
+    pub membership_id: Option<MembershipId>,
 }
 
 /// Where the body of an [`UnlistedMessage`] is.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum BodySource {
-    /// An encoded instruction.
+    /// An encoded instruction. The message is deleted at its confirmation.
     Instruction(Vec<u8>),
+    /// In the entry of the history with this id, of which each member of a group gets a copy.
+    Copy(MessageId),
 }
 
 impl UnlistedMessage {
@@ -26,11 +38,38 @@ impl UnlistedMessage {
         UNLISTED_MESSAGES.get(transaction, &id)
     }
 
+    /// Returns the message with which this one is deleted.
+    pub(crate) fn get_parent_id(&self) -> Option<MessageId> {
+        match self.source {
+            BodySource::Instruction(_) => None,
+            BodySource::Copy(id) => Some(id),
+        }
+    }
+
+    pub(crate) fn get_membership(&self) -> Option<(GroupId, MembershipId)> {
+        self.audience.and_then(|audience| Some((audience.group_id, audience.membership_id?)))
+    }
+
     pub(crate) fn save(&self, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+        self.get_parent_id().map(|parent_id| IDS_BY_PARENT.insert(transaction, &parent_id, &id)).transpose()?;
         UNLISTED_MESSAGES.put(transaction, &id, self)
     }
 
     pub(crate) fn delete(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+        let parent_id = Self::load(transaction, id)?.and_then(|message| message.get_parent_id());
+        parent_id.map(|parent_id| IDS_BY_PARENT.remove(transaction, &parent_id, &id)).transpose()?;
         UNLISTED_MESSAGES.delete(transaction, &id).map(drop)
     }
+}
+
+pub(crate) fn list_child_ids(transaction: &mut dyn Transaction, id: MessageId) -> Result<Vec<MessageId>, StoreError> {
+    IDS_BY_PARENT.list(transaction, &id)
+}
+
+/// Returns the entry of the history to which the sent message `id` belongs, or else `id`.
+pub(crate) fn find_entry_id(transaction: &mut dyn Transaction, mut id: MessageId) -> Result<MessageId, StoreError> {
+    while let Some(parent_id) = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_parent_id()) {
+        id = parent_id;
+    }
+    Ok(id)
 }

@@ -1,5 +1,6 @@
 //! Messages, and their division into the parts that envelopes carry.
 
+mod group;
 mod header;
 mod instruction;
 
@@ -7,6 +8,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::group::{GroupSettings, GroupUpdate, MemberEntry, MemberReport, MembershipId, Removal, RemovalSecret};
 pub use self::header::{
     AcknowledgedRange, ConversationHeader, GroupId, MAX_MANDATORY_HEADER_LENGTH, MessageReference,
     StreamAcknowledgement, StreamEnd, StreamId, StreamQuery,

@@ -6,6 +6,7 @@ mod context;
 mod daemon;
 mod demo;
 mod directory;
+mod groups;
 mod history;
 mod identity;
 mod issuer;
@@ -84,10 +85,15 @@ enum Command {
     /// Add, list, verify, block and remove contacts
     #[command(subcommand)]
     Contact(contacts::ContactCommand),
-    /// Create, show and remove broadcast lists
+    /// Create, join and leave groups, whose members all write to each other
+    #[command(subcommand)]
+    Group(groups::GroupCommand),
+    /// Choose when a contact or group gets its confirmations
+    Confirmations(groups::ConfirmationArguments),
+    /// Create, change, show and remove broadcast lists
     #[command(subcommand)]
     List(lists::ListCommand),
-    /// Send a message to a contact or a list
+    /// Send a message to a contact, a group or a list
     Send(send::SendArguments),
     /// Send a failed or unconfirmed message again. Its recipient gets it at most once
     Resend(send::ResendArguments),
@@ -239,6 +245,8 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Send(arguments) => return block_on(send::send_message(context, arguments)),
         Command::Receive(arguments) => return block_on(receive::receive_messages(context, arguments)),
         Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
+        Command::Group(command) => return block_on(groups::run_group_command(context, command)),
+        Command::Confirmations(arguments) => block_on(groups::set_confirmations(context, arguments))?,
         Command::List(command) => block_on(lists::run_list_command(context, command))?,
         Command::Resend(arguments) => return block_on(send::resend_message(context, arguments)),
         Command::Status => block_on(status::print_status(context))?,

@@ -1,6 +1,7 @@
 //! A JSON-RPC 2.0 server for one identity, on a Unix socket. `docs/daemon.md` is its reference.
 
 mod connection;
+mod groups;
 mod json_rpc;
 mod methods;
 mod notifications;

@@ -1,11 +1,13 @@
 //! The JSON objects that `--json` prints and the daemon returns.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    BroadcastList, Contact, ContactChange, Mailbox, Message, MessageDirection, MissingMessage, OutboxEntry,
-    PendingMessage, RecipientReport, RecoveryCode, RecoveryPlan, RecoveryReport, SendReport, SendStatus, Status,
+    BroadcastList, Contact, ContactChange, DeliveryState, Group, GroupState, Mailbox, Message, MessageCopy,
+    MessageDirection, MissingMessage, OutboxEntry, PendingMessage, RecipientReport, RecoveryCode, RecoveryPlan,
+    RecoveryReport, SendReport, SendStatus, Status,
 };
 use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::message::MessageKind;
@@ -32,11 +34,19 @@ pub(crate) fn build_result_record(report: &RecipientReport) -> Value {
     }
 }
 
-/// Returns the result of a send for one member of a list.
+/// Returns the result of a send for one member of a list or group.
 pub(crate) fn build_member_record(report: &RecipientReport) -> Value {
     let mut record = build_result_record(report);
     record["to"] = json!(report.contact);
     record
+}
+
+fn describe_status(is_pending: bool, is_failed: bool) -> &'static str {
+    match (is_pending, is_failed) {
+        (true, _) => "pending",
+        (_, true) => "failed",
+        _ => "saved",
+    }
 }
 
 /// Returns a received message, or an entry of the history.
@@ -46,11 +56,7 @@ pub(crate) fn build_message_record(message: &Message) -> Value {
             json!({"status": "delivered", "from": message.contact, "may_be_forged": message.may_be_forged})
         }
         MessageDirection::Outgoing => {
-            let status = match message {
-                Message { is_pending: true, .. } => "pending",
-                Message { is_failed: true, .. } => "failed",
-                _ => "saved",
-            };
+            let status = describe_status(message.is_pending, message.is_failed);
             json!({"status": status, "to": message.contact, "delivery": message.delivery, "list": message.list})
         }
     };
@@ -62,6 +68,15 @@ pub(crate) fn build_message_record(message: &Message) -> Value {
     }
     if let Some(name) = &message.suggested_name {
         record["suggested_name"] = json!(name);
+    }
+    if let Some(name) = &message.group {
+        record["group"] = json!(name);
+        if message.direction == MessageDirection::Outgoing {
+            let build_copy_record = |MessageCopy { id, contact, is_pending, is_failed, delivery }: &MessageCopy| json!({"id": id, "to": contact, "status": describe_status(*is_pending, *is_failed), "delivery": delivery});
+            record["recipients"] = message.copies.iter().map(build_copy_record).collect();
+            record["confirmed_count"] =
+                json!(message.copies.iter().filter(|copy| copy.delivery == DeliveryState::Confirmed).count());
+        }
     }
     if let Some(notice) = &message.notice {
         (record["status"], record["notice"]) = (json!("notice"), json!(notice));
@@ -117,6 +132,7 @@ pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) ->
         "is_revoked": contact.is_revoked,
         "revoked_contact": contact.revoked_contact,
         "suggested_name": contact.suggested_name,
+        "confirms_immediately": contact.confirms_immediately,
     })
 }
 
@@ -131,6 +147,32 @@ pub(crate) fn build_contact_change_record(change: &ContactChange, network_id: &N
         "claimant": change.claimant,
         "is_recovery": change.is_recovery,
     })
+}
+
+/// Returns a group.
+pub(crate) fn build_group_record(group: &Group) -> Value {
+    let members = group.members.iter();
+    let suggestions = members.clone().filter_map(|member| Some((&member.name, member.suggested_name.as_ref()?)));
+    json!({
+        "name": group.name,
+        "members": Vec::from_iter(members.clone().map(|member| &member.name)),
+        "invited": Vec::from_iter(members.filter(|member| member.is_invited).map(|member| &member.name)),
+        "suggested_names": BTreeMap::from_iter(suggestions),
+        "administrator": group.administrator,
+        "state": group.state,
+        "is_accepted": group.state == GroupState::Member,
+        "is_administrator_revoked": group.is_administrator_revoked,
+        "confirms_immediately": group.confirms_immediately,
+    })
+}
+
+/// Returns whether the messages that tell others of a change are saved.
+pub(crate) fn build_change_record(reports: &[SendReport]) -> Value {
+    let pending = Vec::from_iter(reports.iter().filter(|report| report.status == SendStatus::Pending));
+    match pending.first() {
+        None => json!({"status": "saved", "pending_count": 0}),
+        Some(report) => json!({"status": "pending", "pending_count": pending.len(), "reason": report.pending_reason}),
+    }
 }
 
 /// Returns a broadcast list.

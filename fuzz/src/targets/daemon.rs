@@ -1,5 +1,7 @@
 //! A line of the daemon's JSON-RPC, whose methods run on an offline client.
 
+#[path = "../../../crates/gullwing/src/daemon/groups.rs"]
+mod groups;
 #[allow(dead_code)]
 #[path = "../../../crates/gullwing/src/daemon/json_rpc.rs"]
 mod json_rpc;

@@ -10,7 +10,7 @@ use crate::messaging::{announcements, contact_changes, lifecycle, links, moves, 
 use crate::names::{self, Namespace};
 use crate::store::{StoreError, Transaction};
 use crate::tokens::delete_unused_link_tokens;
-use crate::{Client, ClientError, identities, lists};
+use crate::{Client, ClientError, history, identities, lists};
 
 /// A safety number has this many groups of five digits, or 199 bits.
 const SAFETY_NUMBER_GROUP_COUNT: u8 = 12;
@@ -40,6 +40,8 @@ pub struct Contact {
     pub revoked_contact: Option<String>,
     /// The name that [`Client::accept_contact`] would give it.
     pub suggested_name: Option<String>,
+    /// See [`Client::set_immediate_confirmations`].
+    pub confirms_immediately: bool,
 }
 
 pub(crate) fn build_contacts(
@@ -68,6 +70,7 @@ pub(crate) fn build_contacts(
             is_revoked: routes::is_contact_revoked(transaction, &record)?,
             revoked_contact: contacts::find_device_owner(transaction, &record)?,
             suggested_name: contacts::suggestions::get_suggested_name(transaction, &record)?,
+            confirms_immediately: contacts::confirms_immediately(transaction, record.id)?,
             name: record.name,
         })
     };
@@ -132,12 +135,14 @@ impl Client {
         })
     }
 
-    /// Erases a contact with its history and its pending messages. A blocked contact stays blocked until its link is
+    /// Erases a contact with its history, also in groups, and its pending messages. A blocked contact stays blocked until its link is
     /// added again.
     pub fn remove_contact(&self, name: &str) -> Result<(), ClientError> {
         self.store().erase(|transaction| {
             let contact = find_contact(transaction, name)?;
-            super::history::delete_contact_history(self.router(), transaction, contact.id)?;
+            for partition in history::list_contact_partitions(contact.id) {
+                super::history::delete_thread(self.router(), transaction, partition)?;
+            }
             for conversation in &contact.conversations {
                 lifecycle::delete_conversation(self.router(), transaction, conversation.id)?;
             }

@@ -16,7 +16,7 @@ use crate::model::message::{Message, MessageDirection};
 use crate::routing::Router;
 use crate::search::SearchText;
 use crate::store::{Order, StoreError, Transaction};
-use crate::{Client, ClientError, event_log};
+use crate::{Client, ClientError, event_log, groups, unlisted, withheld};
 
 /// The messages that a search reads in one transaction, during which other calls of the client wait.
 const SEARCH_BATCH_LENGTH: usize = 512;
@@ -24,7 +24,7 @@ const SEARCH_BATCH_LENGTH: usize = 512;
 /// A page of the history. The default selects all messages.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct HistoryQuery {
-    /// Only the messages exchanged with this contact.
+    /// Only the messages exchanged with this contact, or those of this group.
     pub contact: Option<String>,
     /// Only the messages before this one.
     pub before: Option<MessageId>,
@@ -47,17 +47,14 @@ impl Client {
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
         let (contact_id, mut range) = self.store().read(|transaction| {
-            let contact = query.contact.as_ref().map(|name| find_contact(transaction, name)).transpose()?;
+            let contact_id = query.contact.as_ref().map(|name| find_thread_id(transaction, name)).transpose()?;
             let mut find_bound = |id: Option<MessageId>| match id {
                 Some(id) => {
                     Ok(Bound::Excluded(history::find_start(transaction, id)?.ok_or(ClientError::UnknownMessage(id))?))
                 }
                 None => Ok::<_, ClientError>(Bound::Unbounded),
             };
-            Ok::<_, ClientError>((
-                contact.map(|contact| contact.id),
-                (find_bound(query.after)?, find_bound(query.before)?),
-            ))
+            Ok::<_, ClientError>((contact_id, (find_bound(query.after)?, find_bound(query.before)?)))
         })?;
         let order = if query.after.is_some() { Order::Ascending } else { Order::Descending };
         let (search_text, limit) = (query.search.as_deref().map(SearchText::new), query.limit.unwrap_or(usize::MAX));
@@ -96,6 +93,7 @@ impl Client {
     /// it is not delivered again.
     pub fn delete_message(&self, id: MessageId) -> Result<(), ClientError> {
         self.store().erase(|transaction| {
+            let id = unlisted::find_entry_id(transaction, id)?;
             let was_received = history::delete_message(transaction, (MessageDirection::Incoming, id))?;
             let was_sent = history::delete_message(transaction, (MessageDirection::Outgoing, id))?;
             if was_received {
@@ -107,12 +105,12 @@ impl Client {
         })
     }
 
-    /// Applies [`Client::delete_message`] to every message exchanged with `contact`, and returns their number.
+    /// Applies [`Client::delete_message`] to every message of the contact or group `contact`, and returns their number.
     pub fn delete_conversation(&self, contact: &str) -> Result<usize, ClientError> {
         self.store().erase(|transaction| {
-            let contact = find_contact(transaction, contact)?;
-            delete_contact_parts(transaction, contact.id)?;
-            Ok(delete_contact_history(self.router(), transaction, contact.id)?)
+            let id = find_thread_id(transaction, contact)?;
+            delete_contact_parts(transaction, id)?;
+            Ok(delete_thread(self.router(), transaction, id)?)
         })
     }
 }
@@ -143,12 +141,22 @@ pub(super) fn load_message(
     Ok(Some(message))
 }
 
-/// Deletes the messages exchanged with `contact_id`, and returns their number.
-pub(super) fn delete_contact_history(
+/// Returns the id under which the history lists the messages of the contact or group `name`.
+pub(crate) fn find_thread_id(transaction: &mut dyn Transaction, name: &str) -> Result<ContactId, ClientError> {
+    match groups::find_id(transaction, name)? {
+        Some(id) => Ok(groups::derive_thread_id(id)),
+        None => Ok(find_contact(transaction, name)?.id),
+    }
+}
+
+/// Deletes the listed and the withheld messages of the partition `contact_id`, and returns the number of the former.
+pub(super) fn delete_thread(
     router: &Router,
     transaction: &mut dyn Transaction,
     contact_id: ContactId,
 ) -> Result<usize, StoreError> {
+    let withheld_ids = withheld::list_ids(transaction, contact_id)?;
+    withheld::delete_messages(transaction, &withheld_ids)?;
     let keys = history::delete_contact_messages(transaction, contact_id)?;
     let sent_keys = keys.iter().filter(|(direction, _)| *direction == MessageDirection::Outgoing);
     delete_send_records(router, transaction, &Vec::from_iter(sent_keys.map(|(_, id)| *id)))?;

@@ -17,7 +17,6 @@ use crate::contacts::{self, find_contact, suggestions};
 use crate::messaging::content::queue_instruction;
 use crate::messaging::{links, recipients, routes};
 use crate::names::{self, Namespace, clean_name};
-use crate::scheduler::read_clocks;
 use crate::store::StoreError;
 use crate::{Client, ClientError, ClientOptions, SendReport, identities, invitations};
 
@@ -93,7 +92,7 @@ impl Client {
             let conversation_id = find_contact(transaction, name)?.get_reply_conversation().id;
             routes::check_conversation(router, transaction, conversation_id)?;
             let instruction = Instruction::Join(invitation.secret);
-            let id = queue_instruction(router, transaction, conversation_id, &instruction, read_clocks(self))?;
+            let id = queue_instruction(router, transaction, (conversation_id, None), &instruction, None)?;
             Ok((id, self.log_events(transaction, events)?))
         })?;
         self.emit_events(events);

@@ -6,10 +6,12 @@ use super::contacts::build_contacts;
 use crate::contacts::find_contact;
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::lists::{self, find_list};
+use crate::messaging::members::list_writable_members;
 use crate::messaging::recipients::{find_recipients, load_members, reserve_name};
 use crate::model::ids::ContactId;
 use crate::names::{Namespace, release_name};
-use crate::{Client, ClientError, Contact};
+use crate::scheduler::synchronize_groups;
+use crate::{Client, ClientError, Contact, groups};
 
 /// Contacts that one send addresses together.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,6 +35,27 @@ impl Client {
                 .map(|member| find_contact(transaction, member.as_ref()))
                 .map_ok(|contact| contact.id)
                 .try_collect()?;
+            Ok(lists::save_list(transaction, &name, ids)?)
+        })
+    }
+
+    /// Adds `contact` to the list `name`, unless it is a member.
+    pub fn add_list_member(&self, name: &str, contact: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let ((name, mut ids), id) = (find_list(transaction, name)?, find_contact(transaction, contact)?.id);
+            ids.extend((!ids.contains(&id)).then_some(id));
+            if ids.len() > MAX_MEMBER_COUNT {
+                return Err(ClientError::InvalidMemberCount { name, member_count: ids.len() });
+            }
+            Ok(lists::save_list(transaction, &name, ids)?)
+        })
+    }
+
+    /// Removes `contact` from the list `name`.
+    pub fn remove_list_member(&self, name: &str, contact: &str) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let ((name, mut ids), contact) = (find_list(transaction, name)?, find_contact(transaction, contact)?);
+            ids.remove(ids.iter().position(|id| *id == contact.id).ok_or(ClientError::UnknownMember(contact.name))?);
             Ok(lists::save_list(transaction, &name, ids)?)
         })
     }
@@ -61,10 +84,16 @@ impl Client {
         })
     }
 
-    /// Returns the contacts that a send to the contact or list `name` addresses. It skips a list's blocked members.
+    /// Returns the contacts that a send to the contact, list or group `name` addresses. It skips blocked members.
     pub fn list_recipients(&self, name: &str) -> Result<Vec<Contact>, ClientError> {
+        synchronize_groups(self, true)?;
         self.store().read(|transaction| {
-            let (records, _) = find_recipients(transaction, name)?;
+            let records = match groups::find_by_name(transaction, name)? {
+                Some(group) => {
+                    list_writable_members(transaction, &group)?.into_iter().map(|(_, member, _)| member).collect()
+                }
+                None => find_recipients(transaction, name)?.0,
+            };
             Ok(build_contacts(transaction, records)?)
         })
     }

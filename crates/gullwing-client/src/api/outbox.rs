@@ -8,8 +8,10 @@ use crate::messaging::lifecycle::{UNCHECKED_REASON, confirm_contact_list, has_un
 use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::reports::set_automatic_reports;
 use crate::messaging::routes::{Hold, resolve_destination};
-use crate::scheduler::attempt_messages;
+use crate::scheduler::{attempt_messages, synchronize_groups};
 use crate::send::read_progress;
+use crate::store::StoreError;
+use crate::unlisted::UnlistedMessage;
 use crate::{Client, ClientError, OutboxEntry, SendReport, contacts, identities};
 
 impl Client {
@@ -34,22 +36,31 @@ impl Client {
     /// Makes one attempt, within `timeout`, for each pending message that no other call is sending, and returns the
     /// state of every one. Confirmations, reports and automatic repeats are left to polls.
     pub async fn retry_outbox(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
-        self.attempt_due_messages(|_| true, timeout).await
+        self.attempt_due_messages(false, timeout).await
     }
 
-    /// Like [`Client::retry_outbox`], for the announcements of moves and recoveries only.
+    /// Like [`Client::retry_outbox`], for the announcements of moves and recoveries, and the changes of groups, only.
     pub async fn send_move_notices(&self, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
-        self.attempt_due_messages(OutboxRecord::is_announcement, timeout).await
+        self.attempt_due_messages(true, timeout).await
     }
 
     async fn attempt_due_messages(
         &self,
-        is_selected: fn(&OutboxRecord) -> bool,
+        is_limited_to_notices: bool,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, ClientError> {
-        let mut records = self.store().read(OutboxRecord::list)?;
-        records.retain(|(_, record)| record.due_at.is_none() && is_selected(record));
-        let messages = Vec::from_iter(records.into_iter().map(|(id, _)| (id, Duration::ZERO)));
+        synchronize_groups(self, false)?;
+        let messages = self.store().read(|transaction| {
+            let mut messages = Vec::new();
+            for (id, record) in OutboxRecord::list(transaction)?.into_iter().filter(|(_, other)| other.due_at.is_none())
+            {
+                let is_instruction = |message: UnlistedMessage| message.get_parent_id().is_none();
+                let is_notice =
+                    record.is_announcement() || UnlistedMessage::load(transaction, id)?.is_some_and(is_instruction);
+                messages.extend((is_notice || !is_limited_to_notices).then_some((id, Duration::ZERO)));
+            }
+            Ok::<_, StoreError>(messages)
+        })?;
         Ok(attempt_messages(self, messages, compute_deadline(timeout)).await?)
     }
 

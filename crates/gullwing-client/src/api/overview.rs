@@ -8,18 +8,34 @@ use gullwing_protocol::message::MessageId;
 
 use super::contacts::{Contact, build_contacts};
 use super::events::load_event;
+use super::groups::{Group, build_group};
 use super::history::load_message;
 use crate::event_log::{self, Entry};
 use crate::history::{self, HistoryRecord};
 use crate::messaging::messages::NameCache;
+use crate::model::ids::ContactId;
+use crate::scheduler::synchronize_groups;
 use crate::store::{StoreError, Transaction};
-use crate::{Client, ClientError, Event, Message, MessageDirection, contacts};
+use crate::{Client, ClientError, Event, Message, MessageDirection, contacts, groups};
 
 /// One row of a list of conversations.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ConversationSummary {
     /// The other party.
     pub contact: Contact,
+    /// The newest message of the history.
+    pub last_message: Option<Message>,
+    /// The number of received messages that [`Client::mark_read`] has not covered.
+    pub unread_count: usize,
+    /// The oldest of those.
+    pub first_unread_id: Option<MessageId>,
+}
+
+/// Like [`ConversationSummary`], for a group.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GroupSummary {
+    /// The group.
+    pub group: Group,
     /// The newest message of the history.
     pub last_message: Option<Message>,
     /// The number of received messages that [`Client::mark_read`] has not covered.
@@ -57,30 +73,62 @@ fn list_unread_messages(transaction: &mut dyn Transaction) -> Result<Vec<UnreadM
     Ok(messages)
 }
 
+/// The last message, the unread count and the first unread message of a thread.
+type ThreadSummary = (Option<Message>, usize, Option<MessageId>);
+
 impl Client {
     /// Returns a summary per contact, in the order in which they were added.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, ClientError> {
         Ok(self.store().read(|transaction| {
-            let mut unread_ids = BTreeMap::<_, Vec<_>>::new();
-            for UnreadMessage { id, record, .. } in list_unread_messages(transaction)? {
-                record.inspect(|record| unread_ids.entry(record.contact_id).or_default().push(id));
-            }
             let records = contacts::list_contacts(transaction)?;
-            let contact_ids = Vec::from_iter(records.iter().map(|record| record.id));
-            let contacts = build_contacts(transaction, records)?;
-            let build_summary = |(contact_id, contact)| {
-                let last_key = history::find_last_key(transaction, contact_id)?;
-                let load_last_message = |key| load_message(self.router(), transaction, key, &mut NameCache::new());
-                let unread_ids = unread_ids.remove(&contact_id).unwrap_or_default();
-                Ok::<_, StoreError>(ConversationSummary {
-                    contact,
-                    last_message: last_key.map_or(Ok(None), load_last_message)?,
-                    unread_count: unread_ids.len(),
-                    first_unread_id: unread_ids.first().copied(),
+            let threads = self.summarize_threads(transaction, records.iter().map(|record| record.id))?;
+            let build_summary = |(contact, (last_message, unread_count, first_unread_id))| ConversationSummary {
+                contact,
+                last_message,
+                unread_count,
+                first_unread_id,
+            };
+            Ok::<_, StoreError>(
+                build_contacts(transaction, records)?.into_iter().zip(threads).map(build_summary).collect(),
+            )
+        })?)
+    }
+
+    /// Returns a summary per group, oldest first.
+    pub fn list_group_conversations(&self) -> Result<Vec<GroupSummary>, ClientError> {
+        synchronize_groups(self, true)?;
+        self.store().read(|transaction| {
+            let records = groups::list_groups(transaction)?;
+            let threads =
+                self.summarize_threads(transaction, records.iter().map(|record| groups::derive_thread_id(record.id)))?;
+            let build_summary = |(record, (last_message, unread_count, first_unread_id))| {
+                Ok(GroupSummary {
+                    group: build_group(transaction, record)?,
+                    last_message,
+                    unread_count,
+                    first_unread_id,
                 })
             };
-            contact_ids.into_iter().zip(contacts).map(build_summary).collect::<Result<_, _>>()
-        })?)
+            records.into_iter().zip(threads).map(build_summary).collect()
+        })
+    }
+
+    fn summarize_threads(
+        &self,
+        transaction: &mut dyn Transaction,
+        ids: impl Iterator<Item = ContactId>,
+    ) -> Result<Vec<ThreadSummary>, StoreError> {
+        let mut unread_ids = BTreeMap::<_, Vec<_>>::new();
+        for UnreadMessage { id, record, .. } in list_unread_messages(transaction)? {
+            record.inspect(|record| unread_ids.entry(record.get_thread_id()).or_default().push(id));
+        }
+        let summarize_thread = |id| {
+            let last_key = history::find_last_key(transaction, id)?;
+            let load_last_message = |key| load_message(self.router(), transaction, key, &mut NameCache::new());
+            let unread_ids = unread_ids.remove(&id).unwrap_or_default();
+            Ok((last_key.map_or(Ok(None), load_last_message)?, unread_ids.len(), unread_ids.first().copied()))
+        };
+        ids.map(summarize_thread).collect()
     }
 
     /// Marks the message `id` and the earlier ones of its conversation as read. Their senders are not told.
@@ -91,8 +139,9 @@ impl Client {
                 record => record,
             };
             let last = last.ok_or(ClientError::UnknownMessage(id))?;
-            let is_read =
-                |record: HistoryRecord| record.contact_id == last.contact_id && record.position <= last.position;
+            let is_read = |record: HistoryRecord| {
+                record.get_thread_id() == last.get_thread_id() && record.position <= last.position
+            };
             for UnreadMessage { key, record, .. } in list_unread_messages(transaction)? {
                 if record.is_none_or(is_read) {
                     event_log::delete_retained_entry(transaction, key)?;

@@ -11,8 +11,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::contacts::find_contact;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
-use crate::messaging::submission::{QueuedMessage, insert_message, queue_message, submit_message};
-use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts};
+use crate::messaging::submission::{QueuedMessage, insert_message, queue_message, requeue_message, submit_message};
+use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts, synchronize_groups};
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
 
@@ -21,7 +21,7 @@ use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus}
 pub struct RecipientReport {
     /// The recipient's name.
     pub contact: String,
-    /// The broadcast list that the send addressed.
+    /// The broadcast list or group that the send addressed.
     pub list: Option<String>,
     /// The id of this recipient's message.
     pub id: MessageId,
@@ -64,7 +64,7 @@ impl Client {
         run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, compute_deadline(timeout), &Notify::new()).await
     }
 
-    /// Sends `body` to the contact `name`, or to each member of the broadcast list `name` that is not blocked, with one
+    /// Sends `body` to the contact `name`, or to each member of the broadcast list or group `name` that is not blocked, with one
     /// `timeout` as in [`Client::send`].
     pub async fn send_message(
         &self,
@@ -74,6 +74,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
         let (deadline, mut is_interrupted) = (compute_deadline(timeout), false);
+        synchronize_groups(self, true)?;
         let (list, messages) = self.store().write(|transaction| {
             submit_message(self.router(), transaction, (name, body), options, read_clocks(self))
         })?;
@@ -105,11 +106,17 @@ impl Client {
     }
 
     /// Sends the message `id` of the history again, whether it is failed, pending, saved or expired. It keeps its
-    /// id, so a recipient that already has it does not get it twice.
+    /// id, so a recipient that already has it does not get it twice. That of a group goes to each member that has not
+    /// confirmed it, and the report is that of a copy which is not saved, if there is one.
     pub async fn resend_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
         let deadline = compute_deadline(timeout);
-        self.store().write(|transaction| queue_message(self.router(), transaction, id, read_clocks(self)))?;
-        self.transmit_or_withdraw(id, deadline, &Notify::new()).await
+        let ids =
+            self.store().write(|transaction| requeue_message(self.router(), transaction, id, read_clocks(self)))?;
+        let progress = Notify::new();
+        let results = join_all(ids.into_iter().map(|id| self.transmit_or_withdraw(id, deadline, &progress))).await;
+        let get_rank =
+            |result: &Result<SendReport, _>| result.as_ref().ok().map(|report| report.status == SendStatus::Saved);
+        results.into_iter().min_by_key(get_rank).expect("at least one message is queued")
     }
 
     /// Makes the running sends return as if their timeouts had passed.

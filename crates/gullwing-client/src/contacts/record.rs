@@ -198,6 +198,13 @@ impl ContactRecord {
             && self.conversations.iter().map(get_id).eq(other.conversations.iter().map(get_id))
     }
 
+    /// Returns whether the two records agree in all that a group depends on.
+    pub(super) fn has_same_routes(&self, other: &Self) -> bool {
+        let get_ends = |conversation: &Conversation| (conversation.mailbox_id, conversation.peer.last_route().copied());
+        self.is_blocked == other.is_blocked
+            && self.conversations.iter().map(get_ends).eq(other.conversations.iter().map(get_ends))
+    }
+
     /// Returns the index of the conversation of new messages. Only the user, or a message that the user sees, changes it.
     /// It is the one last written to, so that a reply reveals no other identity. The owner of a published link can
     /// select only one that the user has accepted, or it could make its source write without the pseudonym.

@@ -23,7 +23,8 @@ pub(crate) fn suggest_name(
     name: String,
     is_invited: bool,
 ) -> Result<(), StoreError> {
-    if contact.is_stranger && (is_invited || !self::is_invited(transaction, contact.id)?) {
+    let is_replaceable = |other: Suggestion| is_invited || (!other.is_invited && other.name != name);
+    if contact.is_stranger && SUGGESTIONS.get(transaction, &contact.id)?.is_none_or(is_replaceable) {
         SUGGESTIONS.put(transaction, &contact.id, &Suggestion { name, is_invited })?;
     }
     Ok(())

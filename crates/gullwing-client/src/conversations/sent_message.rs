@@ -87,6 +87,10 @@ impl SentMessage {
         self.last_save.is_none() && self.position.is_some()
     }
 
+    pub(crate) fn is_failed(&self) -> bool {
+        self.last_save.is_none() && self.position.is_none()
+    }
+
     /// Returns whether it was never confirmed, and was last saved for the peer that now has `version`.
     pub(crate) fn is_repeatable(&self, version: Option<PeerVersion>) -> bool {
         self.confirmation == Confirmation::Unconfirmed

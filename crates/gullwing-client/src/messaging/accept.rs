@@ -79,9 +79,8 @@ pub(crate) fn accept_envelope(
         content::apply_content(router, transaction, message, events)?;
     }
     // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
-    let conversation = conversation.filter(|conversation| {
-        matches!(attribution, Attribution::Contact | Attribution::Stranger) && conversation.mailbox_id == mailbox_id
-    });
+    let conversation =
+        conversation.filter(|conversation| attribution.is_verified() && conversation.mailbox_id == mailbox_id);
     Ok(Acceptance {
         has_delivered: delivered_id.is_some(),
         is_complete: !is_content || received_ids::is_message_delivered(transaction, id)?,
@@ -196,7 +195,8 @@ fn record_envelope(
             previous_key.into_iter().chain([(peer_mailbox_id, key)]).max_by_key(|(_, key)| key.last_epoch);
     }
     let written_at = envelope.part.sent_at.min(router.now());
-    if delivered_id.is_some() {
+    // A message to a group must not select the identity of the user's direct replies.
+    if delivered_id.is_some() && envelope.part.header.group_id.is_none() {
         (conversation.is_used, conversation.last_written_at) = (true, conversation.last_written_at.max(written_at));
     }
     moves::follow_peer_to_successor(router, transaction, conversation, mailbox_id)?;

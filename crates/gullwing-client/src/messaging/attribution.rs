@@ -8,6 +8,7 @@ use gullwing_routing::revocations::get_upgrade_epoch;
 
 use super::routes::{is_contact_revoked, is_revoked};
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
+use crate::groups;
 use crate::identities::{self, Binding};
 use crate::model::attribution::Attribution;
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
@@ -77,7 +78,11 @@ pub(super) fn identify_sender(
         }
         None => relate_endorsement(transaction, envelope, owner)?,
     };
-    let recipient_id = find_recipient(transaction, (mailbox_id, &binding), envelope.recipient_id, owner.as_ref())?;
+    let recipient_id = match find_recipient(transaction, (mailbox_id, &binding), envelope.recipient_id, owner.as_ref())?
+    {
+        None => find_group_recipient(transaction, mailbox_id, envelope)?,
+        recipient_id => recipient_id,
+    };
     let identity_key = SenderKey::Identity(certificate.identity_id());
     let key = match recipient_id {
         _ if is_device_revoked => SenderKey::RevokedDevice(*certificate),
@@ -158,6 +163,19 @@ fn find_recipient(
         }
     }
     Ok(None)
+}
+
+/// Returns the local identity of the group of `envelope`, if its administrator has passed on a route of that identity to
+/// `mailbox_id`. A new member's message can arrive before the update that creates its conversation.
+fn find_group_recipient(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    envelope: &OpenedEnvelope,
+) -> Result<Option<LocalIdentityId>, StoreError> {
+    let group = envelope.part.header.group_id.map_or(Ok(None), |id| groups::get_group(transaction, id))?;
+    let Some(group) = group.filter(|group| group.mailbox_id == mailbox_id) else { return Ok(None) };
+    let identity = identities::find_identity(transaction, group.identity_id)?;
+    Ok(identity.filter(|identity| identity.has_public_id(envelope.recipient_id)).map(|identity| identity.id))
 }
 
 /// Applies the endorsement of an identity that has no contact, or only the `stranger`. The first successor of a

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::announcements::{compute_route_hash, record_route_save};
 use super::content::{self, Content};
+use super::members::has_ended_membership;
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_destination};
 use crate::ClientError;
@@ -49,6 +50,9 @@ fn resolve_message(
     id: MessageId,
 ) -> Result<Result<ResolvedMessage, Preparation>, StoreError> {
     let Some(record) = OutboxRecord::load(transaction, id)? else { return Ok(Err(Preparation::Obsolete)) };
+    if has_ended_membership(transaction, id)? {
+        return Ok(Err(Preparation::Obsolete));
+    }
     let (message, is_repeat) = (SentMessage::load(transaction, id)?, matches!(record.payload, Payload::Repeat { .. }));
     Ok(match resolve_destination(transaction, record.conversation_id)? {
         Ok(destination)
@@ -95,9 +99,9 @@ pub(crate) fn prepare_message(
         _ => message.is_some_and(|message| message.requests_confirmation),
     };
     let mut log = ConversationLog::load(transaction, record.conversation_id)?;
-    let header = ConversationHeader { requests_confirmation, ..build_header(transaction, &log, position)? };
-    let Content { kind, timestamp: sent_at, body } = content::load_content(transaction, id)?
-        .unwrap_or_else(|| Content { kind: MessageKind::CONTROL, timestamp: router.now(), body: Vec::new() });
+    let Content { kind, timestamp: sent_at, group_id, body } = content::load_content(transaction, id)?
+        .unwrap_or_else(|| Content::new(MessageKind::CONTROL, router.now(), Vec::new()));
+    let header = ConversationHeader { requests_confirmation, group_id, ..build_header(transaction, &log, position)? };
     let mut parts = split_message(record.seed, kind, sent_at, &body, router.genesis().parameters.coding)?;
     parts.iter_mut().for_each(|part| part.header = header.clone());
     let unsaved_position = position.filter(|position| {

@@ -10,7 +10,7 @@ use crate::model::event::{ContactChange, ContactChangeReason, Event};
 use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::{event_log, history, identities, lists};
+use crate::{event_log, history, identities, lists, withheld};
 
 /// Saves `contact`, and adds the events of all that the user has not been told. Those of a blocked contact wait.
 pub(crate) fn save_changes(
@@ -117,7 +117,9 @@ pub(super) fn merge_stranger(
     }
     contact.predecessor = contact.predecessor.or(stranger.predecessor);
     contact.former_mailboxes.extend(stranger.former_mailboxes);
-    history::reassign_history(transaction, stranger.id, contact.id, |id| merged_ids.get(&id).copied().unwrap_or(id))?;
+    let map_conversation = |id| merged_ids.get(&id).copied().unwrap_or(id);
+    history::reassign_history(transaction, stranger.id, contact.id, map_conversation)?;
+    withheld::reassign_messages(transaction, stranger.id, contact.id, map_conversation)?;
     event_log::reassign_contact_events(transaction, stranger.id, contact.id)?;
     reassembly::reassign_contact_parts(transaction, stranger.id, contact.id)?;
     lists::replace_list_member(transaction, stranger.id, Some(contact.id))?;

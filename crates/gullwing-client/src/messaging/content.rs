@@ -1,41 +1,57 @@
 //! What a numbered message carries: the body that is sealed for it, and the effect of a received one.
 
+use std::time::Duration;
+
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::message::{Instruction, MessageId, MessageKind, MessageSeed};
+use gullwing_protocol::message::{GroupId, Instruction, MessageId, MessageKind, MessageSeed};
 use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
-use super::messages::{CompletedMessage, build_received_record, insert_received_message};
-use super::outbox::{ClockReadings, OutboxRecord, Payload};
+use super::group_changes;
+use super::messages::{CompletedMessage, build_received_record};
+use super::outbox::{OutboxRecord, Payload};
+use super::release::{MAX_WITHHOLDING_TIME, deliver_or_withhold};
 use super::submission::{assign_position, delete_sent_messages};
 use crate::conversations::{SentMessage, list_sent_ids};
 use crate::history::{self, HistoryRecord};
 use crate::invitations;
-use crate::model::attribution::Attribution;
 use crate::model::content::Notice;
-use crate::model::event::Event;
+use crate::model::event::{Delivery, Event};
 use crate::model::ids::ConversationId;
 use crate::model::message::MessageDirection;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::unlisted::{BodySource, UnlistedMessage};
+use crate::unlisted::{Audience, BodySource, UnlistedMessage};
+use crate::withheld::WithheldMessage;
 
 /// The fields of an outgoing message that do not depend on its conversation.
 pub(crate) struct Content {
     pub kind: MessageKind,
     pub timestamp: Timestamp,
+    pub group_id: Option<GroupId>,
     pub body: Vec<u8>,
+}
+
+impl Content {
+    pub(crate) fn new(kind: MessageKind, timestamp: Timestamp, body: Vec<u8>) -> Self {
+        Self { kind, timestamp, group_id: None, body }
+    }
 }
 
 /// Returns the content of the sent message `id`, unless it is a control message.
 pub(crate) fn load_content(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Content>, StoreError> {
     let key = (MessageDirection::Outgoing, id);
     if let Some(HistoryRecord { kind, timestamp, .. }) = history::get_record(transaction, key)? {
-        return Ok(history::get_body(transaction, key)?.map(|body| Content { kind, timestamp, body }));
+        return Ok(history::get_body(transaction, key)?.map(|body| Content::new(kind, timestamp, body)));
     }
-    Ok(UnlistedMessage::load(transaction, id)?.map(|UnlistedMessage { timestamp, source }| match source {
-        BodySource::Instruction(body) => Content { kind: MessageKind::INSTRUCTION, timestamp, body },
-    }))
+    let Some(UnlistedMessage { timestamp, audience, source }) = UnlistedMessage::load(transaction, id)? else {
+        return Ok(None);
+    };
+    let content = match source {
+        BodySource::Instruction(body) => Some(Content::new(MessageKind::INSTRUCTION, timestamp, body)),
+        BodySource::Copy(entry_id) => load_content(transaction, entry_id)?,
+    };
+    Ok(content.map(|content| Content { timestamp, group_id: audience.map(|audience| audience.group_id), ..content }))
 }
 
 /// Replaces the timestamp of the sent message `id`, unless it has been deleted.
@@ -49,21 +65,23 @@ pub(crate) fn set_timestamp(
     message.map_or(Ok(()), |message| UnlistedMessage { timestamp, ..message }.save(transaction, id))
 }
 
-/// Queues `instruction` in the conversation `conversation_id`, and returns its id.
+/// Queues `instruction` in the conversation `conversation_id`, and returns its id. It has a `delay` if the user has not
+/// caused it.
 pub(crate) fn queue_instruction(
     router: &Router,
     transaction: &mut dyn Transaction,
-    conversation_id: ConversationId,
+    (conversation_id, audience): (ConversationId, Option<Audience>),
     instruction: &Instruction,
-    written_at: ClockReadings,
+    delay: Option<Duration>,
 ) -> Result<MessageId, StoreError> {
     let seed = MessageSeed(router.fork_rng().random());
     let (id, mut message) = (seed.derive_id(), SentMessage::new(conversation_id, seed));
     let source = BodySource::Instruction(encode_value(instruction));
-    UnlistedMessage { timestamp: router.now(), source }.save(transaction, id)?;
+    UnlistedMessage { timestamp: router.now(), audience, source }.save(transaction, id)?;
     assign_position(router, transaction, id, &mut message)?;
     message.save(transaction, id)?;
-    OutboxRecord::new(seed, conversation_id, Payload::Content { written_at: Some(written_at) }).save(transaction)?;
+    let record = OutboxRecord::new(seed, conversation_id, Payload::Content { written_at: None });
+    OutboxRecord { due_at: delay.map(|delay| router.now() + delay), ..record }.save(transaction)?;
     Ok(id)
 }
 
@@ -88,14 +106,24 @@ pub(super) fn apply_content(
     message: CompletedMessage<'_>,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
-    let (mut record, mut body) = (build_received_record(router, &message), message.body.as_slice());
+    let (mut record, received) = (build_received_record(router, &message), message.received);
     if record.kind == MessageKind::INSTRUCTION {
-        let Some(notice) = apply_instruction(router, transaction, &message)? else { return Ok(()) };
-        (record.notice, body) = (Some(notice), &[]);
+        record.notice = apply_instruction(router, transaction, &message, events)?;
+        if record.notice.is_none() {
+            return Ok(());
+        }
     }
-    let mut delivery = insert_received_message(transaction, message.id, record, body)?;
-    delivery.envelope_ids = message.envelope_ids;
-    events.push(Event::Delivered(delivery));
+    let withheld = WithheldMessage {
+        body: if record.notice.is_some() { Vec::new() } else { message.body },
+        record,
+        arrival: (received.identity_id, received.epoch),
+        requests_confirmation: received.envelope.part.header.requests_confirmation
+            && received.attribution.is_verified(),
+        expires_at: router.now() + MAX_WITHHOLDING_TIME,
+    };
+    let delivery = deliver_or_withhold(router, transaction, message.id, withheld)?;
+    events
+        .extend(delivery.map(|delivery| Event::Delivered(Delivery { envelope_ids: message.envelope_ids, ..delivery })));
     Ok(())
 }
 
@@ -104,12 +132,20 @@ fn apply_instruction(
     router: &Router,
     transaction: &mut dyn Transaction,
     message: &CompletedMessage<'_>,
+    events: &mut Vec<Event>,
 ) -> Result<Option<Notice>, StoreError> {
-    let is_verified = matches!(message.received.attribution, Attribution::Contact | Attribution::Stranger);
-    match borsh::from_slice(&message.body).ok().filter(|_| is_verified) {
-        Some(Instruction::Join(secret)) => {
-            invitations::redeem_invitation(router, transaction, (message.received.identity_id, secret), message.contact)
+    let received = &message.received;
+    let instruction = borsh::from_slice(&message.body).ok().filter(|_| received.attribution.is_verified());
+    match (instruction, received.envelope.part.header.group_id) {
+        (Some(Instruction::Join(secret)), None) => {
+            invitations::redeem_invitation(router, transaction, (received.identity_id, secret), message.contact)
         }
-        None => Ok(None),
+        (Some(Instruction::GroupUpdate(update)), Some(id)) => {
+            group_changes::apply_update(router, transaction, (id, update), message, events)
+        }
+        (Some(Instruction::MemberReport(report)), Some(id)) => {
+            group_changes::apply_report(router, transaction, (id, report), message, events)
+        }
+        _ => Ok(None),
     }
 }

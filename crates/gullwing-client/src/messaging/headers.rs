@@ -1,12 +1,14 @@
 //! The effects of a received header on the streams of its conversation.
 
 use gullwing_protocol::message::{ConversationHeader, MessagePart, MessageReference, StreamAcknowledgement, StreamId};
+use itertools::Itertools as _;
 
-use super::outbox::{ControlPurpose, OutboxRecord, Payload, fork_stream, queue_control};
+use super::confirmations::queue_confirmation;
+use super::outbox::{OutboxRecord, Payload, fork_stream};
 use super::repeats::{compute_repeat_window, queue_repeats};
 use super::reports::queue_report;
-use super::routes::is_accepted;
 use super::sent_messages::build_delivery_event;
+use super::submission::delete_sent_messages;
 use crate::conversations::{
     Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage, ignore_detached_messages,
 };
@@ -18,6 +20,7 @@ use crate::model::order::MAX_CLOCK_ERROR;
 use crate::model::stream::{Absence, Conclusions, RepeatWindow, StreamUpdate};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
+use crate::unlisted::{self, BodySource, UnlistedMessage};
 
 /// Applies the header of `received`, and adds the events of sent messages to `events`. Returns whether two copies of
 /// one store have used the numbers of its stream, so that they do not order its messages.
@@ -40,15 +43,15 @@ pub(crate) fn apply_header(
         return Ok(false);
     };
     let mut log = ConversationLog::load(transaction, id)?;
-    let is_verified = matches!(received.attribution, Attribution::Contact | Attribution::Stranger);
+    let is_verified = received.attribution.is_verified();
     if !is_verified && !log.has_room_for_stream(header.stream_id) {
         return Ok(false);
     }
     let is_forked = record_own_stream(router, transaction, &mut log, received, is_verified)?;
     if is_verified {
         let is_whole = received.is_complete || !received.envelope.part.kind.is_content();
-        if header.requests_confirmation && is_whole && is_accepted(transaction, id)? {
-            queue_control(router, transaction, &mut log, ControlPurpose::default(), true)?;
+        if header.requests_confirmation && is_whole {
+            queue_confirmation(router, transaction, &mut log, header.group_id)?;
         }
         apply_acknowledgements(router, transaction, &mut log, received, events)?;
     }
@@ -191,7 +194,7 @@ fn record_confirmations(
     conclusions: &Conclusions,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
-    let acknowledged_sequence = conclusions.highest_sequence;
+    let (acknowledged_sequence, mut entry_ids) = (conclusions.highest_sequence, Vec::new());
     for &sequence in &conclusions.confirmed_sequences {
         let Some((id, message)) = sent.load_message(transaction, sequence)? else { continue };
         match message.confirmation {
@@ -209,7 +212,15 @@ fn record_confirmations(
         {
             record.delete(transaction)?;
         }
-        events.extend(build_delivery_event(router, transaction, id)?);
+        match UnlistedMessage::load(transaction, id)? {
+            // A running attempt still needs a message that is in the outbox.
+            Some(UnlistedMessage { source: BodySource::Instruction(_), .. })
+                if OutboxRecord::load(transaction, id)?.is_none() =>
+            {
+                delete_sent_messages(router, transaction, &[id])?;
+            }
+            _ => entry_ids.push(unlisted::find_entry_id(transaction, id)?),
+        }
     }
     for &sequence in &conclusions.lost_sequences {
         if let Some((id, message)) = sent.load_message(transaction, sequence)?
@@ -221,8 +232,11 @@ fn record_confirmations(
             sent.stream.revoke_confirmation(sequence);
             SentMessage { confirmation: Confirmation::Lost { acknowledged_sequence }, ..message }
                 .save(transaction, id)?;
-            events.extend(build_delivery_event(router, transaction, id)?);
+            entry_ids.push(unlisted::find_entry_id(transaction, id)?);
         }
+    }
+    for id in entry_ids.into_iter().unique() {
+        events.extend(build_delivery_event(router, transaction, id)?);
     }
     Ok(())
 }

@@ -11,12 +11,12 @@ use super::outbox::{
 };
 use super::reports::{defer_former_mailbox_events, queue_report};
 use super::routes::get_local_identity;
-use crate::contacts;
 use crate::conversations::{ConversationLog, SentMessage, list_sent_ids};
 use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Transaction};
+use crate::{contacts, groups};
 
 /// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
 const UNCHECKED_IDS: Index<(), ConversationId> = Index::local("unchecked_conversations");
@@ -130,6 +130,7 @@ pub(crate) fn merge_conversations(
 /// Closes every stream of a restored or recovered store, whose other copy may have used the next numbers. No poll or
 /// follower sends anything until [`confirm_contact_list`].
 pub(crate) fn start_new_streams(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    groups::record_restore(transaction)?;
     for conversation in contacts::list_contacts(transaction)?.iter().flat_map(|contact| &contact.conversations) {
         let mut log = ConversationLog::load(transaction, conversation.id)?;
         // The first stream of a conversation is named too, so that a recovery disowns all of a thief's messages.

@@ -6,6 +6,7 @@ use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::MessageId;
 
 use crate::contacts::{self, ContactNames, ContactRecord};
+use crate::groups;
 use crate::history::{self, HistoryKey, HistoryRecord, Origin};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
@@ -25,11 +26,15 @@ pub(crate) fn build_message(
     record: &HistoryRecord,
     name_cache: &mut NameCache,
 ) -> Result<Option<Message>, StoreError> {
-    let names = match name_cache.entry(record.contact_id) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => entry.insert(contacts::get_names(transaction, record.contact_id)?),
+    let group = record.group_id.map_or(Ok(None), |id| groups::get_name(transaction, id))?;
+    let names = match (name_cache.entry(record.contact_id), &group) {
+        (_, Some(name)) if direction == MessageDirection::Outgoing => {
+            Some(ContactNames { name: name.clone(), revoked_contact: None, suggested_name: None })
+        }
+        (Entry::Occupied(entry), _) => entry.get().clone(),
+        (Entry::Vacant(entry), _) => entry.insert(contacts::get_names(transaction, record.contact_id)?).clone(),
     };
-    let Some(names) = names.clone() else { return Ok(None) };
+    let Some(names) = names else { return Ok(None) };
     Ok(Some(Message {
         id,
         direction,
@@ -46,6 +51,8 @@ pub(crate) fn build_message(
         is_failed: false,
         delivery: None,
         list: None,
+        group,
+        copies: Vec::new(),
     }))
 }
 
@@ -88,7 +95,8 @@ pub(super) fn build_received_record(router: &Router, message: &CompletedMessage<
     };
     HistoryRecord {
         kind: part.kind,
-        group_id: header.group_id,
+        // A revoked device is no member. What it writes is shown like its direct messages.
+        group_id: header.group_id.filter(|_| message.received.attribution != Attribution::RevokedDevice),
         timer_seconds: header.timer_seconds,
         origin: Some(origin),
         ..HistoryRecord::new(message.contact.id, message.mailbox.clone(), part.sent_at)

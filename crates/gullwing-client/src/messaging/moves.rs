@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use gullwing_protocol::time::Epoch;
 
 use super::{announcements, routes};
-use crate::ClientError;
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
 use crate::identities::{self, MailboxRecord, PendingRetirement, Retirement};
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
+use crate::{ClientError, groups};
 
 /// The revisions that one operation has given to each identity. A revision per contact would tell each its rank.
 pub(crate) type Revisions = BTreeMap<LocalIdentityId, u32>;
@@ -91,6 +91,16 @@ pub(super) fn await_successors(
     Ok(())
 }
 
+/// Returns the successor of the retired mailbox `id`, if contacts may be moved to it.
+pub(super) fn find_successor(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Option<MailboxId>, StoreError> {
+    let Some(id) = identities::get_successor(transaction, id)? else { return Ok(None) };
+    let is_in_use = identities::get_mailbox(transaction, id)?.is_some_and(|successor| successor.last_epoch.is_none());
+    Ok((is_in_use && !identities::is_exposed(transaction, id)?).then_some(id))
+}
+
 /// Moves the conversations of `contact` that await the successor of a retired mailbox, unless it is blocked.
 pub(crate) fn move_to_successors(
     router: &Router,
@@ -101,9 +111,7 @@ pub(crate) fn move_to_successors(
         let conversation = &contact.conversations[index];
         if conversation.awaits_successor
             && !contact.is_blocked
-            && let Some(id) = identities::get_successor(transaction, conversation.mailbox_id)?
-            && identities::get_mailbox(transaction, id)?.is_some_and(|successor| successor.last_epoch.is_none())
-            && !identities::is_exposed(transaction, id)?
+            && let Some(id) = find_successor(transaction, conversation.mailbox_id)?
         {
             move_conversation(router, transaction, contact, index, (id, &mut Revisions::new()))?;
         }
@@ -148,6 +156,7 @@ pub(crate) fn retire_mailbox(
             transfer_default_identity(router, transaction, &mailbox, &successor)?;
         }
         identities::set_successor(transaction, mailbox.id, successor.id)?;
+        groups::request_synchronization(transaction, Epoch(0))?;
         for mut contact in contacts::list_contacts(transaction)? {
             for index in 0..contact.conversations.len() {
                 if contact.conversations[index].mailbox_id != mailbox.id

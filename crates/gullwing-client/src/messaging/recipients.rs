@@ -1,4 +1,4 @@
-//! The names that a send accepts, which contacts and broadcast lists share.
+//! The names that a send accepts, which contacts, groups and broadcast lists share.
 
 use itertools::Itertools as _;
 
@@ -6,13 +6,16 @@ use crate::contacts::{self, ContactRecord, find_contact};
 use crate::model::ids::ContactId;
 use crate::names::{self, Namespace, find_by_name};
 use crate::store::{StoreError, Transaction};
-use crate::{ClientError, lists};
+use crate::{ClientError, groups, lists};
 
-/// Validates the `name` of a new contact or list, and returns its stored spelling.
+/// Validates the `name` of a new contact, group or list, and returns its stored spelling.
 pub(crate) fn reserve_name(transaction: &mut dyn Transaction, name: &str) -> Result<String, ClientError> {
     let name = names::reserve_name(transaction, Namespace::Recipient, name)?;
     if contacts::has_name(transaction, &name)? {
         return Err(ClientError::DuplicateContact(name));
+    }
+    if groups::find_id(transaction, &name)?.is_some() {
+        return Err(ClientError::DuplicateGroup(name));
     }
     if lists::get_list(transaction, &name)?.is_some() { Err(ClientError::DuplicateList(name)) } else { Ok(name) }
 }

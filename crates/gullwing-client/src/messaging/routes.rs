@@ -120,7 +120,8 @@ pub(crate) fn resolve_destination(
         recipient_id: conversation.peer.certificate().identity_id(),
         recipient,
         recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),
-        voucher: contact.voucher,
+        // The tokens of a link's voucher would relate the identity in a group to the one that has added the link.
+        voucher: contact.voucher.filter(|_| conversation.is_accepted || conversation.is_used),
         guard_half,
         key_chain: secrets.key_chain,
         version,

@@ -7,10 +7,12 @@ use super::outbox::{OutboxRecord, get_oldest_retained_epoch};
 use super::routes::get_peer_version;
 use crate::conversations::{Confirmation, SentMessage};
 use crate::model::event::Event;
-use crate::model::message::{DeliveryState, Message, MessageDirection};
+use crate::model::message::{DeliveryState, Message, MessageCopy, MessageDirection};
 use crate::model::send_report::SendReport;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
+use crate::unlisted::{self, UnlistedMessage};
+use crate::{contacts, groups};
 
 /// Sets the fields that only a sent `message` has.
 pub(crate) fn describe_sent_message(
@@ -18,10 +20,51 @@ pub(crate) fn describe_sent_message(
     transaction: &mut dyn Transaction,
     message: &mut Message,
 ) -> Result<(), StoreError> {
-    let Some(sent) = SentMessage::load(transaction, message.id)? else { return Ok(()) };
-    message.is_pending = sent.is_pending();
-    message.is_failed = sent.last_save.is_none() && sent.position.is_none();
-    message.delivery = Some(match (sent.confirmation, &sent.last_save) {
+    if let Some(sent) = SentMessage::load(transaction, message.id)? {
+        (message.is_pending, message.is_failed) = (sent.is_pending(), sent.is_failed());
+        (message.delivery, message.list) = (Some(compute_delivery(router, transaction, &sent)?), sent.list);
+    } else if message.group.is_some() {
+        for id in unlisted::list_child_ids(transaction, message.id)? {
+            message.copies.extend(describe_copy(router, transaction, id)?);
+        }
+        message.copies.sort_by(|first, second| first.contact.cmp(&second.contact));
+        message.is_pending = message.copies.iter().any(|copy| copy.is_pending);
+        message.is_failed = !message.is_pending && message.copies.iter().any(|copy| copy.is_failed);
+        let is_confirmed = message.copies.iter().map(|copy| copy.delivery == DeliveryState::Confirmed).min();
+        message.delivery =
+            Some(if is_confirmed == Some(true) { DeliveryState::Confirmed } else { DeliveryState::Unconfirmed });
+    }
+    Ok(())
+}
+
+fn describe_copy(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Option<MessageCopy>, StoreError> {
+    let Some(sent) = SentMessage::load(transaction, id)? else { return Ok(None) };
+    let Some(contact) = contacts::find_by_conversation(transaction, sent.conversation_id)? else { return Ok(None) };
+    let membership = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_membership());
+    let is_joined = membership.map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
+    let delivery = match compute_delivery(router, transaction, &sent)? {
+        DeliveryState::Confirmed if is_joined == Some(false) => DeliveryState::Unconfirmed,
+        delivery => delivery,
+    };
+    Ok(Some(MessageCopy {
+        id,
+        contact: contact.name,
+        is_pending: sent.is_pending(),
+        is_failed: sent.is_failed(),
+        delivery,
+    }))
+}
+
+fn compute_delivery(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    sent: &SentMessage,
+) -> Result<DeliveryState, StoreError> {
+    Ok(match (sent.confirmation, &sent.last_save) {
         (Confirmation::Confirmed { .. }, _) => DeliveryState::Confirmed,
         (Confirmation::Lost { .. }, _) => DeliveryState::Missing,
         (_, None) => DeliveryState::Unconfirmed,
@@ -30,16 +73,16 @@ pub(crate) fn describe_sent_message(
         (_, Some(save)) if save.epoch < get_oldest_retained_epoch(router) => DeliveryState::Expired,
         _ if sent.is_repeatable(get_peer_version(transaction, sent.conversation_id)?) => DeliveryState::Unconfirmed,
         _ => DeliveryState::FormerMailbox,
-    });
-    message.list = sent.list;
-    Ok(())
+    })
 }
 
+/// Returns the event of the entry of the history to which the sent message `id` belongs.
 pub(super) fn build_delivery_event(
     router: &Router,
     transaction: &mut dyn Transaction,
     id: MessageId,
 ) -> Result<Option<Event>, StoreError> {
+    let id = unlisted::find_entry_id(transaction, id)?;
     let Some(mut message) = find_message(transaction, (MessageDirection::Outgoing, id))? else { return Ok(None) };
     describe_sent_message(router, transaction, &mut message).map(|()| Some(Event::DeliveryChanged(message)))
 }

@@ -7,18 +7,21 @@ use gullwing_protocol::time::Epoch;
 use rand::RngExt as _;
 
 use super::lifecycle::confirm_conversation;
+use super::members::{has_ended_membership, list_writable_members};
 use super::outbox::{ClockReadings, OutboxRecord, Payload, open_stream, withdraw_message};
 use super::recipients::find_recipients;
 use super::routes::{check_conversation, get_mailbox_name};
 use crate::contacts::{self, ContactRecord};
 use crate::conversations::{Confirmation, ConversationLog, SentMessage};
 use crate::error::ClientError;
+use crate::groups::{self, GroupRecord};
 use crate::history::{self, HistoryRecord};
+use crate::identities;
 use crate::limits::MAX_IDEMPOTENCY_KEY_LENGTH;
 use crate::names::normalize_name;
 use crate::routing::Router;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
-use crate::unlisted::UnlistedMessage;
+use crate::unlisted::{self, Audience, BodySource, UnlistedMessage};
 
 /// The sends that had an idempotency key. Each is kept for the retention period of its last message.
 const SUBMISSIONS: Table<String, Submission> = Table::backed_up("idempotency_keys");
@@ -58,7 +61,8 @@ impl Submission {
 /// A recipient's name and message, and whether the message is in the outbox or saved.
 pub(crate) type QueuedMessage = (String, MessageId, Result<(), ClientError>);
 
-/// Queues `body` for the contact `name`, or for each member of the list `name`. Returns that list and the messages.
+/// Queues `body` for the contact `name`, or for each member of the list or group `name`. Returns the name of that list
+/// or group, and the messages.
 pub(crate) fn submit_message(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -78,15 +82,24 @@ pub(crate) fn submit_message(
             return Ok((submission.list, resume_messages(router, transaction, &submission.ids, written_at)?));
         }
     }
-    let (contacts, list) = find_recipients(transaction, name)?;
+    let (list, drafts) = match groups::find_by_name(transaction, name)? {
+        Some(group) => (Some(group.name.clone()), insert_group_message(router, transaction, &group, body)?),
+        None => {
+            let (contacts, list) = find_recipients(transaction, name)?;
+            let insert_draft = |contact: ContactRecord| {
+                let (id, message) = insert_message(router, transaction, &contact, body)?;
+                Ok::<_, ClientError>((contact.name, id, SentMessage { list: list.clone(), ..message }))
+            };
+            (list.clone(), contacts.into_iter().map(insert_draft).collect::<Result<_, _>>()?)
+        }
+    };
     let mut messages = Vec::new();
-    for contact in contacts {
-        let (id, message) = insert_message(router, transaction, &contact, body)?;
-        SentMessage { list: list.clone(), requests_confirmation, ..message }.save(transaction, id)?;
+    for (contact_name, id, message) in drafts {
+        SentMessage { requests_confirmation, ..message }.save(transaction, id)?;
         match queue_message(router, transaction, id, written_at) {
             // One member's state must not stop an alert to the others.
             Err(error) if list.is_none() || matches!(error, ClientError::Store(_)) => return Err(error),
-            result => messages.push((contact.name, id, result)),
+            result => messages.push((contact_name, id, result)),
         }
     }
     if let Some(key) = idempotency_key {
@@ -138,6 +151,36 @@ pub(crate) fn insert_message(
     Ok((seed.derive_id(), SentMessage::new(conversation_id, seed)))
 }
 
+/// Adds one entry to the history of `group`. Returns each member's name, and the id and the unsaved state of its copy.
+fn insert_group_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+    body: &[u8],
+) -> Result<Vec<(String, MessageId, SentMessage)>, ClientError> {
+    if body.len() > MAX_MESSAGE_LENGTH {
+        return Err(MessageTooLong { length: body.len() }.into());
+    }
+    let (members, mut rng) = (list_writable_members(transaction, group)?, router.fork_rng());
+    let (entry_id, timestamp) = (MessageId(rng.random()), router.now());
+    let mailbox = identities::get_mailbox(transaction, group.mailbox_id)?.map(|mailbox| mailbox.name);
+    let record = HistoryRecord::new(groups::derive_thread_id(group.id), mailbox.unwrap_or_default(), timestamp);
+    history::insert_message(
+        transaction,
+        entry_id,
+        HistoryRecord { group_id: Some(group.id), ..record },
+        &body.to_vec(),
+    )?;
+    let insert_copy = |(membership_id, contact, index): (_, ContactRecord, usize)| {
+        let seed = MessageSeed(rng.random());
+        let audience = Some(Audience { group_id: group.id, membership_id: Some(membership_id) });
+        UnlistedMessage { timestamp, audience, source: BodySource::Copy(entry_id) }
+            .save(transaction, seed.derive_id())?;
+        Ok((contact.name, seed.derive_id(), SentMessage::new(contact.conversations[index].id, seed)))
+    };
+    members.into_iter().map(insert_copy).collect()
+}
+
 /// Puts the message `id` of the history in the outbox, as due now.
 pub(crate) fn queue_message(
     router: &Router,
@@ -151,7 +194,12 @@ pub(crate) fn queue_message(
         return Err(ClientError::ConfirmedMessage(id));
     }
     let seed = message.seed.ok_or(ClientError::MessageWithoutSeed(id))?;
-    check_conversation(router, transaction, message.conversation_id)?;
+    match UnlistedMessage::load(transaction, id)?.and_then(|message| message.audience) {
+        Some(_) if has_ended_membership(transaction, id)? => return Err(ClientError::EndedMembership(id)),
+        // The user has accepted the group, and not this member.
+        Some(_) => {}
+        None => check_conversation(router, transaction, message.conversation_id)?,
+    }
     confirm_conversation(transaction, message.conversation_id)?;
     assign_position(router, transaction, id, &mut message)?;
     if let Confirmation::Lost { .. } = message.confirmation {
@@ -163,6 +211,27 @@ pub(crate) fn queue_message(
         Some(OutboxRecord { payload: Payload::Content { .. }, .. }) => Ok(()),
         _ => Ok(OutboxRecord::new(seed, message.conversation_id, payload).save(transaction)?),
     }
+}
+
+/// Applies [`queue_message`] to the message `id`, or to those of its copies that can be sent. Returns at least one id.
+pub(crate) fn requeue_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    written_at: ClockReadings,
+) -> Result<Vec<MessageId>, ClientError> {
+    if SentMessage::load(transaction, id)?.is_some() {
+        return queue_message(router, transaction, id, written_at).map(|()| vec![id]);
+    }
+    let (mut queued_ids, mut last_error) = (Vec::new(), ClientError::UnknownMessage(id));
+    for copy_id in unlisted::list_child_ids(transaction, id)? {
+        match queue_message(router, transaction, copy_id, written_at) {
+            Ok(()) => queued_ids.push(copy_id),
+            Err(error @ ClientError::Store(_)) => return Err(error),
+            Err(error) => last_error = error,
+        }
+    }
+    if queued_ids.is_empty() { Err(last_error) } else { Ok(queued_ids) }
 }
 
 /// Gives `message`, whose id is `id`, the next number of its conversation unless it has one. The caller saves it.
@@ -191,6 +260,8 @@ pub(crate) fn delete_sent_messages(
 ) -> Result<bool, StoreError> {
     let mut was_queued = false;
     for &id in ids.iter().rev() {
+        let child_ids = unlisted::list_child_ids(transaction, id)?;
+        was_queued |= delete_sent_messages(router, transaction, &child_ids)?;
         was_queued |= withdraw_message(transaction, id)?;
         SentMessage::delete(transaction, id)?;
         UnlistedMessage::delete(transaction, id)?;

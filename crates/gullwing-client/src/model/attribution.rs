@@ -21,6 +21,13 @@ pub(crate) enum Attribution {
     Blocked,
 }
 
+impl Attribution {
+    /// Returns whether the envelope is known to be from the current device of its sender, and is not discarded.
+    pub(crate) fn is_verified(self) -> bool {
+        matches!(self, Self::Contact | Self::Stranger)
+    }
+}
+
 /// An envelope whose sender is decided.
 #[derive(Clone, Copy)]
 pub(crate) struct AttributedEnvelope<'a> {

@@ -71,6 +71,25 @@ pub struct Message {
     pub delivery: Option<DeliveryState>,
     /// The broadcast list to which it was sent.
     pub list: Option<String>,
+    /// The group to which it was written. If it is outgoing, `contact` has that name too.
+    pub group: Option<String>,
+    /// If it was sent to a group, what became of it for each member. The fields above then summarize these.
+    pub copies: Vec<MessageCopy>,
+}
+
+/// What one member of a group was sent of a message.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MessageCopy {
+    /// The id that this member sees.
+    pub id: MessageId,
+    /// The member's name.
+    pub contact: String,
+    /// As [`Message::is_pending`].
+    pub is_pending: bool,
+    /// As [`Message::is_failed`].
+    pub is_failed: bool,
+    /// It is not confirmed while the member is only invited, because an invitee is not shown it.
+    pub delivery: DeliveryState,
 }
 
 impl fmt::Debug for Message {

@@ -8,6 +8,7 @@ use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::ClientInbox;
+use super::maintenance::synchronize_groups;
 use super::outbox_task::run_outbox_task;
 use super::poll::{receive_messages, retry_revocations};
 use crate::messaging::reports::count_due_conclusions;
@@ -48,11 +49,13 @@ pub(crate) async fn run_follower(client: &Client) -> Result<(), ClientError> {
     }
 }
 
-/// Logs the deliveries that another process committed just before it was killed, or whose entries failed.
-async fn run_event_log_task(client: &Client) -> Result<Infallible, StoreError> {
+/// Logs the deliveries that another process committed just before it was killed, or whose entries failed, and answers
+/// the pushed changes of groups.
+async fn run_maintenance_task(client: &Client) -> Result<Infallible, StoreError> {
     loop {
         sleep(CHECK_INTERVAL).await;
         client.log_released_deliveries()?;
+        synchronize_groups(client, true)?;
     }
 }
 
@@ -65,7 +68,7 @@ async fn follow_until_error(client: &Client) -> Result<Infallible, StoreError> {
         result = run_revocation_task(client) => result,
         result = follower.run() => result,
         result = run_outbox_task(client) => result,
-        result = run_event_log_task(client) => result,
+        result = run_maintenance_task(client) => result,
         result = run_search_task(client) => result,
     }
 }

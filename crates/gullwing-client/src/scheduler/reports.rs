@@ -6,6 +6,7 @@ use gullwing_delivery::receive::{PollOutcome, count_lost_envelopes, take_lost_en
 use gullwing_protocol::time::Timestamp;
 use gullwing_routing::revocations::has_new_revocations;
 
+use super::maintenance::{erase_expired_messages, synchronize_groups};
 use super::poll_report::PollReport;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
 use crate::messaging::reassembly::{has_expired_messages, take_expired_messages};
@@ -46,6 +47,8 @@ pub(super) fn record_connection_state(client: &Client, is_connected: bool) {
 /// Ends a poll or round that a relay has answered, so that the clock is corrected. It was complete if it has a
 /// `start_time`.
 pub(super) fn record_answered_poll(client: &Client, start_time: Option<Timestamp>) -> Result<(), StoreError> {
+    synchronize_groups(client, true)?;
+    erase_expired_messages(client)?;
     let router = client.router();
     let has_work = client.store().read(|transaction| {
         Ok::<_, StoreError>(

@@ -7,7 +7,7 @@ use gullwing_client::DeliveryState::{Confirmed, Missing, Unconfirmed};
 use gullwing_client::PollMode::{Full, Immediate, Routine};
 use gullwing_client::{ClientError, Event, HistoryQuery, MessageId, RecoveryCode, Retirement, SendOptions, SendStatus};
 use gullwing_protocol::message::{
-    ConversationHeader, GroupId, MessageKind, MessageReference, MessageSeed, StreamId, split_message,
+    ConversationHeader, MessageKind, MessageReference, MessageSeed, StreamId, split_message,
 };
 use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
@@ -1130,9 +1130,8 @@ async fn a_later_content_kind_is_delivered_with_its_kind_and_fills_its_number() 
     for (sequence, kind) in [(1, MessageKind(7)), (2, MessageKind::TEXT)] {
         let seed = MessageSeed([sequence as u8; 16]);
         let mut part = split_message(seed, kind, time, b"body", coding).unwrap().remove(0);
-        let (saved_ranges, group_id) = (vec![1..=sequence - 1], Some(GroupId([1; 16])));
-        part.header =
-            ConversationHeader { stream_id, sequence, previous, saved_ranges, group_id, ..Default::default() };
+        let saved_ranges = vec![1..=sequence - 1];
+        part.header = ConversationHeader { stream_id, sequence, previous, saved_ranges, ..Default::default() };
         store_part(&network, &alice, &bob, "default", &part, 5);
         previous = Some(MessageReference { sequence, id: seed.derive_id() });
     }

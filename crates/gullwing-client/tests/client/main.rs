@@ -19,6 +19,8 @@ mod fixtures;
 mod frequent_polls;
 mod future_epochs;
 mod gap_searches;
+mod group_order;
+mod groups;
 mod guard_samples;
 mod hedges;
 mod identity;

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::{GroupUpdate, MemberReport};
 use crate::invitation::InvitationSecret;
 
 /// The body of a [`super::MessageKind::INSTRUCTION`]. A client acknowledges and ignores one that it cannot decode. Any
@@ -10,4 +11,8 @@ use crate::invitation::InvitationSecret;
 pub enum Instruction {
     /// The sender has the recipient's invitation with this secret.
     Join(InvitationSecret),
+    /// From the administrator of the group that the header names.
+    GroupUpdate(GroupUpdate),
+    /// To the administrator of the group that the header names.
+    MemberReport(MemberReport),
 }

@@ -16,7 +16,7 @@ const BODY_PREFIX: &str = "  | ";
 
 #[derive(Debug, clap::Args)]
 pub(super) struct HistoryArguments {
-    /// Show only the messages exchanged with this contact
+    /// Show only the messages of this contact or group
     #[arg(long, value_name = "NAME")]
     contact: Option<String>,
     /// Show only the newest N messages
@@ -39,9 +39,9 @@ enum HistoryCommand {
         /// The message's id
         id: MessageId,
     },
-    /// Erase every message exchanged with a contact
+    /// Erase every message of a contact or group
     Clear {
-        /// The contact
+        /// The contact or group
         name: String,
     },
 }
@@ -69,8 +69,14 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
         MessageDirection::Outgoing if message.is_failed => "Not sent to",
         MessageDirection::Outgoing => "To",
     };
-    let list = message.list.as_ref().map(|list| format!(" (list {})", format_name(list))).unwrap_or_default();
-    let delivery = message.delivery.map(|state| format!(", {}", describe_delivery(state))).unwrap_or_default();
+    let list = match (&message.list, &message.group) {
+        (Some(list), _) => format!(" (list {})", format_name(list)),
+        (_, Some(group)) if message.direction == MessageDirection::Incoming => {
+            format!(" in group {}", format_name(group))
+        }
+        _ => String::new(),
+    };
+    let delivery = describe_deliveries(message).map(|text| format!(", {text}")).unwrap_or_default();
     let body: String = match str::from_utf8(&message.body) {
         _ if let Some(notice) = &message.notice => format!("\n  {}", describe_notice(notice, message)),
         _ if message.content_kind != MessageKind::TEXT.0 => {
@@ -105,6 +111,13 @@ fn describe_notice(notice: &Notice, message: &Message) -> String {
             "used your invitation. Make sure who it is, and then run `gullwing contact accept`".into()
         }
         Notice::Joined => "used your invitation".into(),
+        Notice::GroupInvitation => "invites you. If you run `gullwing group accept`, the members get your link".into(),
+        Notice::MembersChanged { added, removed } => {
+            let changes =
+                [("joined", added), ("left or removed", removed)].into_iter().filter(|(_, names)| !names.is_empty());
+            Vec::from_iter(changes.map(|(verb, names)| format!("{verb}: {}", names.join(", ")))).join("; ")
+        }
+        Notice::RemovedFromGroup => "has removed you, or closed the group".into(),
         Notice::InvitationRefused => "tried an invitation that is used, expired or cancelled. If this is the person \
             that you invited, someone else may have joined in their place: compare safety numbers"
             .into(),
@@ -121,7 +134,19 @@ fn format_body(text: &str) -> String {
         .collect()
 }
 
-pub(super) fn describe_delivery(state: DeliveryState) -> &'static str {
+/// Returns whether the recipient of a sent `message` has it, or how many members of its group do, and which do not.
+pub(super) fn describe_deliveries(message: &Message) -> Option<String> {
+    if message.copies.is_empty() {
+        return message.delivery.map(|state| describe_delivery(state).to_owned());
+    }
+    let unconfirmed = message.copies.iter().filter(|copy| copy.delivery != DeliveryState::Confirmed);
+    let (names, copy_count) =
+        (Vec::from_iter(unconfirmed.map(|copy| format_name(&copy.contact))), message.copies.len());
+    let exceptions = if names.is_empty() { String::new() } else { format!(" (not {})", names.join(", ")) };
+    Some(format!("{} of {copy_count} confirmed{exceptions}", copy_count - names.len()))
+}
+
+fn describe_delivery(state: DeliveryState) -> &'static str {
     match state {
         DeliveryState::Unconfirmed => "unconfirmed",
         DeliveryState::Confirmed => "confirmed",

@@ -15,6 +15,20 @@ pub(super) enum ListCommand {
         #[arg(required = true, value_name = "CONTACT")]
         contacts: Vec<String>,
     },
+    /// Add a member to a list
+    Add {
+        /// The list
+        name: String,
+        /// The contact
+        contact: String,
+    },
+    /// Take a member off a list
+    Drop {
+        /// The list
+        name: String,
+        /// The member
+        contact: String,
+    },
     /// Show the members of one list, or of all
     Show {
         /// The list [default: all]
@@ -31,6 +45,8 @@ pub(super) async fn run_list_command(context: &Context, command: ListCommand) ->
     let client = open_client(context).await?;
     match command {
         ListCommand::Create { name, contacts } => client.create_broadcast_list(&name, &contacts)?,
+        ListCommand::Add { name, contact } => client.add_list_member(&name, &contact)?,
+        ListCommand::Drop { name, contact } => client.remove_list_member(&name, &contact)?,
         ListCommand::Show { name } => {
             for list in client.list_broadcast_lists(name.as_deref())? {
                 let members = Vec::from_iter(list.members.iter().map(|name| format_name(name)));

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::contacts::print_contact_change;
 use super::context::{Context, parse_seconds};
-use super::history::{describe_delivery, print_message};
+use super::history::{describe_deliveries, print_message};
 use super::identity::{CLIENT_ROLE, open_client};
 use super::output::{Output, format_name, format_time, show_progress};
 use super::send::{PENDING_EXIT_CODE, describe_report};
@@ -292,7 +292,7 @@ fn print_diagnostic(event: &Event) {
         Event::Saved(report) => eprintln!("{}", describe_report(report)),
         Event::Waiting(wait) => eprintln!("{}", describe_wait(*wait)),
         Event::DeliveryChanged(message) => {
-            let state = message.delivery.map(describe_delivery).unwrap_or_default();
+            let state = describe_deliveries(message).unwrap_or_default();
             eprintln!("Message {} to {}: {state}.", message.id, format_name(&message.contact));
         }
         Event::ConnectionChanged { is_connected: false } => eprintln!("warning: no relay answers; retrying"),

@@ -21,7 +21,7 @@ const REFILL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct SendArguments {
-    /// The contact or list
+    /// The contact, group or list
     name: String,
     /// The message, of at most 64 KiB. Put `--` before one that starts with a dash [default: a prompt, which
     /// keeps it out of the shell's history, or stdin]
@@ -54,6 +54,9 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
     for contact in client.list_recipients(&arguments.name)?.iter().filter(|contact| contact.has_conflict) {
         let name = format_name(&contact.name);
         eprintln!("warning: two parties claim to be {name}: confirm the link with `gullwing contact add`");
+    }
+    if client.list_groups(Some(&arguments.name)).is_ok_and(|groups| groups[0].is_administrator_revoked) {
+        eprintln!("warning: a revoked device wrote this group's member list: check it with `gullwing group show`");
     }
     let body = arguments.text.map_or_else(|| read_input("message"), |text| Ok(text.into_encoded_bytes()))?;
     let options = SendOptions { requests_confirmation: arguments.confirm, idempotency_key: None };

@@ -11,6 +11,7 @@ use gullwing_client::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::groups::call_group_method;
 use super::json_rpc::{Parameters, RpcError};
 use super::recovery::{RecoveryParameters, recover_identity, retire_restored_mailbox};
 use crate::records::{
@@ -107,6 +108,21 @@ enum Call {
         name: String,
         contacts: Vec<String>,
     },
+    #[serde(rename = "list.add")]
+    AddListMember {
+        name: String,
+        contact: String,
+    },
+    #[serde(rename = "list.drop")]
+    RemoveListMember {
+        name: String,
+        contact: String,
+    },
+    #[serde(rename = "confirmations.set")]
+    SetConfirmations {
+        name: String,
+        is_immediate: bool,
+    },
     #[serde(rename = "list.show")]
     ShowLists {
         name: Option<String>,
@@ -184,6 +200,9 @@ pub(crate) async fn call_method(
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
     parameters.insert("method".into(), method.clone().into());
+    if method.starts_with("group.") {
+        return call_group_method(client, method, parameters).await;
+    }
     let network_id = client.network_id();
     let build_link_record = |link: ContactLink| json!({"link": link.encode(&network_id)});
     Ok(match serde_json::from_value(parameters.into()).map_err(RpcError::from_parameter_error)? {
@@ -240,6 +259,11 @@ pub(crate) async fn call_method(
         Call::UnblockContact { name } => client.unblock_contact(&name).map(Value::from)?,
         Call::VerifyContact { name } => json!({"name": name, "safety_number": client.get_safety_number(&name)?}),
         Call::CreateList { name, contacts } => client.create_broadcast_list(&name, &contacts).map(Value::from)?,
+        Call::AddListMember { name, contact } => client.add_list_member(&name, &contact).map(Value::from)?,
+        Call::RemoveListMember { name, contact } => client.remove_list_member(&name, &contact).map(Value::from)?,
+        Call::SetConfirmations { name, is_immediate } => {
+            client.set_immediate_confirmations(&name, is_immediate).map(Value::from)?
+        }
         Call::ShowLists { name } => {
             client.list_broadcast_lists(name.as_deref())?.iter().map(build_list_record).collect()
         }
@@ -294,7 +318,7 @@ async fn change_proxy(
     Ok(Client::change_options(data_directory, passphrase, change_options).await?.into())
 }
 
-/// Returns one result for a contact, and an array for a list.
+/// Returns one result for a contact, and an array for a list or group.
 fn convert_reports(mut reports: Vec<RecipientReport>) -> Result<Value, RpcError> {
     match reports.pop_if(|report| report.list.is_none()) {
         Some(RecipientReport { id, result, .. }) => {

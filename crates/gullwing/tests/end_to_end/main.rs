@@ -7,6 +7,7 @@ mod conversations;
 mod daemon;
 mod descriptor_limits;
 mod founding;
+mod groups;
 mod harness;
 mod invitations;
 mod issuer_operation;

@@ -1,0 +1,161 @@
+//! The contacts that stand for the parties of a group. A group names identities, so it replaces no name.
+
+use gullwing_protocol::message::{MembershipId, MessageId};
+use gullwing_protocol::time::Epoch;
+
+use super::contact_changes::save_changes;
+use super::{announcements, links, moves, routes};
+use crate::contacts::{self, ContactRecord, SenderKey, suggestions};
+use crate::groups::{self, GroupRecord};
+use crate::history::HistoryRecord;
+use crate::model::event::Event;
+use crate::model::group::{GroupState, Party};
+use crate::model::ids::LocalIdentityId;
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::unlisted::UnlistedMessage;
+use crate::{ClientError, identities, names};
+
+fn get_sender(party: &Party) -> SenderKey {
+    SenderKey::Identity(party.peer.certificate().identity_id())
+}
+
+pub(crate) fn is_party(contact: &ContactRecord, party: &Party) -> bool {
+    contact.list_senders().any(|sender| sender == get_sender(party))
+}
+
+/// Returns the contact of `party`, with the index of its conversation in `group`, if both exist.
+pub(crate) fn find_member(
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+    party: &Party,
+) -> Result<Option<(ContactRecord, usize)>, StoreError> {
+    let contact = contacts::find_by_sender(transaction, get_sender(party))?;
+    Ok(contact.and_then(|contact| contact.find_identity_index(group.identity_id).map(|index| (contact, index))))
+}
+
+/// Like [`find_member`], and creates what is missing. A new contact is a stranger. Returns `None` for a blocked party.
+pub(crate) fn open_member(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+    party: &Party,
+    events: &mut Vec<Event>,
+) -> Result<Option<(ContactRecord, usize)>, StoreError> {
+    let (sender, route) = (get_sender(party), party.peer.last_route());
+    let predecessor = route.and_then(|route| route.endorsement()).map(|endorsement| endorsement.predecessor());
+    let predecessor_key = predecessor.map(|certificate| SenderKey::Identity(certificate.identity_id()));
+    for key in [sender].into_iter().chain(predecessor_key) {
+        if contacts::is_sender_blocked(transaction, key)? {
+            return Ok(None);
+        }
+    }
+    // As in an envelope, the endorsement by a revoked generation 0 counts for nothing.
+    let is_endorsed = !predecessor.map_or(Ok(true), |certificate| routes::is_revoked(transaction, &certificate))?;
+    let stored = match route.filter(|_| is_endorsed) {
+        Some(route) => links::find_owner(transaction, &(*route).into())?,
+        None => contacts::find_by_sender(transaction, sender)?,
+    };
+    let index = stored.as_ref().and_then(|contact| contact.find_identity_index(group.identity_id));
+    if index.is_none() && identities::get_mailbox(transaction, group.mailbox_id)?.is_none() {
+        return Ok(None);
+    }
+    let local_end = (group.identity_id, group.mailbox_id);
+    let (mut contact, index, mut is_changed) = match (stored, index) {
+        (Some(contact), Some(index)) => (contact, index, false),
+        (Some(mut contact), None) => {
+            let peer = (contact.sender, contact.get_shared_state());
+            contact.conversations.push(routes::create_conversation(router, transaction, peer, local_end)?);
+            let index = contact.conversations.len() - 1;
+            (contact, index, true)
+        }
+        (None, _) => {
+            let conversation = routes::create_conversation(router, transaction, (sender, party.peer), local_end)?;
+            let mut stranger = contacts::create_stranger(transaction, sender, conversation)?;
+            let is_taken =
+                predecessor_key.map_or(Ok(None), |key| contacts::find_by_sender(transaction, key))?.is_some();
+            stranger.predecessor = predecessor.filter(|_| is_endorsed && !is_taken);
+            (stranger, 0, true)
+        }
+    };
+    let known_peer = contact.conversations[index].peer;
+    if !is_party(&contact, party) {
+        contact.pin_successor(*party.peer.certificate(), predecessor);
+    }
+    // A named contact may have given this user another mailbox than it has given the administrator.
+    let known_generation = known_peer.get_current_route().map(|route| route.certificate().generation());
+    if contact.is_stranger || known_generation < Some(party.peer.certificate().generation()) {
+        contact.merge_peer_state(index, party.peer);
+    }
+    is_changed |= contact.conversations[index].peer != known_peer;
+    if is_changed {
+        save_changes(transaction, &mut contact, events)?;
+    }
+    if let Ok(name) = names::validate_name(&party.name) {
+        suggestions::suggest_name(transaction, &contact, name, false)?;
+    }
+    move_to_successor(router, transaction, &mut contact, index)?;
+    Ok(Some((contact, index)))
+}
+
+/// Moves the conversation of a member from a retired mailbox, as if the member were named.
+pub(super) fn move_to_successor(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    index: usize,
+) -> Result<(), StoreError> {
+    let conversation = &mut contact.conversations[index];
+    if let Some(mailbox_id) = moves::find_successor(transaction, conversation.mailbox_id)? {
+        moves::change_route(router, transaction, conversation, (mailbox_id, &mut moves::Revisions::new()))?;
+        let id = conversation.id;
+        contacts::save_contact(transaction, contact)?;
+        announcements::queue_announcement(router, transaction, id, false)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the received message `record`, which `identity_id` got in `epoch`, belongs to `group`. That of a
+/// removed member does if it was written before the removal, which its sender can pretend for one more epoch.
+pub(crate) fn is_admitted(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+    record: &HistoryRecord,
+    (identity_id, epoch): (LocalIdentityId, Epoch),
+) -> Result<bool, StoreError> {
+    let Some(contact) = contacts::get_contact(transaction, record.contact_id)? else { return Ok(false) };
+    let calendar = &router.genesis().parameters.calendar;
+    let precedes_removal = |time| record.timestamp <= time && epoch <= calendar.get_epoch(time) + 1;
+    let is_author =
+        |party: &Party| party.is_joined && is_party(&contact, party) && party.removed_at.is_none_or(precedes_removal);
+    Ok(identity_id == group.identity_id
+        && Some(record.timestamp) <= group.role.get_reading_end()
+        && group.role.list_parties().iter().any(is_author))
+}
+
+/// Returns whether the sent message `id` is for a member of a group that either of the two has since left.
+pub(crate) fn has_ended_membership(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    let membership = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_membership());
+    membership.map_or(Ok(false), |membership| Ok(groups::find_recipient(transaction, membership)?.is_none()))
+}
+
+/// Returns the unblocked parties to which a message of `group` goes, each with its contact and conversation.
+pub(crate) fn list_writable_members(
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+) -> Result<Vec<(MembershipId, ContactRecord, usize)>, ClientError> {
+    if group.role.get_state() != GroupState::Member {
+        return Err(ClientError::NotMember { name: group.name.clone(), state: group.role.get_state() });
+    }
+    let mut members: Vec<(_, ContactRecord, _)> = Vec::new();
+    for party in group.role.list_recipients() {
+        if let Some((contact, index)) = find_member(transaction, group, &party)?
+            && !contact.is_blocked
+            && members.iter().all(|(_, other, _)| other.id != contact.id)
+        {
+            members.push((party.id, contact, index));
+        }
+    }
+    if members.is_empty() { Err(ClientError::EmptyGroup(group.name.clone())) } else { Ok(members) }
+}

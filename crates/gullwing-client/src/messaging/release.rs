@@ -1,0 +1,69 @@
+//! When a received message enters the history. That of a group can overtake the update that names its sender.
+
+use std::time::Duration;
+
+use gullwing_protocol::message::{GroupId, MessageId};
+
+use super::confirmations::queue_confirmation;
+use super::members::is_admitted;
+use super::messages::insert_received_message;
+use crate::conversations::ConversationLog;
+use crate::groups;
+use crate::model::event::{Delivery, Event};
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::withheld::{self, WithheldMessage};
+
+/// How long a message waits for what it depends on.
+pub(super) const MAX_WITHHOLDING_TIME: Duration = Duration::from_hours(30 * 24);
+
+fn is_ready(router: &Router, transaction: &mut dyn Transaction, message: &WithheldMessage) -> Result<bool, StoreError> {
+    let Some(id) = message.record.group_id.filter(|_| message.record.notice.is_none()) else { return Ok(true) };
+    groups::get_group(transaction, id)?
+        .map_or(Ok(false), |group| is_admitted(router, transaction, &group, &message.record, message.arrival))
+}
+
+/// Adds the new `message` to the history, or withholds it.
+pub(super) fn deliver_or_withhold(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    message: WithheldMessage,
+) -> Result<Option<Delivery>, StoreError> {
+    match is_ready(router, transaction, &message)? {
+        true => insert_received_message(transaction, id, message.record, &message.body).map(Some),
+        false => message.insert(transaction, id).map(|()| None),
+    }
+}
+
+/// Adds the withheld message `id` to the history, if it is ready.
+pub(super) fn release_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let Some(message) = WithheldMessage::load(transaction, id)? else { return Ok(()) };
+    if !is_ready(router, transaction, &message)? {
+        return Ok(());
+    }
+    WithheldMessage::take(transaction, id)?;
+    let WithheldMessage { record, body, requests_confirmation, .. } = message;
+    if let Some(origin) = record.origin.filter(|_| requests_confirmation) {
+        let mut log = ConversationLog::load(transaction, origin.conversation_id)?;
+        queue_confirmation(router, transaction, &mut log, record.group_id)?;
+        log.save(transaction)?;
+    }
+    events.push(Event::Delivered(insert_received_message(transaction, id, record, &body)?));
+    Ok(())
+}
+
+pub(super) fn release_group_messages(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: GroupId,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let ids = withheld::list_ids(transaction, groups::derive_thread_id(id))?;
+    ids.into_iter().try_for_each(|id| release_message(router, transaction, id, events))
+}

@@ -1,0 +1,87 @@
+//! The two roles in a group.
+//!
+//! The administrator owns the member list, and sends each member the changes that it lacks. A member merges them, and
+//! the merge is commutative and idempotent, so no order of arrival changes the result.
+
+mod administration;
+mod participation;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::message::MembershipId;
+use gullwing_protocol::time::Timestamp;
+use serde::Serialize;
+
+pub(crate) use self::administration::Administration;
+pub(crate) use self::participation::Participation;
+use super::peer_state::PeerState;
+
+/// The membership of the administrator, which no removal ends.
+pub(crate) const ADMINISTRATOR_ID: MembershipId = MembershipId([0; 16]);
+
+/// The user's relation to a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    /// The user has not answered the invitation. No member has its link.
+    Invited,
+    /// The user administers the group, or has accepted its invitation.
+    Member,
+    /// The user has left, declined or closed it.
+    Left,
+    /// The administrator has removed the user, or closed the group.
+    Removed,
+}
+
+/// The administrator's generation, and when it has started to number its changes anew.
+pub(crate) type Era = (u16, Timestamp);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Role {
+    Administrator(Administration),
+    Member(Box<Participation>),
+}
+
+/// Another party of a group, now or earlier.
+#[derive(Clone)]
+pub(crate) struct Party {
+    pub id: MembershipId,
+    pub peer: PeerState,
+    /// What the administrator calls it. Empty for the administrator.
+    pub name: String,
+    pub is_joined: bool,
+    pub removed_at: Option<Timestamp>,
+}
+
+impl Role {
+    pub(crate) fn get_state(&self) -> GroupState {
+        match self {
+            Self::Administrator(administration) if administration.is_closed() => GroupState::Left,
+            Self::Administrator(_) => GroupState::Member,
+            Self::Member(participation) => participation.get_state(),
+        }
+    }
+
+    pub(crate) fn list_parties(&self) -> Vec<Party> {
+        match self {
+            Self::Administrator(administration) => administration.list_parties(),
+            Self::Member(participation) => participation.list_parties(),
+        }
+    }
+
+    /// Returns the parties to which the user writes now.
+    pub(crate) fn list_recipients(&self) -> Vec<Party> {
+        let mut parties = if self.get_state() == GroupState::Member { self.list_parties() } else { Vec::new() };
+        parties.retain(|party| party.removed_at.is_none());
+        parties
+    }
+
+    /// Returns the latest time of writing of a message that the user is shown, if it is shown any.
+    pub(crate) fn get_reading_end(&self) -> Option<Timestamp> {
+        match self {
+            Self::Member(participation) if participation.get_state() == GroupState::Removed => {
+                participation.get_removal_time()
+            }
+            _ => (self.get_state() == GroupState::Member).then_some(Timestamp(u64::MAX)),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What the administrator of a group and each member tell each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::define_bytes_type;
+use crate::hash::compute_truncated_hash;
+use crate::identity::SignedRoute;
+use crate::time::Timestamp;
+
+define_bytes_type!(
+    /// Identifies one invitation to a group. A member that is added again has another.
+    redacted MembershipId, 16
+);
+define_bytes_type!(
+    /// The preimage of a [`MembershipId`]. Only the administrator has it, until it ends that membership.
+    redacted RemovalSecret, 16
+);
+
+impl RemovalSecret {
+    /// Returns the membership that this secret ends.
+    pub fn derive_membership_id(&self) -> MembershipId {
+        MembershipId(compute_truncated_hash("gullwing/v4/membership-id", self))
+    }
+}
+
+/// The permanent end of a membership. Anyone can verify it, so members can tell a restored administrator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Removal {
+    /// Names the membership.
+    pub secret: RemovalSecret,
+    /// What the member wrote until then still belongs to the group.
+    pub time: Timestamp,
+}
+
+/// A member that has accepted its invitation.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberEntry {
+    /// The membership.
+    pub id: MembershipId,
+    /// Within one era, the entry with the higher version counts.
+    pub version: u32,
+    /// What the administrator calls it.
+    pub name: String,
+    /// Not verified by the decoder.
+    pub route: SignedRoute,
+}
+
+/// What the administrator has decided, apart from the members.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupSettings {
+    /// The name that the administrator suggests.
+    pub name: String,
+    /// After how many seconds the group's messages disappear.
+    pub timer_seconds: Option<u32>,
+    /// Whether whoever accepts the invitation starts with immediate confirmations.
+    pub confirms_immediately: bool,
+}
+
+/// The changes that one invitee or member has not been sent yet. An invitee gets no member.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupUpdate {
+    /// Increases at each restore. With the generation of the envelope, which ranks first, it identifies an *era*. A later
+    /// era replaces everything but the removals.
+    pub era_start: Timestamp,
+    /// Orders `membership_id` and `settings` within the era.
+    pub version: u32,
+    /// The recipient's own membership.
+    pub membership_id: MembershipId,
+    /// The current settings.
+    pub settings: GroupSettings,
+    /// New and changed members.
+    pub members: Vec<MemberEntry>,
+    /// Ended memberships, perhaps the recipient's.
+    pub removals: Vec<Removal>,
+}
+
+/// The answer to an invitation, which is repeated in each era and after a restore.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberReport {
+    /// The sender's membership.
+    pub membership_id: MembershipId,
+    /// False if the sender has declined or left, which is final.
+    pub is_member: bool,
+    /// The removals that the sender knows.
+    pub removals: Vec<Removal>,
+}
