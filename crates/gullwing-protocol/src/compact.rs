@@ -12,6 +12,7 @@ use crate::define_bytes_type;
 use crate::fragment::{Fragment, Manifest, PublicManifest, VerifiedFragment};
 use crate::genesis::Coding;
 use crate::hash::{compute_hash, encode_value};
+use crate::message::{read_body, write_body};
 use crate::signature::Signature;
 use crate::token::{Token, TokenId};
 
@@ -51,6 +52,7 @@ pub struct CompactFragment {
     /// The index of both shards.
     pub index: u8,
     /// The shard of the envelope, then that of the credentials.
+    #[borsh(serialize_with = "write_body", deserialize_with = "read_body")]
     pub data: Vec<u8>,
 }
 
@@ -90,22 +92,23 @@ define_bytes_type!(
     redacted ProofNonce, 8
 );
 
-/// Shows a recipient that has rebuilt the envelope that a further holder has its shard, in a tenth of the bytes.
+/// Shows a recipient that has rebuilt the envelope that a further holder has its shard and the credentials, in a tenth of the bytes.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PossessionProof {
     /// The envelope.
     pub token_prefix: TokenPrefix,
     /// The index of the shard.
     pub index: u8,
-    /// It fits the shortest response. A relay has one guess per envelope, and could gain one receipt.
+    /// A relay has one guess per envelope, and could gain one receipt.
     digest: [u8; 5],
 }
 
 impl PossessionProof {
     /// Returns the proof of `fragment` for `nonce`.
     pub fn new(fragment: &Fragment, nonce: ProofNonce) -> Self {
-        let hash = compute_hash("gullwing/v1/possession-proof", &(nonce, fragment.index, &fragment.data));
-        let token_prefix = fragment.manifest.public.token.compute_id().into();
+        let PublicManifest { token, signature, .. } = &fragment.manifest.public;
+        let content = (nonce, fragment.index, &fragment.data, token, signature);
+        let (hash, token_prefix) = (compute_hash("gullwing/v1/possession-proof", &content), token.compute_id().into());
         Self { token_prefix, index: fragment.index, digest: std::array::from_fn(|index| hash[index]) }
     }
 

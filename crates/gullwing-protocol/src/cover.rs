@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::compact::TokenPrefix;
+use crate::compact::{PossessionProof, TokenPrefix};
 use crate::genesis::Coding;
+use crate::message::{read_body, write_body};
 use crate::receipt::Receipt;
 use crate::request::{FragmentForm, MAX_PAYLOAD_LENGTH};
 use crate::tombstone::Tombstone;
@@ -17,8 +18,8 @@ pub const MAX_PADDED_PAGE_LENGTH: u8 = 8;
 const MAX_PUSH_COUNT: usize = 4;
 /// With it a `u16` spans a lease.
 const DELAY_UNIT: Duration = Duration::from_millis(2);
-/// The length of a put without its variant number, its index and the length of its shard.
-const FULL_PADDING_LENGTH: usize = MAX_PAYLOAD_LENGTH - 2 * size_of::<u8>() - size_of::<u32>();
+/// The length of a [`CoverFragment`] without its padding.
+const HEADER_LENGTH: usize = size_of::<u8>() + size_of::<u16>();
 
 /// As many bytes as a [`crate::request::Request::AcknowledgeCompact`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +36,7 @@ impl Default for Padding {
 pub struct CoverFragment {
     /// Identifies the envelope among those of one [`CoverRequest`].
     pub envelope_index: u8,
+    #[borsh(serialize_with = "write_body", deserialize_with = "read_body")]
     padding: Vec<u8>,
 }
 
@@ -43,8 +45,9 @@ impl CoverFragment {
     pub(crate) fn new(envelope_index: u8, form: FragmentForm, coding: Coding) -> Self {
         let padding_length = match form {
             FragmentForm::Compact => size_of::<TokenPrefix>() + coding.compact_data_length(),
-            FragmentForm::Full => FULL_PADDING_LENGTH,
-            FragmentForm::Proof(_) => 0,
+            // A put without its variant number.
+            FragmentForm::Full => MAX_PAYLOAD_LENGTH - size_of::<u8>() - HEADER_LENGTH,
+            FragmentForm::Proof(_) => size_of::<PossessionProof>() - HEADER_LENGTH,
         };
         Self { envelope_index, padding: vec![0; padding_length] }
     }

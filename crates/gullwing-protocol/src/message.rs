@@ -98,12 +98,13 @@ pub struct MessagePart {
     pub format: PartFormat,
 }
 
-fn write_body(body: &[u8], writer: &mut impl io::Write) -> io::Result<()> {
+/// Writes `body` after its length as a `u16`.
+pub(crate) fn write_body(body: &[u8], writer: &mut impl io::Write) -> io::Result<()> {
     u16::try_from(body.len()).map_err(io::Error::other)?.serialize(writer)?;
     writer.write_all(body)
 }
 
-fn read_body(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
+pub(crate) fn read_body(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
     let mut body = vec![0; u16::deserialize_reader(reader)?.into()];
     reader.read_exact(&mut body).map(|()| body)
 }

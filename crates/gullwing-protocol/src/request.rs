@@ -28,6 +28,9 @@ pub const ACKNOWLEDGEMENT_BATCH_LENGTH: usize = 5;
 /// The number of fragments in the first page of a listing. It is small, so that a slow link delivers a message early.
 pub const FIRST_PAGE_LENGTH: u16 = 8;
 
+/// The most proofs in a [`Response::ProofPage`].
+pub const MAX_PROOF_PAGE_LENGTH: usize = 16;
+
 define_bytes_type!(
     /// A value exported from the keys of one end-to-end channel, known to its two ends only.
     redacted ChannelBinding, 32
@@ -117,7 +120,7 @@ pub enum FragmentForm {
     Compact,
     /// As [`ServedFragment::Full`].
     Full,
-    /// As [`ServedFragment::Proof`]. Cover has no such form, so it is only for the later pages of a backlog.
+    /// As [`ServedFragment::Proof`], in one [`Response::ProofPage`].
     Proof(ProofNonce),
 }
 
@@ -184,9 +187,24 @@ pub enum Response {
     Hint,
     /// Shows whether the relay's newest certified revocation log has the requested id.
     RevocationProof(Box<LogProof>),
+    /// A whole page in [`FragmentForm::Proof`], with the fields of its [`Response::FetchEnd`].
+    #[expect(missing_docs)]
+    ProofPage { proofs: Vec<ServedFragment>, next_start: Option<TokenPrefix>, status: GroupStatus, hint_age_s: u16 },
 }
 
 impl Response {
+    /// Returns the responses that a [`Response::ProofPage`] stands for, and any other response unchanged.
+    pub fn split_page(self) -> impl Iterator<Item = Self> {
+        let (proofs, last_response) = match self {
+            Self::ProofPage { proofs, next_start, status, hint_age_s } => {
+                let fragment_count = proofs.len() as u16;
+                (proofs, Self::FetchEnd { fragment_count, next_start, status, hint_age_s })
+            }
+            response => (Vec::new(), response),
+        };
+        proofs.into_iter().map(Self::Fragment).chain([last_response])
+    }
+
     /// Returns whether this is sent during a lease, and not as part of a request's response.
     pub fn is_push(&self) -> bool {
         matches!(self, Self::Push(_) | Self::Hint)

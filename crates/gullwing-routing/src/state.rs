@@ -96,7 +96,7 @@ impl State {
                 if let Some((key, exchange)) =
                     exchanges.find_map(|exchange| Some((exchange.find_attempt(id)?, exchange)))
                 {
-                    exchange.handle_response(key, response, &mut self.context);
+                    response.split_page().for_each(|part| exchange.handle_response(key, part, &mut self.context));
                 }
             }
             Outcome::Failure(path_id, destination, failure) => {

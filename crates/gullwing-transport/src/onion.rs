@@ -42,10 +42,11 @@ const TAG_LENGTH: usize = 16;
 const LIST_PREFIX_LENGTH: usize = size_of::<u32>();
 const MAX_DESTINATION_LAYER_LENGTH: usize = REQUEST_HEADER_LENGTH + MAX_PAYLOAD_LENGTH + TAG_LENGTH;
 const MAX_MIDDLE_LAYER_LENGTH: usize = 1357;
-/// The longest destination layer of a storage relay's response without a fragment.
-pub const MAX_SHORT_RESPONSE_LENGTH: usize = 56;
-/// The destination layer of a response with one compact fragment of the default coding.
-pub const COMPACT_FRAGMENT_RESPONSE_LENGTH: usize = 648;
+/// The longest destination layer of a storage relay's response without a fragment, and with at most two proofs.
+pub const MAX_SHORT_RESPONSE_LENGTH: usize = 88;
+/// The destination layer of a response with one compact fragment of the default coding. Two of them and the end of their
+/// page fit one packet.
+pub const COMPACT_FRAGMENT_RESPONSE_LENGTH: usize = 646;
 const EXPORTER_CONTEXT: &[u8] = b"gullwing/v1/channel-keys";
 
 define_bytes_type!(
@@ -78,7 +79,7 @@ pub struct MiddleLayer;
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
     const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 544, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
-    const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 536, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<ResponseEntry>;
 }
@@ -90,8 +91,17 @@ pub struct DestinationLayer;
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
     const REQUEST_LENGTHS: &'static [usize] = &[88, 184, 280, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
-    const RESPONSE_LENGTHS: &'static [usize] =
-        &[40, MAX_SHORT_RESPONSE_LENGTH, COMPACT_FRAGMENT_RESPONSE_LENGTH, 832, 1070, MAX_DESTINATION_LAYER_LENGTH];
+    const RESPONSE_LENGTHS: &'static [usize] = &[
+        40,
+        56,
+        MAX_SHORT_RESPONSE_LENGTH,
+        242,
+        426,
+        COMPACT_FRAGMENT_RESPONSE_LENGTH,
+        832,
+        1070,
+        MAX_DESTINATION_LAYER_LENGTH,
+    ];
     type Request = Request;
     type Response = (SequenceNumber, Response);
 }

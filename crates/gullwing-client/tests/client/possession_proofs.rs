@@ -1,4 +1,4 @@
-//! Backlogs whose further holders only prove that they have their fragments.
+//! The holders beyond the first k, which only prove that they have their fragments.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,13 +15,27 @@ use crate::storage::StorageFault;
 use crate::user::create_conversation;
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_takes_three_fragments_per_envelope_and_pays_five_holders() {
-    let (network, alice, bob) = create_conversation();
-    save_backlog(&alice, 200).await;
-    assert_eq!(bob.run_poll(Routine).await.delivered.len(), 200);
-    assert_acknowledged(&network, 200);
-    let storage = &network.lock().nodes.storage;
-    assert_eq!((storage.served_count, storage.proof_count), (5 * 200, 2 * (200 - 8)));
+async fn a_poll_takes_three_fragments_per_envelope_and_pays_five_holders() {
+    for count in [1, 2, 8, 9, 200] {
+        let (network, alice, bob) = create_conversation();
+        save_backlog(&alice, count).await;
+        assert_eq!(bob.run_poll(Routine).await.delivered.len(), count);
+        assert_acknowledged(&network, count);
+        let storage = &network.lock().nodes.storage;
+        assert_eq!((storage.served_count, storage.proof_count), (5 * count, 2 * count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_proof_earns_its_receipt_without_a_request_that_cover_lacks() {
+    for delayed_index in 0..5 {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "hello").await;
+        network.lock().faults.storage_delays.insert(holders[delayed_index], Duration::from_millis(900));
+        bob.run_poll(Routine).await;
+        assert_acknowledged(&network, 1);
+        assert_eq!(network.lock().nodes.storage.lookup_count, 0, "delayed_index={delayed_index}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -57,6 +57,8 @@ pub struct StorageState {
     /// The fragments in all pages, and how many of them were only proofs.
     pub served_count: usize,
     pub proof_count: usize,
+    /// The fetches of a single fragment.
+    pub lookup_count: usize,
     /// The fetches that asked for manifests.
     pub full_fetch_count: usize,
     pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
@@ -156,6 +158,7 @@ impl Nodes {
         time: Timestamp,
     ) -> Vec<Response> {
         self.storage.fetch_count += 1;
+        self.storage.lookup_count += usize::from(limit == 1);
         self.storage.cover_push_forms.extend(cover.list_pushes().map(|_| form));
         self.storage.full_fetch_count += usize::from(form == FragmentForm::Full);
         self.storage.fetched_epochs.entry(relay).or_default().insert(mailbox.epoch);

@@ -15,7 +15,7 @@ mod selection;
 mod source;
 mod stored_progress;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::pin::pin;
 use std::time::Duration;
@@ -24,7 +24,7 @@ use futures::FutureExt as _;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverFragment;
 use gullwing_protocol::directory::{Direction, RelayIndex};
-use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::fragment::{Fragment, VerifiedFragment};
 use gullwing_protocol::request::{Response, ServedFragment};
 use gullwing_protocol::time::{Phase, Timestamp};
 use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, Overlap, RoutingError};
@@ -82,6 +82,8 @@ pub(crate) struct AddressFetch<'a> {
     /// progress, so that a slow link causes no timeout, and fewer cannot prolong the fetch.
     active_relays: BTreeSet<Destination>,
     assembler: Assembler,
+    /// The fragments of envelopes whose search has ended without the proof of a late holder.
+    finished_envelopes: BTreeMap<TokenPrefix, Vec<VerifiedFragment>>,
     acknowledgements: AcknowledgementQueue,
     interrupted_searches: InterruptedSearches,
     sink: Box<dyn EnvelopeSink + 'a>,
@@ -135,6 +137,7 @@ impl<'a> AddressFetch<'a> {
             backlog_guard: None,
             active_relays: BTreeSet::new(),
             assembler: Assembler::default(),
+            finished_envelopes: BTreeMap::new(),
             acknowledgements: AcknowledgementQueue::default(),
             interrupted_searches: InterruptedSearches::default(),
             needs_newer_directory: false,
@@ -296,6 +299,7 @@ impl<'a> AddressFetch<'a> {
         self.restart_resumed_listing();
         self.sink.end_listing();
         self.backlog_guard = None;
+        self.finished_envelopes.clear();
         // A pushed envelope is treated like cover, even after a backlog.
         self.sources.iter_mut().for_each(|source| source.has_backlog = false);
         if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
@@ -400,9 +404,10 @@ impl<'a> AddressFetch<'a> {
         self.request_passed_envelopes();
         self.select_sources(now);
         self.request_missing_manifests(now, deadline);
-        let fragment_count = usize::from(self.plan.coding().fragment_count);
+        let (fragment_count, is_rebuilding) = (usize::from(self.plan.coding().fragment_count), self.is_rebuilding(now));
         let assemblies = self.assembler.take_finished_assemblies(|assembly| {
-            let is_expected = self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
+            let is_expected = (is_rebuilding && self.sources.iter().any(FetchSource::is_unasked_holder))
+                || self.sources.iter().any(|source| source.is_responsive() && source.may_serve(assembly));
             assembly.count_indexes() == fragment_count
                 || assembly.search_start.is_none_or(|start| start <= now && !is_expected)
         });
@@ -413,6 +418,7 @@ impl<'a> AddressFetch<'a> {
                 source.may_earn_receipt = true;
             }
         }
+        self.keep_finished_envelopes(&assemblies);
         self.acknowledge_assemblies(assemblies);
         self.continue_searches();
         let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());

@@ -29,7 +29,7 @@ fn any_k_fragments_determine_the_manifest_and_have_the_length_of_cover_in_every_
         for subset in subsets.iter().rev().step_by(subsets.len().div_ceil(10)) {
             assert_eq!(open_compact_forms(&fixture, subset).unwrap().manifest(), &fragments[0].manifest, "{coding:?}");
         }
-        for form in [FragmentForm::Compact, FragmentForm::Full] {
+        for form in [FragmentForm::Compact, FragmentForm::Full, FragmentForm::Proof(ProofNonce([1; _]))] {
             let lengths = [form.convert_fragment(&fragments[0], coding), form.build_cover(0, coding)]
                 .map(|fragment| encode_value(&fragment).len());
             assert_eq!(lengths[0], lengths[1], "{coding:?}, {form:?}");

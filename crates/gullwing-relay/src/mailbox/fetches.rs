@@ -5,7 +5,7 @@ use std::time::Duration;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
-use gullwing_protocol::request::{GroupStatus, Refusal, Response};
+use gullwing_protocol::request::{FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, Refusal, Response};
 
 use super::cover_pushes::CoverPush;
 use super::operation::PageBounds;
@@ -34,7 +34,11 @@ impl MailboxService {
             return Err(Refusal::CatchingUp);
         }
         let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
-        let max_length = (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH);
+        let is_proof_page = matches!(form, FragmentForm::Proof(_));
+        let max_length = match is_proof_page {
+            true => MAX_PROOF_PAGE_LENGTH,
+            false => (context.links.get_queue_capacity(middle) / PAGE_QUEUE_DIVISOR).clamp(1, MAX_PAGE_LENGTH),
+        };
         let repair_time = extend_repair_time(&context.directory, group, self.store.replica().get_repair_time(group));
         let page = self.store.read_page(
             mailbox.epoch,
@@ -45,21 +49,21 @@ impl MailboxService {
         let mut page = page.map_err(|error| error.to_refusal())?;
         page.fragments
             .retain(|fragment| last_byte == u8::MAX || fragment.manifest.public.token.compute_id().0[0] <= last_byte);
-        let fragment_count = page.fragments.len() as u16;
         context.metrics.fetches.inc();
-        context.metrics.served_fragments.inc_by(fragment_count.into());
+        context.metrics.served_fragments.inc_by(page.fragments.len() as u64);
         let coding = context.directory.parameters().coding;
-        for fragment in &page.fragments {
-            self.send_response(context, id, Response::Fragment(form.convert_fragment(fragment, coding)));
-        }
-        let padding = cover.list_page_padding(fragment_count.into());
-        let fragment_count = fragment_count + padding.len() as u16;
-        padding.for_each(|index| self.send_response(context, id, Response::Fragment(form.build_cover(index, coding))));
+        let padding = cover.list_page_padding(page.fragments.len()).map(|index| form.build_cover(index, coding));
+        let mut entries: Vec<_> =
+            page.fragments.iter().map(|fragment| form.convert_fragment(fragment, coding)).chain(padding).collect();
         // The client gets what is readable, but must not count this relay as one that has listed the mailbox.
         // Ranges are fetched in parallel, so the last one may have ended before another meets the unreadable slot.
-        if (page.has_unreadable_fragments || self.catch_up.has_handed_over())
-            && page.next_start.is_none_or(|start| start.0[0] > last_byte)
-        {
+        let is_refused = (page.has_unreadable_fragments || self.catch_up.has_handed_over())
+            && page.next_start.is_none_or(|start| start.0[0] > last_byte);
+        let fragment_count = entries.len() as u16;
+        if is_refused || !is_proof_page {
+            entries.drain(..).for_each(|entry| self.send_response(context, id, Response::Fragment(entry)));
+        }
+        if is_refused {
             return Err(Refusal::CatchingUp);
         }
         let next_start = page.next_start.map(TokenPrefix::from);
@@ -69,7 +73,10 @@ impl MailboxService {
             false => 0,
         };
         let status = GroupStatus::new(page.is_final, repair_time, context.directory.parameters().calendar, group.epoch);
-        let summary = Response::FetchEnd { fragment_count, next_start, status, hint_age_s };
+        let summary = match entries.is_empty() {
+            true => Response::FetchEnd { fragment_count, next_start, status, hint_age_s },
+            false => Response::ProofPage { proofs: entries, next_start, status, hint_age_s },
+        };
         self.send_response(context, id, summary);
         Ok(())
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use gullwing_transport::cell::{Destination, ResponseEntry};
-use gullwing_transport::onion::MAX_SHORT_RESPONSE_LENGTH;
+use gullwing_transport::onion::COMPACT_FRAGMENT_RESPONSE_LENGTH;
 use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(50);
 const FRAGMENTS_PER_CELL: usize = 2;
 
 fn is_fragment(response: &ResponseEntry) -> bool {
-    let is_long = response.layer.as_ref().is_ok_and(|layer| layer.len() > MAX_SHORT_RESPONSE_LENGTH);
+    let is_long = response.layer.as_ref().is_ok_and(|layer| layer.len() >= COMPACT_FRAGMENT_RESPONSE_LENGTH);
     is_long && matches!(response.destination, Destination::Relay(_))
 }
 
@@ -96,7 +96,7 @@ impl ResponseBuffer {
 #[cfg(test)]
 mod tests {
     use gullwing_protocol::directory::RelayIndex;
-    use gullwing_transport::onion::COMPACT_FRAGMENT_RESPONSE_LENGTH;
+    use gullwing_transport::onion::MAX_SHORT_RESPONSE_LENGTH;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::compact::{ProofNonce, TokenPrefix};
 use gullwing_protocol::cover::{CoverRequest, Padding};
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Coding;
@@ -90,6 +90,23 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
         Ok(Response::Saved)
     );
     assert_eq!(circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.fragments, [fragment]);
+}
+
+#[tokio::test]
+async fn sends_the_proofs_of_a_page_and_their_cover_in_one_response() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let fragment = target.store_envelope(&mailbox).await.fragments.remove(0);
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    circuit.fetch_fragments(&mailbox.key).await;
+    let (form, coding) = (FragmentForm::Proof(ProofNonce([1; _])), Coding { required_count: 3, fragment_count: 5 });
+    let (authorization, cover) = (circuit.sign_authorization(&mailbox.key), CoverRequest::new(2, []));
+    let (start, last_byte) = (TokenPrefix::MIN, u8::MAX);
+    let request = Request::Fetch { authorization, start, last_byte, limit: 8, lease_s: 0, cover, form };
+    let Ok(Response::ProofPage { proofs, next_start: None, .. }) = circuit.exchange_request(&request).await else {
+        panic!("the response is not the only page of proofs");
+    };
+    assert_eq!(proofs, [form.convert_fragment(&fragment, coding), form.build_cover(1, coding)]);
 }
 
 #[tokio::test]

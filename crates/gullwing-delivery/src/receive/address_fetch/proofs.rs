@@ -1,4 +1,4 @@
-//! The holders of a backlog that only prove that they have their fragments (`journal/possession-proofs.md`).
+//! The holders that only prove that they have their fragments (`journal/possession-proofs.md`).
 //!
 //! k fragments rebuild an envelope, and with it the other shards. So the first k holders that respond serve theirs, and
 //! the others earn their receipts with a hash. A proof is like an unverified fragment: until it is verified or replaced
@@ -11,11 +11,14 @@ use rand::RngExt as _;
 
 use super::AddressFetch;
 use super::compact::MAX_UNVERIFIED_COUNT;
-use super::source::FetchSource;
+use super::source::{FetchSource, SourceState};
 use crate::receive::assembler::Assembly;
+use crate::receive::plan::Scope;
 
 /// The most fragments that are being requested from one relay in place of its proofs.
 const MAX_LOOKUP_COUNT: usize = 256;
+/// The most envelopes, of about 4 kB each, that are kept for late proofs.
+const MAX_FINISHED_COUNT: usize = 256;
 
 impl AddressFetch<'_> {
     pub(super) fn handle_proof(&mut self, relay: RelayIndex, proof: PossessionProof) {
@@ -44,13 +47,40 @@ impl AddressFetch<'_> {
     }
 
     fn select_provers(&mut self) {
-        let mut server_count = 0;
+        let (mut server_count, needs_only_receipts) = (0, self.needs_only_receipts());
         for source in &mut self.sources {
-            let is_compact = source.form == FragmentForm::Compact;
-            source.is_prover = is_compact && source.has_backlog && server_count >= self.plan.coding().required_count;
+            source.is_prover = source.form == FragmentForm::Compact
+                && match source.state {
+                    SourceState::Unqueried => needs_only_receipts && source.is_likely_holder,
+                    _ if source.page_count == 0 => source.is_prover,
+                    _ => source.has_backlog && server_count >= self.plan.coding().required_count,
+                };
             server_count += u8::from(!source.is_prover && source.can_serve_backlog());
             if source.is_prover {
                 source.proof_nonce.get_or_insert_with(|| ProofNonce(self.receiver.router().fork_rng().random()));
+            }
+        }
+    }
+
+    /// Returns whether further holders would be asked only in order to pay them. Every envelope must have k fragments: a real
+    /// proof could otherwise need its fragment, and one of cover never does.
+    fn needs_only_receipts(&self) -> bool {
+        let is_rebuilt = |assembly: &Assembly| assembly.count_indexes() >= self.plan.coding().required_count.into();
+        matches!(self.plan.scope, Scope::Top(_))
+            && !self.plan.is_subscription()
+            && self.assembler.iter().next().is_some()
+            && self.assembler.iter().all(is_rebuilt)
+    }
+
+    /// Keeps the fragments of those of the finished `assemblies` for which a late proof may arrive. It would otherwise
+    /// need a request for its fragment, by which a middle could tell the envelope from cover.
+    pub(super) fn keep_finished_envelopes(&mut self, assemblies: &[Assembly]) {
+        let required_count = usize::from(self.plan.coding().required_count);
+        for assembly in assemblies.iter().filter(|assembly| assembly.count_indexes() >= required_count) {
+            if self.finished_envelopes.len() < MAX_FINISHED_COUNT
+                && self.sources.iter().any(|source| source.is_prover && source.may_serve(assembly))
+            {
+                self.finished_envelopes.insert(assembly.token_id.into(), assembly.fragments.clone());
             }
         }
     }
@@ -65,12 +95,17 @@ impl AddressFetch<'_> {
         let required_count = usize::from(coding.required_count);
         let assembly = self.assembler.list_assemblies(prefix).max_by_key(|assembly| assembly.count_indexes());
         let index_count = assembly.map_or(0, Assembly::count_indexes);
-        if let (Some(assembly), Some(nonce), true) = (assembly, source.proof_nonce, index_count >= required_count) {
-            let fragment = proof.rebuild_fragment(nonce, &assembly.fragments, coding);
+        let siblings = assembly.filter(|_| index_count >= required_count).map(|assembly| &assembly.fragments);
+        if let Some((siblings, nonce)) = siblings.or(self.finished_envelopes.get(&prefix)).zip(source.proof_nonce) {
+            let fragment = proof.rebuild_fragment(nonce, siblings, coding);
             self.sources[index].proofs.remove(&prefix);
             let (key, directory) = (&self.plan.key, &self.plan.directory);
             return fragment
                 .is_some_and(|fragment| self.assembler.add_fragment(relay, fragment, key, directory, None).is_ok());
+        }
+        // The first k holders lack this envelope, so it needs its manifest. One listing also bounds what invented proofs cost.
+        if !self.has_backlog() {
+            return false;
         }
         let expected_count = self.count_sources(|other| {
             (other.lookups.contains_key(&prefix) || (!other.is_prover && other.find_range(prefix).is_some()))

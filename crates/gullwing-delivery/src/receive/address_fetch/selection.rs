@@ -94,7 +94,20 @@ impl AddressFetch<'_> {
             || candidates.filter(lacks_final_response).count() <= tolerated_count
     }
 
+    /// Returns whether the relays that have been asked are about to bring every envelope to k fragments. The search waits for
+    /// that, because the further holders then only need to send proofs.
+    pub(super) fn is_rebuilding(&self, now: Instant) -> bool {
+        let is_unopened = |assembly: &Assembly| !assembly.is_opened();
+        self.assembler.iter().any(|assembly| is_unopened(assembly) && assembly.search_start.is_some())
+            && !self.plan.is_subscription()
+            && !self.has_backlog()
+            && self.count_missing_holders(now, self.plan.coding().required_count, is_unopened) == 0
+    }
+
     fn search_for_holders(&mut self, now: Instant) {
+        if self.is_rebuilding(now) {
+            return;
+        }
         let (coding, is_explicit) = (self.plan.coding(), self.plan.is_explicit);
         let is_unopened = |assembly: &Assembly| !assembly.is_opened();
         // After one miss, the other candidates are asked together: finding the holders in turn takes up to four rounds.

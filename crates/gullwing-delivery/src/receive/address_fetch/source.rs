@@ -136,7 +136,7 @@ pub(crate) struct FetchSource {
     is_stalled: bool,
     /// Whether the last fragment of this listing that could be checked was intact.
     pub has_verified_fragment: bool,
-    /// Whether k other relays serve the backlog, so that its later pages are requested as proofs.
+    /// Whether k other relays serve the fragments, so that its pages are requested as proofs.
     pub is_prover: bool,
     /// The challenge of those pages.
     pub proof_nonce: Option<ProofNonce>,
@@ -217,8 +217,7 @@ impl FetchSource {
     pub(crate) fn request_page(&mut self, exchange: &mut Exchange, plan: &Plan, range_index: usize) {
         let Some(range) = self.ranges.get_mut(range_index) else { return };
         let (start, last_byte) = (range.start, range.last_byte);
-        let form =
-            self.proof_nonce.filter(|_| self.is_prover && self.page_count > 0).map_or(self.form, FragmentForm::Proof);
+        let form = self.proof_nonce.filter(|_| self.is_prover).map_or(self.form, FragmentForm::Proof);
         let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
         // The link's window counts `limit` fragments, so a page asks for few more than it probably has.
         let expected_count = match self.page_count {
@@ -383,6 +382,11 @@ impl FetchSource {
     /// Returns whether it has listed everything or is expected to.
     pub(crate) fn is_usable(&self) -> bool {
         self.is_responsive() || self.is_finished()
+    }
+
+    /// Returns whether the search for an opened envelope can still ask it.
+    pub(crate) fn is_unasked_holder(&self) -> bool {
+        self.state == SourceState::Unqueried && self.is_likely_holder
     }
 
     pub(crate) fn is_deferred(&self) -> bool {
