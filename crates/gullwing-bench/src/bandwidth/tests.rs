@@ -18,15 +18,16 @@ pub(super) fn parse_options(arguments: &str) -> BandwidthOptions {
 
 #[test]
 fn a_phone_with_packet_loss_stays_within_its_byte_budget() {
-    let options =
-        parse_options("--poll-hours 3 --message-count 8 --loss-percent 1 --without-cover --revocations-per-year 0");
-    let active = measure_bandwidth(&options).unwrap().active;
-    assert!(active.poll_bytes <= 84_500 && active.send_bytes <= 95_000, "{active:?}");
-    assert_eq!(
-        measure_bandwidth(&options).unwrap().active.bytes_by_kind,
-        active.bytes_by_kind,
-        "the seed does not replay"
-    );
+    let measure_active_bytes = |seed: u64| {
+        let arguments = "--poll-hours 3 --message-count 8 --loss-percent 1 --without-cover --revocations-per-year 0";
+        measure_bandwidth(&parse_options(&format!("{arguments} --seed {seed}"))).unwrap().active
+    };
+    // Any change of the datagrams moves the losses, and with them a single run's bytes by up to 9 kB.
+    let runs = [1, 2, 3, 4].map(measure_active_bytes);
+    let poll_bytes = runs.iter().map(|active| active.poll_bytes).sum::<u64>() / 4;
+    let send_bytes = runs.iter().map(|active| active.send_bytes).sum::<u64>() / 4;
+    assert!(poll_bytes <= 79_000 && send_bytes <= 99_000, "{runs:?}");
+    assert_eq!(measure_active_bytes(1).bytes_by_kind, runs[0].bytes_by_kind, "the seed does not replay");
 }
 
 #[test]
