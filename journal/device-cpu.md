@@ -119,3 +119,31 @@ with the window's backlog, none of which I built:
 | about 4 | The memory store allocates each key that it looks up, and compares table names | Helps only the generator |
 
 Together they are an eighth. The rest of the gap needs fewer fetches, sessions and new channels in the window.
+
+## The store, the encoding and the allocator
+
+A call graph of the window (`rollover-window.toml --scale 0.125`, 1789a827, no LTO, a busy machine) was as flat as before: X25519 9%, the allocator 9%, Ed25519
+signing and blinding 7.5%, typed table accesses 12% inclusive, and the kernel 13%. The devices' sockets and queues were about 8%, and removing a wake-up per datagram would save at most 2.
+
+Each comparison is **one** run per variant at `--scale 0.1`, side by side on the same eight cores. The relays' CPU time of the same run shows the noise.
+
+| Change | Gain by itself | Helps a phone |
+| --- | --- | --- |
+| The memory store is one hash table with one allocation per record | At most 5%, its share of the profile | No |
+| `encode_value` allocates the exact length. It reserved 1 KiB for every key and value, and `Zeroizing` overwrote all of it | Not separated | Yes |
+| A root key that was just read is not decompressed again | At most 2.2%, likewise | Yes |
+| A worker reuses its lag histograms | At most 0.4%, likewise | No |
+| These four together | 40.5 to 37.3 s, while the relays went from 35.7 to 34.2 s. So 4 to 8% | |
+| A worker's allocator purges after 60 s and not 1 s | 37.0 to 35.7 s, with the relays at 33.5 and 33.8 s. Page faults in the window fell from 23,200 to 2,900, for 5% more memory | No |
+| The poll thread has `nice` +5 | Not measured. It saves no CPU time: at full size, relays had waited 2.5 s for a core per CPU second | No |
+
+| Not adopted | Result |
+| --- | --- |
+| The same purge delay for relays | Their faults fell only from 17,600 to 14,300, and their CPU time not at all. At this size they fault because they grow |
+| `experiments/block-cache.patch` for the devices' threads | 37.3 to 36.3 s, with the relays at 34.2 and 34.7 s. As for relays, that does not justify an allocator's unsafe code |
+
+A profile with 900 relays on eight cores failed, because the relays saturated them at the rollover. In two flat profiles of the full-size run, clearing new pages
+had 3 to 5% of the poll threads' samples, and `irqentry_exit`, which includes both faults and interrupts, had 4.5 and 14%.
+
+**The target of 0.70 is still missed**, and 5404910 was not run again. What remains in the way is the number of channels, signatures, sessions and datagrams of a poll, since no other item
+exceeds 3%. Not tried: a profile-guided build that is trained on a rollover.

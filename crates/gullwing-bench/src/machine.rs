@@ -147,6 +147,9 @@ impl MachineState {
         // The agents of one host share its counters.
         let (hosts, machine_index) = (&self.emulator.plan.hosts, self.assignment.machine_index);
         let is_first_of_host = hosts[..machine_index].iter().all(|host| host.name != hosts[machine_index].name);
+        // Between machines, a tunnel's own segments cannot be told apart from those of the run.
+        let is_loopback = self.assignment.listen_ip.is_loopback();
+        let segment_counter_name = if is_loopback { "sent_tcp_segments" } else { "host_tcp_segments" };
         let mut node_usages: Vec<_> = self.nodes.iter().map(|(_, meter)| meter.read_usage()).collect();
         for interval in split_interval(clock.now()..drain_end, load_series::INTERVAL_DURATION) {
             let stall = measure_longest_stall(interval.end - clock.now()).await;
@@ -177,7 +180,7 @@ impl MachineState {
             load.cpu_s_by_relay = cpu_s_by_relay;
             if is_first_of_host {
                 let earlier_count = std::mem::replace(&mut segment_count, count_tcp_segments());
-                load.add_counters([("sent_tcp_segments".to_owned(), segment_count.saturating_sub(earlier_count))]);
+                load.add_counters([(segment_counter_name.to_owned(), segment_count.saturating_sub(earlier_count))]);
             }
             load.machine_utilization.push(utilization);
             load.longest_stall_ms = stall.as_millis() as u64;

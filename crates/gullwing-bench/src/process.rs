@@ -12,6 +12,10 @@ use tokio::runtime::Builder;
 
 use crate::channel::Channel;
 
+/// The allocator of a device worker keeps freed memory for a minute and not a second. Returning it splits huge pages,
+/// and the next polls fault it in again (`journal/device-cpu.md`).
+const DEVICE_PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "60000");
+
 /// The only programs that an agent starts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum ChildKind {
@@ -43,6 +47,7 @@ pub(crate) fn spawn_child(kind: ChildKind, name: String) -> io::Result<(Child, C
     let mut child = Command::new("/proc/self/exe")
         .arg0("gullwing-bench")
         .args(["node", kind.as_str()])
+        .envs((kind == ChildKind::Devices).then_some(DEVICE_PURGE_DELAY))
         .stdin(OwnedFd::from(child_socket))
         .stdout(Stdio::null())
         .stderr(Stdio::piped())

@@ -13,6 +13,9 @@ use tokio::runtime::{Builder, Handle};
 /// Waking costs more than most of what a wake-up does. The wait counts in the polls' latency (`journal/device-cpu.md`).
 const BATCH_INTERVAL_DIVISOR: u32 = 15;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// Relays and sends get a core before the polls, which stand for phones with processors of their own. The polls' wait
+/// counts in their latency.
+const NICE_INCREMENT: i32 = 5;
 
 /// Starts a runtime that runs until the process exits.
 pub(super) fn start_poll_thread(round_trip_time: Duration) -> io::Result<Handle> {
@@ -25,8 +28,10 @@ pub(super) fn start_poll_thread(round_trip_time: Duration) -> io::Result<Handle>
     };
     let runtime = Builder::new_current_thread().enable_all().on_thread_park(wait_for_batch).build()?;
     let handle = runtime.handle().clone();
-    std::thread::Builder::new()
-        .name("bench-polls".to_owned())
-        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    std::thread::Builder::new().name("bench-polls".to_owned()).spawn(move || {
+        // On Linux this applies to the calling thread only.
+        rustix::process::nice(NICE_INCREMENT).expect("a thread may lower its own priority");
+        runtime.block_on(std::future::pending::<()>());
+    })?;
     Ok(handle)
 }
