@@ -35,7 +35,8 @@ impl MachineState {
     /// Reads one relay's counters until the end of the drain. What a killed process counted last is missing.
     pub(super) async fn observe_counters(&self, (node, meter): &(NodePlacement, Arc<UsageMeter>)) {
         let (clock, drain_end) = (&self.emulator.clock, self.emulator.plan.workload.get_drain_end());
-        clock.wait_until(Time::ZERO).await;
+        // The announcement precedes t = 0, at which the first reading would race with the first operations.
+        self.stages.subscribe().wait_for(Option::is_some).await.ok();
         let mut previous = self.fetch_counters(node, meter).await;
         for interval in split_interval(clock.now()..drain_end, INTERVAL_DURATION) {
             clock.wait_until(interval.end).await;
