@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { callMethod, findRow, openPage, openUnlockedApp, startApp, unlockApp } from "./browser.js";
 import { createDirectory, createUser, readVoucher } from "./programs.js";
 
+const USERS_PATH = `${process.env.TEST_DIRECTORY}/users.json`;
 const MESSAGE_COUNT = 100_000;
 const CONTACT_COUNT = 500;
 const SAMPLE_COUNT = 300;
@@ -20,15 +21,28 @@ function printPercentiles(label, durationsMs) {
   );
 }
 
+/** Each batch of links comes from a new identity, because a client polls all its mailboxes. */
+async function createLinks(t) {
+  const links = [];
+  while (links.length < CONTACT_COUNT) {
+    const app = await startApp(t, (await createUser({ voucher: null })).directory);
+    const page = await openPage(t, app.url);
+    await unlockApp(page);
+    for (let index = 0; index < 50; index++) links.push((await callMethod(page, "mailbox.create", { name: `${index}` })).link);
+    await app.program.stop();
+  }
+  return links;
+}
+
 /** Returns a user with a large store. Without a voucher, its messages to Alice fail at once and stay in the history. */
 async function createLargeUser(t, aliceLink) {
-  const [bob, others] = await Promise.all([createUser({ voucher: null }), createUser({ voucher: null })]);
+const [bob, links] = [await createUser({ voucher: null }), await createLinks(t)];
   const memoryDirectory = fs.mkdtempSync("/dev/shm/gullwing-");
   t.after(() => fs.rmSync(memoryDirectory, { recursive: true }));
   fs.cpSync(bob.directory, memoryDirectory, { recursive: true });
-  const apps = await Promise.all([memoryDirectory, others.directory].map((directory) => startApp(t, directory)));
-  const [page, othersPage] = await Promise.all(apps.map((app) => openPage(t, app.url)));
-  await Promise.all([page, othersPage].map((page) => unlockApp(page)));
+const app = await startApp(t, memoryDirectory);
+const page = await openPage(t, app.url);
+await unlockApp(page);
   await callMethod(page, "contact.add", { name: "Alice", link: aliceLink });
   await page.evaluate(async (count) => {
     const { callMethod } = await import("/rpc.js");
@@ -44,11 +58,9 @@ async function createLargeUser(t, aliceLink) {
     };
     await Promise.all([sendMessages(), sendMessages()]);
   }, MESSAGE_COUNT);
-  for (let index = 0; index < CONTACT_COUNT; index++) {
-    const { link } = await callMethod(othersPage, "mailbox.create", { name: `mailbox ${index}` });
-    await callMethod(page, "contact.add", { name: `Contact ${index}`, link });
-  }
-  await Promise.all(apps.map((app) => app.program.stop()));
+  
+for (const [index, link] of links.entries()) await callMethod(page, "contact.add", { name: `Contact ${index}`, link });
+  await app.program.stop();
   const directory = createDirectory();
   fs.cpSync(memoryDirectory, directory, { recursive: true });
   return { directory, link: bob.link };
@@ -65,10 +77,17 @@ function measureOpening(page) {
   });
 }
 
-test("latencies", async (t) => {
+const hasUsers = fs.existsSync(USERS_PATH);
+
+test("population", { skip: hasUsers }, async (t) => {
   const alice = await createUser();
   const bob = await createLargeUser(t, alice.link);
   await alice.run("contact", "add", "Bob", bob.link);
+  fs.writeFileSync(USERS_PATH, JSON.stringify({ alice, bob }));
+});
+
+test("latencies", { skip: !hasUsers }, async (t) => {
+  const { alice, bob } = JSON.parse(fs.readFileSync(USERS_PATH, "utf8"));
   const [alicePage, bobPage] = [await openUnlockedApp(t, alice.directory), await openUnlockedApp(t, bob.directory)];
   await callMethod(bobPage, "voucher.add", { code: readVoucher() });
   const openingDurations = [];
@@ -82,9 +101,10 @@ test("latencies", async (t) => {
   await findRow(alicePage, "Bob").click();
   await bobPage.evaluate(() => {
     window.latencies = new Map();
+const startMs = Date.now();
     const recordMessages = () => {
       for (const { textContent } of document.querySelectorAll(".received .bubble-text")) {
-        if (!window.latencies.has(textContent)) window.latencies.set(textContent, Date.now() - Number(textContent));
+        if (Number(textContent) >= startMs && !window.latencies.has(textContent)) window.latencies.set(textContent, Date.now() - Number(textContent));
       }
     };
     new MutationObserver(() => requestAnimationFrame(recordMessages)).observe(document.querySelector(".messages"), {
