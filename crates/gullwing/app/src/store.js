@@ -95,7 +95,7 @@ export function findConversation(name) {
 
 /** @param {Message} message */
 export function getConversationName(message) {
-  return message.from ?? message.to ?? "";
+  return message.group ?? message.from ?? message.to ?? "";
 }
 
 /** @param {string} name */
@@ -128,4 +128,25 @@ export function listWarnings(name) {
 export async function applyDeletion(method, parameters) {
   await applyChange(method, parameters);
   storeEvents.dispatchEvent(new Event("deletion"));
+}
+
+/** @param {Conversation | undefined} conversation */
+export function needsAttention(conversation) {
+  if (!conversation || conversation.is_blocked) return false;
+  const { name, is_revoked, has_conflict, group } = conversation;
+  return (
+    is_revoked ||
+    has_conflict ||
+    (group?.state === "member" && group.is_administrator_revoked) ||
+    listWarnings(name).length > 0
+  );
+}
+
+/** Returns the conversations, except those with members of a group that are no contacts and have not written. */
+export function listShownConversations() {
+  const { route } = store;
+  const isOpen = (/** @type {Conversation} */ { name }) => route.kind === "conversation" && route.name === name;
+  return store.conversations.filter(
+    (row) => !row.is_stranger || row.last_message || row.is_blocked || isOpen(row) || needsAttention(row),
+  );
 }

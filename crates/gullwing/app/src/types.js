@@ -18,6 +18,8 @@
  * @property {string} mailbox
  * @property {number} timestamp_ms
  * @property {string} [text]
+ * @property {string} [group]
+ * @property {Pick<Message, "status" | "delivery" | "to">[]} [recipients] The copies of a message to a group.
  * @property {HistoryNotice} [notice]
  * @property {boolean} [may_be_forged]
  * @property {string} [revoked_contact]
@@ -26,11 +28,27 @@
 /**
  * @typedef {object} HistoryNotice
  * @property {string} type
+ * @property {string[]} [added]
+ * @property {string[]} [removed]
  */
 
 /**
+ * @typedef {object} Group
+ * @property {string} name
+ * @property {"invited" | "member" | "left" | "removed"} state
+ * @property {string | null} administrator Null if that is the user.
+ * @property {boolean} is_administrator_revoked
+ * @property {boolean} confirms_immediately
+ * @property {string[]} members The others, with those of `invited`.
+ * @property {string[]} invited
+ */
+
+/**
+ * A contact, or a group, which lacks the properties that only a contact can have.
  * @typedef {object} Conversation
  * @property {string} name
+ * @property {Group} [group]
+ * @property {boolean} confirms_immediately
  * @property {string | null} link
  * @property {string} mailbox
  * @property {boolean} is_stranger

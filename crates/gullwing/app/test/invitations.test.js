@@ -54,7 +54,7 @@ test("a newcomer joins by a picture of an invitation, and its second user is ref
   await clickButton(page, "Continue");
   await findRow(page, "Gusta").click();
 
-  await findRow(inviter, "Amal (not accepted)").click();
+  await findRow(inviter, "Amal (not a contact)").click();
   await waitForText(inviter, "Is this Amal?");
   await checkScreen(inviter, "invitee");
   await clickButton(inviter, "Accept");

@@ -28,7 +28,8 @@ async function createLinks(t) {
     const app = await startApp(t, (await createUser({ voucher: null })).directory);
     const page = await openPage(t, app.url);
     await unlockApp(page);
-    for (let index = 0; index < 50; index++) links.push((await callMethod(page, "mailbox.create", { name: `${index}` })).link);
+    for (let index = 0; index < 50; index++)
+      links.push((await callMethod(page, "mailbox.create", { name: `${index}` })).link);
     await app.program.stop();
   }
   return links;
@@ -36,13 +37,13 @@ async function createLinks(t) {
 
 /** Returns a user with a large store. Without a voucher, its messages to Alice fail at once and stay in the history. */
 async function createLargeUser(t, aliceLink) {
-const [bob, links] = [await createUser({ voucher: null }), await createLinks(t)];
+  const [bob, links] = [await createUser({ voucher: null }), await createLinks(t)];
   const memoryDirectory = fs.mkdtempSync("/dev/shm/gullwing-");
   t.after(() => fs.rmSync(memoryDirectory, { recursive: true }));
   fs.cpSync(bob.directory, memoryDirectory, { recursive: true });
-const app = await startApp(t, memoryDirectory);
-const page = await openPage(t, app.url);
-await unlockApp(page);
+  const app = await startApp(t, memoryDirectory);
+  const page = await openPage(t, app.url);
+  await unlockApp(page);
   await callMethod(page, "contact.add", { name: "Alice", link: aliceLink });
   await page.evaluate(async (count) => {
     const { callMethod } = await import("/rpc.js");
@@ -58,8 +59,9 @@ await unlockApp(page);
     };
     await Promise.all([sendMessages(), sendMessages()]);
   }, MESSAGE_COUNT);
-  
-for (const [index, link] of links.entries()) await callMethod(page, "contact.add", { name: `Contact ${index}`, link });
+
+  for (const [index, link] of links.entries())
+    await callMethod(page, "contact.add", { name: `Contact ${index}`, link });
   await app.program.stop();
   const directory = createDirectory();
   fs.cpSync(memoryDirectory, directory, { recursive: true });
@@ -101,10 +103,11 @@ test("latencies", { skip: !hasUsers }, async (t) => {
   await findRow(alicePage, "Bob").click();
   await bobPage.evaluate(() => {
     window.latencies = new Map();
-const startMs = Date.now();
+    const startMs = Date.now();
     const recordMessages = () => {
       for (const { textContent } of document.querySelectorAll(".received .bubble-text")) {
-        if (Number(textContent) >= startMs && !window.latencies.has(textContent)) window.latencies.set(textContent, Date.now() - Number(textContent));
+        if (Number(textContent) >= startMs && !window.latencies.has(textContent))
+          window.latencies.set(textContent, Date.now() - Number(textContent));
       }
     };
     new MutationObserver(() => requestAnimationFrame(recordMessages)).observe(document.querySelector(".messages"), {

@@ -68,7 +68,7 @@ test("two users exchange links, write, verify each other and see each state", as
   await alice.getByLabel("Name").fill("Bob\u200b");
   await alice.getByLabel("Their link").fill(users[0].link);
   await clickButton(alice, "Add");
-  await waitForText(alice, "You already have a contact with this name");
+  await waitForText(alice, "You already have a contact or group with this name");
   assert.equal((await users[0].run("contact", "list"))[0].link, link);
 });
 

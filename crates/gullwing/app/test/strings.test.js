@@ -10,7 +10,7 @@ test("no string is unused", () => {
     .readdirSync("src", { recursive: true })
     .filter((path) => path.endsWith(".js") && !path.startsWith("locales"));
   const source = paths.map((path) => fs.readFileSync(`src/${path}`, "utf8")).join("");
-  const computedKeys = /^(state\.|warning\.(changed|recovered))/;
+  const computedKeys = /^(state\.|group\.state\.|notice\.(added|removed)$|warning\.(changed|recovered))/;
   assert.deepEqual(
     Object.keys(ENGLISH).filter((key) => !computedKeys.test(key) && !source.includes(`"${key}"`)),
     [],

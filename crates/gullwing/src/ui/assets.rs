@@ -32,6 +32,8 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "views/composer.js",
     "views/contacts.js",
     "views/conversation.js",
+    "views/conversation_settings.js",
+    "views/groups.js",
     "views/invitations.js",
     "views/message.js",
     "views/notices.js",

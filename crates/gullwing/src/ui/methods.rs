@@ -4,13 +4,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use gullwing_client::{
-    Client, ClientError, ContactLink, ConversationSummary, Event, Invitation, MessageId, NetworkId, Warning, clean_name,
+    Client, ClientError, ContactLink, Event, Invitation, Message, MessageId, NetworkId, Warning, clean_name,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::daemon::{Parameters, RpcError, call_method};
-use crate::records::{build_contact_change_record, build_contact_record, build_message_record, build_missing_record};
+use crate::records::{
+    build_contact_change_record, build_contact_record, build_group_record, build_message_record, build_missing_record,
+};
 
 /// The characters of a last message that a row of the list can show.
 const PREVIEW_LENGTH: usize = 160;
@@ -25,9 +27,6 @@ enum Call {
     ListConversations {},
     #[serde(rename = "conversation.mark_read")]
     MarkRead { id: MessageId },
-    /// Like `contact.rename`, and returns the name as it is stored.
-    #[serde(rename = "conversation.rename")]
-    RenameConversation { name: String, new_name: String },
     #[serde(rename = "warning.list")]
     ListWarnings {},
     #[serde(rename = "warning.dismiss")]
@@ -50,14 +49,8 @@ pub(super) async fn call_session_method(
     parameters.insert("method".into(), method.clone().into());
     let network_id = &client.network_id();
     Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
-        Call::ListConversations {} => {
-            client.list_conversations()?.iter().map(|summary| build_summary_record(summary, network_id)).collect()
-        }
+        Call::ListConversations {} => list_conversations(client)?,
         Call::MarkRead { id } => client.mark_read(id)?.into(),
-        Call::RenameConversation { name, new_name } => {
-            client.rename_contact(&name, &new_name)?;
-            json!({"name": clean_name(&new_name)})
-        }
         Call::ListWarnings {} => {
             client.list_warnings()?.iter().filter_map(|warning| build_warning_record(warning, network_id)).collect()
         }
@@ -81,11 +74,30 @@ pub(super) async fn call_session_method(
     })
 }
 
-fn build_summary_record(summary: &ConversationSummary, network_id: &NetworkId) -> Value {
-    let mut record = build_contact_record(&summary.contact, network_id);
-    record["unread_count"] = json!(summary.unread_count);
-    record["first_unread_id"] = json!(summary.first_unread_id);
-    record["last_message"] = summary.last_message.as_ref().map(build_message_record).into();
+fn list_conversations(client: &Client) -> Result<Value, ClientError> {
+    // This can create the contacts of new members.
+    let groups = client.list_group_conversations()?.into_iter().map(|summary| {
+        let group = build_group_record(&summary.group);
+        let record =
+            json!({"name": group["name"], "confirms_immediately": group["confirms_immediately"], "group": group});
+        add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
+    });
+    let contacts = client.list_conversations()?.into_iter().map(|summary| {
+        let record = build_contact_record(&summary.contact, &client.network_id());
+        add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
+    });
+    Ok(contacts.chain(groups).collect())
+}
+
+fn add_summary(
+    mut record: Value,
+    last_message: Option<Message>,
+    unread_count: usize,
+    first_unread_id: Option<MessageId>,
+) -> Value {
+    record["unread_count"] = json!(unread_count);
+    record["first_unread_id"] = json!(first_unread_id);
+    record["last_message"] = last_message.as_ref().map(build_message_record).into();
     if let Some(message) = record["last_message"].as_object_mut() {
         message.remove("base64");
         if let Some(Value::String(text)) = message.get_mut("text") {

@@ -22,7 +22,8 @@ use crate::daemon::{Parameters, RpcError};
 enum Call {
     #[serde(rename = "app.generate_secrets")]
     GenerateSecrets {},
-    /// Fails if a given value is invalid, so that a form can refuse it before anything is stored.
+    /// Fails if a given value is invalid, so that a form can refuse it before anything is stored. Returns `name` as
+    /// it would be stored.
     #[serde(rename = "app.check")]
     Check {
         network: Option<NetworkInput>,
@@ -133,12 +134,12 @@ pub(super) async fn call_setup_method(
             return Ok(json!({"passphrase": *generate_passphrase(), "recovery_code": *code.encode()}));
         }
         Call::Check { network, voucher, recovery_code, proxy, new_passphrase, name } => {
-            name.as_deref().map(validate_name).transpose()?;
             network.as_ref().map(NetworkInput::parse).transpose()?;
             parse_text::<Voucher>(voucher)?;
             parse_text::<RecoveryCode>(recovery_code)?;
             proxy.map_or(Ok(()), |address| check_address("proxy", &address)).map_err(ClientError::from)?;
             new_passphrase.as_deref().map_or(Ok(()), check_new_passphrase)?;
+            return Ok(json!({"name": name.as_deref().map(validate_name).transpose()?}));
         }
         Call::Create { network, passphrase, recovery_code, proxy } => {
             check_new_passphrase(&passphrase)?;

@@ -13,18 +13,30 @@ const AVATAR_COLOR_COUNT = 8;
 const QR_QUIET_ZONE = 4;
 const segmenter = new Intl.Segmenter();
 
+/**
+ * Returns the class of the color that stands for `name`.
+ * @param {string} name
+ */
+export function selectColor(name) {
+  const hash = [...name].reduce((sum, character) => (sum * 31 + (character.codePointAt(0) ?? 0)) % 1_000_003, 0);
+  return `color-${hash % AVATAR_COLOR_COUNT}`;
+}
+
 /** @param {Conversation} conversation */
-export function createAvatar({ name, is_stranger, is_blocked, revoked_contact }) {
+export function createAvatar({ name, group, is_stranger, is_blocked, revoked_contact }) {
   if (is_blocked || is_stranger || revoked_contact) {
     const icon = createIcon(is_blocked ? "block" : revoked_contact ? "alert" : "user");
     return createElement("span", { class: "avatar", "aria-hidden": "true" }, icon);
   }
-  const hash = [...name].reduce((sum, character) => (sum * 31 + (character.codePointAt(0) ?? 0)) % 1_000_003, 0);
   const getInitial = (/** @type {string} */ word) => segmenter.segment(word).containing(0)?.segment.toUpperCase();
   const words = name.split(" ").filter((word, index) => index === 0 || /^\p{L}/u.test(word));
   // The non-joiner keeps two Arabic initials from forming a word.
   const initials = words.slice(0, 2).map(getInitial).join("\u200c");
-  return createElement("span", { class: `avatar color-${hash % AVATAR_COLOR_COUNT}`, "aria-hidden": "true" }, initials);
+  return createElement(
+    "span",
+    { class: `avatar ${selectColor(name)}`, "aria-hidden": "true" },
+    group ? createIcon("group") : initials,
+  );
 }
 
 /**

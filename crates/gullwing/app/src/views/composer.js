@@ -65,8 +65,10 @@ export function createComposer(name, onSubmit) {
     try {
       const excessLength = new Blob([text]).size - MAX_MESSAGE_LENGTH;
       if (excessLength > 0) throw new InputError(translate("composer.tooLong", { count: excessLength }));
+      const conversation = findConversation(name);
+      if (conversation?.group?.members.length === 0) throw new InputError(translate("group.noMembers"));
       // A stranger's device sends no confirmation.
-      await submitMessage({ name, text, confirm: !findConversation(name)?.is_stranger });
+      await submitMessage({ name, text, confirm: !conversation?.is_stranger });
       onSubmit();
     } catch (error) {
       setText([text, store.drafts.get(name)].filter(Boolean).join("\n"));

@@ -18,9 +18,9 @@ import { dismissWarnings } from "./warnings.js";
 /**
  * @param {string} [value]
  * @param {string} [label]
- */
-export function createNameField(value, label = translate("contact.name")) {
-  const field = createTextField(label, { value, hint: translate("contact.nameHint") });
+ * @param {string} [hint]
+ */ export function createNameField(value, label = translate("contact.name"), hint = translate("contact.nameHint")) {
+  const field = createTextField(label, { value, hint });
   const explainError = explainErrors(field.input, {
     [ErrorCode.ALREADY_EXISTS]: "contact.duplicate",
     [ErrorCode.INVALID_VALUE]: "contact.invalidName",
@@ -74,7 +74,7 @@ export async function acceptContact(name) {
  * Renames a contact. A stranger is added by its link instead, so that it learns of this user's later moves.
  * @param {Conversation} conversation
  */
-export function openNameDialog({ name, link, mailbox, is_stranger }) {
+export function openNameDialog({ name, link, mailbox, is_stranger, group }) {
   const field = createNameField(is_stranger ? "" : name);
   const dialog = openFormDialog({
     title: translate(is_stranger ? "contact.addStranger" : "contact.rename"),
@@ -82,11 +82,12 @@ export function openNameDialog({ name, link, mailbox, is_stranger }) {
     submitLabel: translate("common.save"),
     submit: async () => {
       const isActive = store.mailboxes.some((other) => other.name === mailbox && !other.is_retired);
+      const { name: newName } = await callMethod("app.check", { name: field.input.value }).catch(field.explainError);
       const change =
         is_stranger && link && isActive
-          ? applyChange("contact.create", { name: field.input.value, link, mailbox })
-          : applyChange("conversation.rename", { name, new_name: field.input.value });
-      const { name: newName } = await change.catch(field.explainError);
+          ? applyChange("contact.create", { name: newName, link, mailbox })
+          : applyChange(group ? "group.rename" : "contact.rename", { name, new_name: newName });
+      await change.catch(field.explainError);
       dialog.close();
       showRenamed(name, newName);
     },
@@ -160,7 +161,7 @@ export function openBlockDialog(name) {
 export function openClearDialog(name) {
   openFormDialog({
     title: translate("contact.clearTitle"),
-    text: translate("contact.clearText", { name: getDisplayName(name) }),
+    text: translate("contact.clearText"),
     submitLabel: translate("common.delete"),
     isDangerous: true,
     submit: (showProgress) => {

@@ -15,6 +15,8 @@ import {
   openReplaceLinkDialog,
   openVerificationDialog,
 } from "./contacts.js";
+import { openConfirmationsDialog } from "./conversation_settings.js";
+import { describeGroup, listGroupActions, openMembersDialog } from "./groups.js";
 import { createTimeline } from "./timeline.js";
 import { listBlockingNotices, listConversationNotices } from "./warnings.js";
 
@@ -35,13 +37,14 @@ export function createConversationView(name, messageId, backButton) {
   // Only a phone shows these here, because it has no sidebar.
   const identityNotices = createElement("div", { class: "conversation-notices narrow-only" });
   const verifyButton = createIconButton("shield", translate("verification.open"), () => openVerificationDialog(name));
+  const membersButton = createIconButton("group", translate("group.members"), () => openMembersDialog(name));
   const menuButton = createMenuButton("more", translate("conversation.menu"), () =>
     listActions(findConversation(name)),
   );
   const element = createElement(
     "div",
     { class: "conversation" },
-    createElement("div", { class: "bar" }, backButton, title, verifyButton, menuButton),
+    createElement("div", { class: "bar" }, backButton, title, verifyButton, membersButton, menuButton),
     identityNotices,
     timeline.element,
     notices,
@@ -50,13 +53,14 @@ export function createConversationView(name, messageId, backButton) {
   const update = () => {
     const conversation = findConversation(name);
     if (!conversation) return;
-    const { is_verified, is_blocked, revoked_contact } = conversation;
-    const state = [is_verified, is_blocked, revoked_contact, findTipLine(conversation)];
+    const { is_verified, is_blocked, revoked_contact, group } = conversation;
+    const state = [is_verified, is_blocked, revoked_contact, group, findTipLine(conversation)];
     renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
     renderList(notices, convertNotices(listConversationNotices(conversation)));
     renderList(identityNotices, convertNotices(listBlockingNotices()));
-    composer.element.hidden = is_blocked || !!revoked_contact;
-    verifyButton.hidden = !!revoked_contact;
+    composer.element.hidden = !isWritable(conversation);
+    verifyButton.hidden = !!revoked_contact || !!group;
+    membersButton.hidden = group?.state !== "member";
     timeline.update();
   };
   // On a touch screen, the keyboard would cover the messages.
@@ -65,11 +69,19 @@ export function createConversationView(name, messageId, backButton) {
 }
 
 /** @param {Conversation} conversation */
-function createTitle(conversation) {
+function isWritable({ is_blocked, revoked_contact, group }) {
+  return group ? group.state === "member" : !is_blocked && !revoked_contact;
+}
+
+/** @param {Conversation} conversation */ function createTitle(conversation) {
   const tipLine = findTipLine(conversation);
   const verification = conversation.is_verified
     ? createElement("span", { class: "verified" }, createIcon("shieldCheck"), translate("verification.verified"))
-    : createElement("span", {}, translate("verification.unverified"));
+    : createElement(
+        "span",
+        {},
+        conversation.group ? describeGroup(conversation.group) : translate("verification.unverified"),
+      );
   return createElement(
     "div",
     {},
@@ -94,20 +106,31 @@ function createTitle(conversation) {
  */
 function listActions(conversation) {
   if (!conversation) return [];
-  const { name, is_stranger, is_blocked, revoked_contact } = conversation;
-  const isWritable = !revoked_contact && !is_blocked;
+  const { name, is_stranger, is_blocked, group } = conversation;
+  const canWrite = isWritable(conversation);
+  /** @type {(Action | false)[]} */
+  const commonActions = [
+    canWrite &&
+      !is_stranger && {
+        label: translate("confirmations.title"),
+        icon: "checkDouble",
+        run: () => openConfirmationsDialog(conversation),
+      },
+    { label: translate("contact.clear"), icon: "trash", style: "danger", run: () => openClearDialog(name) },
+  ];
+  if (group) return listGroupActions(conversation, group, commonActions);
   return [
-    isWritable && {
+    canWrite && {
       label: translate(is_stranger ? "contact.addStranger" : "contact.rename"),
       icon: "rename",
       run: () => openNameDialog(conversation),
     },
-    isWritable &&
+    canWrite &&
       !is_stranger && { label: translate("contact.replaceLink"), icon: "link", run: () => openReplaceLinkDialog(name) },
+    ...commonActions,
     is_blocked
       ? { label: translate("contact.unblock"), icon: "block", run: () => applyChange("contact.unblock", { name }) }
-      : { label: translate("contact.block"), icon: "block", run: () => openBlockDialog(name) },
-    { label: translate("contact.clear"), icon: "trash", style: "danger", run: () => openClearDialog(name) },
+      : { label: translate("contact.block"), icon: "block", style: "danger", run: () => openBlockDialog(name) },
     { label: translate("contact.remove"), icon: "close", style: "danger", run: () => openRemoveDialog(conversation) },
   ];
 }

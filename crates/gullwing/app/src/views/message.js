@@ -2,10 +2,12 @@
 
 import { createButton, createMenuButton } from "../controls/buttons.js";
 import { copyText, createNotice } from "../controls/feedback.js";
+import { selectColor } from "../controls/identity.js";
 import { openDialog, openFormDialog } from "../controls/surfaces.js";
 import { createElement, createIcon, generateId, setChildren } from "../dom.js";
 import { formatDateTime, formatTime, translate } from "../i18n.js";
 import { applyChange, applyDeletion, getDisplayName, refreshStore, store } from "../store.js";
+import { formatNames } from "./groups.js";
 import { createNoticeLine, describeNotice } from "./notices.js";
 
 /** @import {Action} from "../controls/buttons.js" */
@@ -14,15 +16,18 @@ import { createNoticeLine, describeNotice } from "./notices.js";
 
 /** @typedef {"pending" | "failed" | NonNullable<Message["delivery"]>} SendState */
 
-/** @type {Record<SendState, {icon: IconName, needsAction?: boolean}>} */
+/**
+ * The states, from the worst.
+ * @type {Record<SendState, {icon: IconName, needsAction?: boolean}>}
+ */
 const SEND_STATES = {
+  failed: { icon: "error", needsAction: true },
+  missing: { icon: "error", needsAction: true },
+  former_mailbox: { icon: "error", needsAction: true },
+  expired: { icon: "error", needsAction: true },
   pending: { icon: "clock" },
   unconfirmed: { icon: "check" },
   confirmed: { icon: "checkDouble" },
-  failed: { icon: "error", needsAction: true },
-  expired: { icon: "error", needsAction: true },
-  missing: { icon: "error", needsAction: true },
-  former_mailbox: { icon: "error", needsAction: true },
 };
 
 /** A longer text is folded. */
@@ -32,16 +37,18 @@ const LONG_WORD_PART = /(\S{200})/u;
 const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
 
 /**
- * @param {Message} message
- * @returns {SendState | undefined} Undefined for a received message.
- */
-function getSendState({ status, delivery }) {
+ * @param {Pick<Message, "status" | "delivery" | "recipients">} message
+ * @returns {SendState | undefined} For a group that of the copy which has fared worst. Undefined for a received message.
+ */ function getSendState({ status, delivery, recipients }) {
+  if (recipients?.length) {
+    const states = recipients.map(getSendState);
+    return /** @type {SendState[]} */ (Object.keys(SEND_STATES)).find((state) => states.includes(state));
+  }
   if (status === "delivered" || status === "notice") return undefined;
   return status === "saved" ? (delivery ?? "unconfirmed") : status;
 }
 
-/** @param {Message} message */
-export function createStateIcon(message) {
+/** @param {Parameters<typeof getSendState>[0]} message */ export function createStateIcon(message) {
   const state = getSendState(message);
   if (!state) return undefined;
   const [{ icon, needsAction }, label] = [SEND_STATES[state], translate(`state.${state}`)];
@@ -56,7 +63,7 @@ export function createStateIcon(message) {
 
 /** @param {Message} message */
 export function describeContent(message) {
-  if (message.notice) return describeNotice(message.notice);
+  if (message.notice) return describeNotice(message, message.notice);
   return message.text ?? translate("message.unsupported");
 }
 
@@ -68,7 +75,7 @@ export function describeContent(message) {
 export function createMessageItem(message, position) {
   return {
     key: `${message.from ? "received" : "sent"}:${message.id}`,
-    state: [message, position],
+    state: [message, position, getDisplayName(message.from ?? "")],
     build: () => createMessage(message, position),
   };
 }
@@ -84,11 +91,7 @@ function createMessage(message, { hasPrevious, hasNext, isLast, isHighlighted })
   const bubble = createElement(
     "div",
     { class: "bubble", id: generateId() },
-    createElement(
-      "span",
-      { class: "visually-hidden" },
-      message.from ? getDisplayName(message.from) : translate("message.you"),
-    ),
+    createSender(message, hasPrevious),
     isUnverified &&
       createElement("p", { class: "bubble-warning" }, createIcon("alert"), translate("message.unverified")),
     createText(message),
@@ -111,12 +114,26 @@ function createMessage(message, { hasPrevious, hasNext, isLast, isHighlighted })
     "is-unsent": state === "failed",
   };
   const className = ["message", ...Object.keys(classes).filter((name) => classes[name])].join(" ");
-  const footer = state && createStateFooter(message, state, isLast);
+  const footer = state && createStateFooter(message, state, { isLast, hasNext });
   return createElement(
     "li",
     { class: className, "data-id": message.id },
     createElement("div", { class: "message-row" }, bubble, menuButton),
     footer,
+  );
+}
+
+/**
+ * A screen reader names every sender. The page shows the name where a run in a group starts.
+ * @param {Message} message
+ * @param {boolean} hasPrevious
+ */
+function createSender({ from, group }, hasPrevious) {
+  const name = createElement("bdi", {}, from ? getDisplayName(from) : translate("message.you"));
+  return createElement(
+    "p",
+    { class: from && group && !hasPrevious ? `bubble-sender ${selectColor(from)}` : "visually-hidden" },
+    name,
   );
 }
 
@@ -153,10 +170,26 @@ function createText({ text }) {
  * Spells out a state that needs the user, and that of the newest message.
  * @param {Message} message
  * @param {SendState} state
- * @param {boolean} isLast
- */
-function createStateFooter(message, state, isLast) {
+ * @param {{isLast: boolean, hasNext: boolean}} position
+ */ function createStateFooter(message, state, { isLast, hasNext }) {
   const label = translate(`state.${state}`);
+  if (message.recipients?.length && state !== "failed") {
+    const names = message.recipients
+      .filter((copy) => copy.delivery !== "confirmed")
+      .map((copy) => getDisplayName(copy.to ?? ""));
+    const counts = { count: message.recipients.length - names.length, total: message.recipients.length };
+    const hasNames = names.length > 0 && counts.count > 0;
+    const text = translate(hasNames ? "group.confirmedExcept" : "group.confirmed", {
+      ...counts,
+      names: formatNames(names),
+    });
+    const button = createElement("button", { onclick: () => openDetailsDialog(message) }, text);
+    const { needsAction } = SEND_STATES[state];
+    return (
+      (isLast || needsAction || (names.length > 0 && !hasNext)) &&
+      createElement("p", { class: needsAction ? "message-footer danger" : "message-footer" }, button)
+    );
+  }
   if (!SEND_STATES[state].needsAction)
     return isLast && createElement("p", { class: "message-footer", "aria-hidden": "true" }, label);
   // Any other state can mean that a thief has the contact's device, which the details explain.
@@ -196,15 +229,33 @@ function listActions(message) {
 function openDetailsDialog(message) {
   const [dialog, state] = [openDialog(), getSendState(message)];
   const parameters = { name: getDisplayName(message.from ?? message.to ?? "") };
-  const stateNotice =
-    state &&
-    createNotice({
-      level: SEND_STATES[state].needsAction ? "warning" : "info",
-      icon: SEND_STATES[state].icon,
-      title: translate(`state.${state}`),
-      text: translate(`state.${state}Text`, parameters),
-      detail: store.status?.outbox.find(({ id }) => id === message.id)?.reason ?? undefined,
-    });
+  const createRecipient = (/** @type {NonNullable<Message["recipients"]>[0]} */ copy) => {
+    const label = createElement(
+      "p",
+      { class: "hint", "aria-hidden": "true" },
+      translate(`state.${getSendState(copy) ?? "pending"}`),
+    );
+    return createElement(
+      "li",
+      {},
+      createElement("div", {}, createElement("bdi", {}, getDisplayName(copy.to ?? "")), label),
+      createStateIcon(copy),
+    );
+  };
+  const recipients = message.recipients?.toSorted(
+    (a, b) => Number(a.delivery === "confirmed") - Number(b.delivery === "confirmed"),
+  );
+  const needsVerification = recipients?.some(({ delivery }) => delivery === "missing" || delivery === "former_mailbox");
+  const stateNotice = recipients
+    ? createElement("ul", { class: "member-list" }, recipients.map(createRecipient))
+    : state &&
+      createNotice({
+        level: SEND_STATES[state].needsAction ? "warning" : "info",
+        icon: SEND_STATES[state].icon,
+        title: translate(`state.${state}`),
+        text: translate(`state.${state}Text`, parameters),
+        detail: store.status?.outbox.find(({ id }) => id === message.id)?.reason ?? undefined,
+      });
   const createFact = (/** @type {string} */ term, /** @type {string} */ value) => [
     createElement("dt", {}, term),
     createElement("dd", {}, createElement("bdi", {}, value)),
@@ -215,6 +266,7 @@ function openDetailsDialog(message) {
   };
   const content = [
     stateNotice,
+    needsVerification && createNotice({ level: "warning", text: translate("group.resendWarning") }),
     (message.may_be_forged || !!message.revoked_contact) &&
       createNotice({ level: "danger", text: translate("message.unverifiedText") }),
     createElement(
@@ -229,7 +281,11 @@ function openDetailsDialog(message) {
       createElement(
         "div",
         { class: "form-buttons" },
-        createButton({ label: translate("message.resend"), icon: "refresh", run: resend }),
+        createButton({
+          label: translate(recipients ? "group.resend" : "message.resend"),
+          icon: "refresh",
+          run: resend,
+        }),
       ),
   ];
   dialog.showStep({ title: translate("message.detailsTitle"), content });

@@ -1,13 +1,30 @@
 // What a contact's device has done, as a line among the messages.
 
 import { createElement, createIcon } from "../dom.js";
-import { translate } from "../i18n.js";
+import { formatList, translate } from "../i18n.js";
+import { getDisplayName } from "../store.js";
 
 /** @import {HistoryNotice, Message} from "../types.js" */
 
-/** @param {HistoryNotice} notice */
-export function describeNotice(notice) {
+/**
+ * @param {Message} message
+ * @param {HistoryNotice} notice
+ */
+export function describeNotice(message, notice) {
+  const name = getDisplayName(message.from ?? "");
   switch (notice.type) {
+    case "group_invitation":
+      return translate("notice.groupInvitation", { name });
+    case "removed_from_group":
+      return translate("notice.removedFromGroup", { name });
+    case "members_changed": {
+      const describeChange = (/** @type {"added" | "removed"} */ change) =>
+        notice[change]?.length
+          ? [translate(`notice.${change}`, { names: formatList(notice[change].map(describeMemberName)) })]
+          : [];
+      return [...describeChange("added"), ...describeChange("removed")].join(" ");
+    }
+
     case "joined":
       return translate("notice.joined");
     case "invitation_refused":
@@ -24,5 +41,11 @@ export function describeNotice(notice) {
 export function createNoticeLine(message, notice) {
   const isWarning = notice.type === "invitation_refused";
   const attributes = { class: isWarning ? "notice-line warning" : "notice-line", "data-id": message.id };
-  return createElement("li", attributes, createIcon(isWarning ? "alert" : "info"), describeNotice(notice));
+  return createElement("li", attributes, createIcon(isWarning ? "alert" : "info"), describeNotice(message, notice));
+}
+
+/** @param {string} name A stranger's name can be followed by its suggested one, in parentheses. */
+function describeMemberName(name) {
+  const suggestedName = /^stranger-[0-9a-f]{8} \((.*)\)$/s.exec(name)?.[1];
+  return suggestedName ? translate("invitation.pending", { name: suggestedName }) : getDisplayName(name);
 }

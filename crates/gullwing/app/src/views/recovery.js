@@ -42,7 +42,9 @@ function createContactChecklist(legend, names) {
 export function showRestored(finish) {
   const goBack = () => showRestored(finish);
   const showContactCheck = () => {
-    const names = store.conversations.filter((contact) => !contact.is_blocked).map((contact) => contact.name);
+    const names = store.conversations
+      .filter((contact) => !contact.is_blocked && !contact.group)
+      .map((contact) => contact.name);
     const checklist = createContactChecklist(translate("restored.contacts"), names);
     const submit = async () => {
       await checklist.blockUnchecked();

@@ -10,6 +10,7 @@ import {
   findConversation,
   getConversationName,
   getDisplayName,
+  listShownConversations,
   navigate,
   refreshStore,
   store,
@@ -117,7 +118,7 @@ function handleShortcut(event, focusSearch) {
 
 /** @param {number} offset */
 function openAdjacentConversation(offset) {
-  const { route, conversations } = store;
+  const [{ route }, conversations] = [store, listShownConversations()];
   const index = conversations.findIndex(({ name }) => route.kind === "conversation" && route.name === name);
   const conversation = conversations[index < 0 ? 0 : index + offset];
   if (conversation) navigate({ kind: "conversation", name: conversation.name });

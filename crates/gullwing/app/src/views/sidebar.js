@@ -11,11 +11,13 @@ import {
   findTipLine,
   getConversationName,
   getDisplayName,
-  listWarnings,
+  listShownConversations,
   navigate,
+  needsAttention,
   store,
 } from "../store.js";
 import { openAddContactDialog, openOwnLinkDialog } from "./contacts.js";
+import { openGroupCreationDialog } from "./groups.js";
 import { openInvitationDialog } from "./invitations.js";
 import { createStateIcon, describeContent } from "./message.js";
 import { createSearch, createSnippet, hasMatch } from "./search.js";
@@ -36,6 +38,7 @@ export function createSidebar() {
   ];
   const newButton = createMenuButton("compose", translate("sidebar.new"), () => [
     { label: translate("contact.add"), icon: "userAdd", run: openAddContactDialog },
+    { label: translate("group.create"), icon: "group", run: openGroupCreationDialog },
     { label: translate("invitation.open"), icon: "mail", run: openInvitationDialog },
     { label: translate("link.own"), icon: "qr", run: openOwnLinkDialog },
   ]);
@@ -99,7 +102,8 @@ function createItem(key, state, buildContent) {
 }
 
 function listConversationItems() {
-  if (store.conversations.length > 0) return store.conversations.map(createConversationItem);
+  const conversations = listShownConversations();
+  if (conversations.length > 0) return conversations.map(createConversationItem);
   const buildEmptyState = () =>
     createEmptyState(
       "message",
@@ -157,17 +161,17 @@ function createConversationItem(conversation) {
   const isCurrent = store.route.kind === "conversation" && store.route.name === name;
   const [time, tipLine] = [message ? formatRecentTime(message.timestamp_ms) : undefined, findTipLine(conversation)];
   const draft = isCurrent ? undefined : store.drafts.get(name)?.trim().slice(0, 100);
-  const hasWarning = conversation.is_revoked || conversation.has_conflict || listWarnings(name).length > 0;
+  const [hasWarning, preview] = [needsAttention(conversation), describePreview(conversation, draft)];
   const createMark = (/** @type {string} */ className, /** @type {string} */ label, /** @type {Child} */ content) =>
     createElement("span", { class: className, role: "img", "aria-label": label, title: label }, content);
-  return createItem(`conversation:${name}`, [conversation, isCurrent, time, tipLine, draft, hasWarning], () => {
+  return createItem(`conversation:${name}`, [conversation, isCurrent, time, tipLine, preview, hasWarning], () => {
     const row = createRow({
       conversation,
       route: { kind: "conversation", name },
       isCurrent,
       time,
       marks: [tipLine && createMark("row-mark", translate("tipLines.via", { name: tipLine }), createIcon("inbox"))],
-      preview: [describePreview(conversation, draft)],
+      preview: [preview],
       badges: [
         hasWarning && createMark("row-mark warning", translate("sidebar.warning"), createIcon("alert")),
         count > 0
@@ -187,7 +191,9 @@ function createConversationItem(conversation) {
 function describePreview({ is_blocked, last_message }, draft) {
   if (is_blocked) return translate("contact.blocked");
   if (draft) return translate("sidebar.draft", { text: draft });
-  return last_message ? describeContent(last_message) : translate("sidebar.noMessages");
+  if (!last_message) return translate("sidebar.noMessages");
+  const [{ group, from, notice }, text] = [last_message, describeContent(last_message)];
+  return group && from && !notice ? translate("message.spoken", { name: getDisplayName(from), text }) : text;
 }
 
 /**

@@ -156,7 +156,9 @@ export function createTimeline(name, highlightedId) {
         createEmptyState(
           "lock",
           translate("sidebar.noMessages"),
-          translate("conversation.emptyText", { name: getDisplayName(name) }),
+          translate(findConversation(name)?.group ? "group.emptyText" : "conversation.emptyText", {
+            name: getDisplayName(name),
+          }),
         );
       const items = listItems(result.messages, { firstUnreadId, highlightedId });
       renderItems(items.length ? items : [createItem("empty", "timeline-state", null, buildEmptyState)]);

@@ -10,6 +10,7 @@ import {
   openReplaceLinkDialog,
   openVerificationDialog,
 } from "./contacts.js";
+import { listGroupNotices } from "./groups.js";
 import { openRecoveryCodeDialog, openRecoveryDialog } from "./recovery.js";
 import { openVoucherDialog } from "./tokens.js";
 
@@ -111,6 +112,7 @@ export function listIdentityNotices() {
 
 /** @param {Conversation} conversation */
 export function listConversationNotices(conversation) {
+  if (conversation.group) return listGroupNotices(conversation.group);
   const { name, revoked_contact } = conversation;
   const parameters = { name: getDisplayName(name) };
   const changes = listWarnings(name).filter((warning) => warning.status === "contact_changed");
