@@ -30,8 +30,18 @@ define_metrics! {
 
 impl Metrics {
     pub(crate) fn count_request(&self, refusal: Option<&Refusal>) {
+        self.get_request_counter(refusal).inc();
+    }
+
+    /// Exports every result with a count of 0. An alert on the increase of a counter misses its first sample.
+    pub(crate) fn export_request_results(&self) {
+        self.get_request_counter(None);
+        Refusal::list_variants().for_each(|refusal| _ = self.get_request_counter(Some(&refusal)));
+    }
+
+    fn get_request_counter(&self, refusal: Option<&Refusal>) -> Counter {
         let result = refusal.map_or_else(|| "Ok".to_owned(), |refusal| format!("{refusal:?}"));
-        self.requests.get_or_create(&[("result", result)]).inc();
+        self.requests.get_or_create_owned(&[("result", result)])
     }
 }
 

@@ -70,6 +70,7 @@ impl Service {
             signers: RwLock::default(),
             signing_permits: Semaphore::new(tokio::runtime::Handle::current().metrics().num_workers()),
         };
+        service.metrics.export_request_results();
         if service
             .journal
             .lock_state()

@@ -297,3 +297,10 @@ pub enum Refusal {
     #[error("the node cannot access its files: its operator must check its log")]
     StorageFailure,
 }
+
+impl Refusal {
+    /// Returns every variant.
+    pub fn list_variants() -> impl Iterator<Item = Self> {
+        (0..=u8::MAX).map_while(|tag| borsh::from_slice(&[tag]).ok())
+    }
+}

@@ -3,7 +3,9 @@
 use std::fmt::{self, Debug};
 use std::sync::Arc;
 
+use gullwing_protocol::request::Refusal;
 use gullwing_runtime::define_metrics;
+use gullwing_transport::cell::{Congestion, ForwardFailure};
 use gullwing_transport::datagram::{DatagramCount, DatagramCounters};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric as _};
@@ -49,7 +51,20 @@ impl Metrics {
 
     /// Counts a refusal under the name of the enum variant `reason`.
     pub(crate) fn count_refusal(&self, reason: impl Debug) {
-        self.refusals.get_or_create(&[("reason", format!("{reason:?}"))]).inc();
+        self.get_refusal_counter(reason).inc();
+    }
+
+    /// Exports every reason with a count of 0. An alert on the increase of a counter misses its first sample.
+    pub(crate) fn export_refusal_reasons(&self) {
+        Refusal::list_variants().for_each(|refusal| _ = self.get_refusal_counter(refusal));
+        let not_admitted = [Congestion::Mild, Congestion::Severe].map(ForwardFailure::NotAdmitted);
+        for failure in [ForwardFailure::Unreachable, ForwardFailure::Overloaded].into_iter().chain(not_admitted) {
+            self.get_refusal_counter(failure);
+        }
+    }
+
+    fn get_refusal_counter(&self, reason: impl Debug) -> Counter {
+        self.refusals.get_or_create_owned(&[("reason", format!("{reason:?}"))])
     }
 }
 

@@ -195,6 +195,7 @@ impl Node {
     async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
         let metrics = Arc::new(Metrics::register(&mut self.registry));
+        metrics.export_refusal_reasons();
         let budget = TrafficBudget::default();
         let admission = AdmissionControl::new(self.derive_rng(), budget.clone(), Arc::clone(&metrics));
         self.tasks.spawn(admission.clone().run_controller(self.get_id(), self.directory.subscribe()));

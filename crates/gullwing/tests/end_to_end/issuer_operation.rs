@@ -56,6 +56,19 @@ fn wait_for_checkpoint(network: &TestNetwork) {
 }
 
 #[test]
+fn exports_each_refusal_counter_before_its_first_refusal() {
+    let network = TestNetwork::start(&[]);
+    for (role, expected_line) in [
+        (Role::Issuer, r#"gullwing_issuer_requests_total{result="VoucherExhausted"} 0"#),
+        (Role::Relay, r#"gullwing_relay_refusals_total{reason="StorageFailure"} 0"#),
+        (Role::Relay, r#"gullwing_relay_refusals_total{reason="StorageFull"} 0"#),
+    ] {
+        let metrics = fetch_text(&network.get_node(network.list_ids(role)[0]).metrics_url).unwrap();
+        assert!(metrics.lines().any(|line| line == expected_line), "{expected_line} is not in {metrics}");
+    }
+}
+
+#[test]
 fn grants_no_spent_quota_again_after_losing_its_state_or_returning_with_an_old_disk() {
     let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
     let issuer = network.list_ids(Role::Issuer);
