@@ -1,5 +1,6 @@
 //! The cache of the onion channels that end at this relay.
 
+use bytes::Bytes;
 use gullwing_protocol::request::ChannelBinding;
 use gullwing_protocol::signature::NodeId;
 use gullwing_transport::cell::CircuitTag;
@@ -68,7 +69,10 @@ impl<L: Layer, S: Default> Channels<L, S> {
         let route = (peer, request.tag);
         if let Some(channel) = self.cache.get_mut(&handle) {
             let (number, content) = channel.keys.open_request(&request.layer)?;
-            channel.route = route;
+            // A relay of a chain names the middle, and must not divert the responses to other requests.
+            if request.chain.is_none() {
+                channel.route = route;
+            }
             return Ok((handle, number, content));
         }
         context.metrics.key_agreements.inc();
@@ -85,6 +89,16 @@ impl<L: Layer, S: Default> Channels<L, S> {
     /// Returns whether a flood of new channels cannot evict this one.
     pub(crate) fn is_protected(&self, handle: ChannelHandle) -> bool {
         self.cache.is_protected(&handle)
+    }
+
+    /// Returns `None` if the channel was evicted or `response` exceeds a cell.
+    pub(crate) fn seal_response(
+        &mut self,
+        context: &mut RelayContext,
+        handle: ChannelHandle,
+        response: &L::Response,
+    ) -> Option<Bytes> {
+        self.cache.get_mut(&handle)?.keys.seal_response(response, &mut context.rng).ok()
     }
 
     /// Seals and sends `response`, or drops it if the channel was evicted or the response exceeds a cell.

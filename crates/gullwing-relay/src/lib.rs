@@ -8,6 +8,7 @@
 
 mod admission;
 mod cache;
+mod chain;
 mod channels;
 pub mod claims;
 pub mod config;

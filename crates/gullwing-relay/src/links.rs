@@ -2,6 +2,7 @@
 //!
 //! Retries are end to end, so either may drop cells.
 
+mod chains;
 mod connection;
 mod monitor;
 mod next_hops;

@@ -20,6 +20,7 @@ use gullwing_protocol::request::{FragmentForm, Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::verification::{BatchVerifier, SignatureBatch, verify_portably};
 use gullwing_transport::onion::{DestinationLayer, SequenceNumber};
+use hashbrown::hash_map::{Entry, HashMap};
 use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng as _};
 use tokio::time::Instant;
@@ -30,6 +31,7 @@ use self::cover_pushes::CoverPushes;
 use self::operation::{Authorization, Operation, RequestChecker};
 use self::put_batch::PutBatch;
 use self::subscriptions::Subscriptions;
+use crate::chain::OpenChain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::replication::CatchUpStatus;
@@ -40,7 +42,7 @@ use crate::store::Store;
 const MAX_SHARING_PUT_COUNT: usize = 4;
 
 /// Names a request, for its responses.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 struct RequestId {
     channel: ChannelHandle,
     number: SequenceNumber,
@@ -66,6 +68,8 @@ pub(crate) struct MailboxService {
     /// Empty between batches, and kept for its allocation.
     operations: Vec<(RequestId, Operation)>,
     channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
+    /// Every opened request gets a final response, which removes its entry.
+    chains: HashMap<RequestId, OpenChain>,
     subscriptions: Subscriptions,
     commit: GroupCommit,
     cover_pushes: CoverPushes,
@@ -89,19 +93,20 @@ impl MailboxService {
             put_batch: PutBatch::new(),
             operations: Vec::new(),
             channels: Channels::new(Role::Storage, rng),
+            chains: HashMap::new(),
             subscriptions: Subscriptions::new(),
             cover_pushes: CoverPushes::default(),
         }
     }
 
-    /// Opens `requests`, verifies their authorizations and tombstones together, and applies them. Puts are only queued, so a call to
+    /// Drains and opens `requests`, verifies their authorizations and tombstones together, and applies them. Puts are only queued, so a call to
     /// [`Self::send_delayed_responses`] must follow.
-    pub(crate) fn serve_batch(&mut self, context: &mut RelayContext, requests: &[SealedRequest]) {
+    pub(crate) fn serve_batch(&mut self, context: &mut RelayContext, requests: &mut Vec<SealedRequest>) {
         if requests.is_empty() {
             return;
         }
         let (mut operations, time) = (std::mem::take(&mut self.operations), context.clock.now());
-        for request in requests {
+        for request in requests.drain(..) {
             match self.open_request(context, request, time) {
                 Some((id, Ok(operation))) => operations.push((id, operation)),
                 Some((id, Err(refusal))) => self.send_response(context, id, Response::Refused(refusal)),
@@ -132,11 +137,11 @@ impl MailboxService {
     fn open_request(
         &mut self,
         context: &RelayContext,
-        request: &SealedRequest,
+        sealed: SealedRequest,
         time: Timestamp,
     ) -> Option<(RequestId, Result<Operation, Refusal>)> {
-        let middle = context.directory.get_relay(request.peer)?;
-        let (handle, number, request) = self.channels.open_request(context, middle.node.id, request)?;
+        let middle = context.directory.get_relay(sealed.chain.as_ref().map_or(sealed.peer, |chain| chain.middle))?;
+        let (handle, number, request) = self.channels.open_request(context, middle.node.id, &sealed)?;
         let admission = self.check_admission(&request);
         let channel = self.channels.get_mut(handle)?;
         let operation = admission.and_then(|()| {
@@ -150,7 +155,9 @@ impl MailboxService {
             };
             checker.prepare_operation(request)
         });
-        Some((RequestId { channel: handle, number }, operation))
+        let id = RequestId { channel: handle, number };
+        self.chains.extend(sealed.chain.map(|chain| (id, OpenChain::new(sealed.tag, chain))));
+        Some((id, operation))
     }
 
     fn check_admission(&self, request: &Request) -> Result<(), Refusal> {
@@ -223,7 +230,15 @@ impl MailboxService {
         if let Response::Refused(refusal) = response {
             context.metrics.count_refusal(refusal);
         }
-        self.channels.send_response(context, id.channel, &(id.number, response));
+        let Entry::Occupied(mut entry) = self.chains.entry(id) else {
+            return self.channels.send_response(context, id.channel, &(id.number, response));
+        };
+        let is_final = !matches!(response, Response::Fragment(_));
+        match self.channels.seal_response(context, id.channel, &(id.number, response)) {
+            Some(layer) if is_final => entry.remove().send_final_response(context, layer),
+            Some(layer) => entry.get_mut().send_direct_response(context, layer),
+            None => drop(entry.remove()),
+        }
     }
 
     /// Returns when [`Self::send_delayed_responses`] must next be called.

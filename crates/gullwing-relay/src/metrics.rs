@@ -33,6 +33,7 @@ define_metrics! {
         dropped_cells: Counter = "Cells dropped at a full queue or for lack of a route",
         invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
         key_agreements: Counter = "Requests whose channel was not cached",
+        late_chains: Counter = "Chains of polls that this middle started, and that did not return in time",
         refusals: Family<[(&'static str, String); 1], Counter> = "Refused requests, by reason",
         puts: Counter = "Accepted puts",
         fetches: Counter = "Served pages",

@@ -1,18 +1,24 @@
 //! The second hop of a circuit, which sees the guard and the destinations.
 
 mod aggregation;
+mod pending_chains;
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, ResponseEntry};
+use gullwing_transport::cell::{
+    Cell, Chain, ChainEntry, CircuitTag, Destination, Forward, ForwardFailure, MAX_CHAIN_LENGTH, ResponseEntry,
+};
 use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, PrefixTable, pack_entries};
 use rand::CryptoRng;
 use tokio::time::Instant;
 
 use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
+use self::pending_chains::{ChainAction, PendingChains};
+use crate::chain::forward_chain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
 use crate::request_queue::{Role, SealedRequest};
@@ -23,6 +29,7 @@ pub(crate) struct Middle {
     channels: Channels<MiddleLayer, AwaitedCount>,
     prefixes: PrefixTable<ChannelHandle>,
     responses: ResponseBuffer,
+    chains: PendingChains,
 }
 
 impl Middle {
@@ -31,6 +38,7 @@ impl Middle {
             channels: Channels::new(Role::Middle, rng),
             prefixes: PrefixTable::default(),
             responses: ResponseBuffer::new(coding.fragment_count.into()),
+            chains: PendingChains::default(),
         }
     }
 
@@ -50,9 +58,13 @@ impl Middle {
         if let Some(channel) = self.channels.get_mut(handle) {
             channel.state.add_requests(forwards.len());
         }
-        for Forward { destination, layer } in forwards {
+        let class = guard.class;
+        if class.direction == Direction::Receive {
+            self.start_chain(context, handle, &mut forwards);
+        }
+        for Forward { destination, layer, .. } in forwards {
             let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
-            let result = find_destination(&context.directory, destination, guard.class.phase)
+            let result = find_destination(&context.directory, destination, class.phase)
                 .ok_or(ForwardFailure::Unreachable)
                 .and_then(|node| context.links.send_request(node, cell));
             if let Err(failure) = result {
@@ -66,9 +78,37 @@ impl Middle {
         }
     }
 
+    /// Removes the chained entries of `forwards` and sends them as a chain. An entry whose relay may be down stays, so
+    /// that it delays no other and its failure is reported.
+    fn start_chain(&mut self, context: &mut RelayContext, handle: ChannelHandle, forwards: &mut Vec<Forward>) {
+        let Some(own) = context.get_own_entry() else { return };
+        let find_relay = |forward: &Forward| match forward.destination {
+            Destination::Relay(relay) if forward.is_chained => {
+                let node = find_destination(&context.directory, forward.destination, own.class.phase)?;
+                (!context.links.is_suspected(&node.id)).then_some(relay)
+            }
+            _ => None,
+        };
+        let relays: Vec<_> = forwards.iter().filter_map(find_relay).collect();
+        if !(2..=MAX_CHAIN_LENGTH).contains(&relays.len()) {
+            return;
+        }
+        let entries = forwards.extract_if(.., |forward| find_relay(forward).is_some()).zip(&relays);
+        let requests = entries.map(|(forward, &relay)| ChainEntry { relay, layer: forward.layer }).collect();
+        let chain = Box::new(Chain { middle: own.index, requests, responses: Vec::new() });
+        let queueing_delay = Duration::from_millis(context.admission.get_queueing_delay_ms().into());
+        let round_trip_time =
+            context.links.get_round_trip_time() + context.links.get_network_delay() + 2 * queueing_delay;
+        self.chains.add_chain(handle, relays, round_trip_time, context.now);
+        forward_chain(context, CircuitTag(handle.0), chain);
+    }
+
     /// Queues a destination's `response` for a later [`Self::flush_responses`].
     pub(crate) fn queue_response(&mut self, tag: CircuitTag, response: ResponseEntry, now: Instant) {
         let handle = ChannelHandle(tag.0);
+        if let Destination::Relay(relay) = response.destination {
+            self.chains.record_response(handle, relay);
+        }
         if let Some(channel) = self.channels.get_mut(handle) {
             self.responses.add_response(handle, &mut channel.state, response, now);
         }
@@ -76,11 +116,23 @@ impl Middle {
 
     /// Returns when [`Self::flush_responses`] must next be called if no response arrives.
     pub(crate) fn get_flush_deadline(&self) -> Option<Instant> {
-        self.responses.get_deadline()
+        self.responses.get_deadline().into_iter().chain(self.chains.get_deadline()).min()
     }
 
-    /// Sends the responses that are due, each channel's in as few cells as they fit.
+    /// Sends the responses that are due, each channel's in as few cells as they fit. Also handles overdue chains.
     pub(crate) fn flush_responses(&mut self, context: &mut RelayContext) {
+        while let Some(action) = self.chains.pop_due_action(context.now) {
+            match action {
+                ChainAction::SendNotice(handle) => {
+                    context.metrics.late_chains.inc();
+                    self.channels.send_response(context, handle, &Vec::new());
+                }
+                ChainAction::ProbeRelays(relays) => {
+                    let relays = relays.into_iter().filter_map(|relay| context.directory.get_relay(relay));
+                    relays.for_each(|relay| context.links.suspect_peer(&relay.node));
+                }
+            }
+        }
         while let Some((handle, mut responses, is_late)) = self.responses.pop_due_responses(context.now) {
             if is_late && let Some(channel) = self.channels.get_mut(handle) {
                 channel.state = AwaitedCount::default();

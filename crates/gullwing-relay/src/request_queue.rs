@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_transport::cell::{Cell, CircuitTag, ForwardFailure};
+use gullwing_transport::cell::{Cell, Chain, CircuitTag, ForwardFailure};
 use hashlink::linked_hash_map::{Entry, LinkedHashMap};
 use tokio::time::Instant;
 
@@ -41,6 +41,8 @@ pub(crate) struct SealedRequest {
     pub(crate) peer: RelayIndex,
     pub(crate) tag: CircuitTag,
     pub(crate) layer: Bytes,
+    /// Present if the responses go to the middle of this chain, and not to `peer`.
+    pub(crate) chain: Option<Box<Chain>>,
     pub(crate) received_at: Instant,
 }
 
@@ -109,7 +111,7 @@ mod tests {
 
     fn build_request(peer_index: u32, received_at: Instant) -> SealedRequest {
         let peer = RelayIndex(peer_index);
-        SealedRequest { role: Role::Storage, peer, tag: CircuitTag(0), layer: Bytes::new(), received_at }
+        SealedRequest { role: Role::Storage, peer, tag: CircuitTag(0), layer: Bytes::new(), chain: None, received_at }
     }
 
     #[test]

@@ -35,6 +35,8 @@ pub(crate) enum Hop {
     Destination(Destination),
     /// The link from a middle to a destination.
     LastLink(RelayIndex, Destination),
+    /// Any relay or link of a chain.
+    Chain,
 }
 
 /// A response or a failure report on a path.

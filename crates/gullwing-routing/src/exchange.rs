@@ -71,6 +71,13 @@ impl Exchange {
         })
     }
 
+    /// Lets the first attempts of the unsent requests `request_ids` travel as one chain, which halves their packets
+    /// beyond the middle and adds a hop for each. Their relays learn which others are asked. Has no effect after a
+    /// recent failure of a chain on this circuit.
+    pub fn chain_requests(&mut self, request_ids: &[RequestId]) {
+        self.update_requests(|requests, context| requests.chain_requests(request_ids, context));
+    }
+
     /// Stops a request or subscription. No further event names it.
     pub fn cancel(&mut self, request_id: RequestId) {
         self.update_requests(|requests, context| requests.cancel_request(request_id, context.now));

@@ -18,6 +18,8 @@ use crate::window::Reservation;
 const MAX_PAGE_LENGTH: usize = 1024;
 /// The share of a cell that a response without a fragment takes.
 pub(crate) const SHORT_RESPONSE_LENGTH: usize = 100;
+/// The hops from the guard to a destination and back, without a chain.
+pub(crate) const DIRECT_HOP_COUNT: u32 = 4;
 
 pub(crate) type RequestBuilder = Box<dyn Fn(ChannelBinding) -> Request + Send + Sync>;
 
@@ -145,12 +147,25 @@ pub(crate) struct Attempt {
     pub state: AttemptState,
     /// The length of its destination layer.
     pub request_length: usize,
+    /// The number of relays that it may visit, which is 1 without a chain.
+    pub chain_length: u8,
     pub reservation: Reservation,
     /// The request whose prefix this attempt omits, until a response shows that the middle has received it.
     pub unconfirmed_leader: Option<RequestId>,
     /// Whether it was sent although the guard's report was known, so that the report must not end it.
     pub ignores_report: bool,
     pub page: Page,
+}
+
+impl Attempt {
+    pub fn is_chained(&self) -> bool {
+        self.chain_length > 1
+    }
+
+    /// Returns its hops from the guard and back.
+    pub fn count_hops(&self) -> u32 {
+        DIRECT_HOP_COUNT + u32::from(self.chain_length) - 1
+    }
 }
 
 /// The responses to one attempt. Two attempts of a fetch may see different mailbox contents, so they are not merged.
@@ -186,6 +201,8 @@ pub(crate) struct RequestState {
     pub destination: Destination,
     pub build_request: RequestBuilder,
     pub kind: RequestKind,
+    /// That of the next attempt.
+    pub chain_length: u8,
     pub attempts: Vec<Attempt>,
     /// When the next attempt is due, or `None` while the last attempt's timer runs.
     pub transmit_time: Option<Instant>,
@@ -197,7 +214,17 @@ pub(crate) struct RequestState {
 impl RequestState {
     pub fn new(id: RequestId, destination: Destination, build_request: RequestBuilder, start_time: Instant) -> Self {
         let (kind, attempts, deadline, is_late) = Default::default();
-        Self { id, destination, build_request, kind, attempts, transmit_time: Some(start_time), deadline, is_late }
+        Self {
+            id,
+            destination,
+            build_request,
+            kind,
+            chain_length: 1,
+            attempts,
+            transmit_time: Some(start_time),
+            deadline,
+            is_late,
+        }
     }
 
     pub fn build_event(&self, kind: EventKind) -> Event {

@@ -13,6 +13,7 @@ use rand::RngExt as _;
 use tokio::time::Instant;
 
 use crate::budget::Priority;
+use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::error::RoutingError;
@@ -113,6 +114,16 @@ impl RequestTable {
             false => self.due_requests.push_back(id),
         }
         id
+    }
+
+    pub fn chain_requests(&mut self, request_ids: &[RequestId], context: &Context) {
+        if request_ids.len() > 1 && !context.circuits[self.circuit_id].is_silent(Hop::Chain, context.now) {
+            for id in request_ids {
+                if let Some(request) = self.requests.get_mut(id).filter(|request| request.attempts.is_empty()) {
+                    request.chain_length = request_ids.len() as u8;
+                }
+            }
+        }
     }
 
     pub fn cancel_request(&mut self, request_id: RequestId, now: Instant) {

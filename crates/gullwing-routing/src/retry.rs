@@ -6,6 +6,7 @@
 //! | The guard is unresponsive | Nobody | Through the next guard |
 //! | A relay shed the cell, or the cell with the shared prefix may be lost | Nobody | At the timeout |
 //! | The middle responded to other requests, or reported a failure | The destination | One timeout after `Late` |
+//! | The same for a chained request, of which the middle sends a notice | The chain | At once, without a chain. `Late` if another relay has responded |
 //! | The path is silent, or the guard reported a failure | The middle, and the guard as [`GuardSuspicion`] says | At once |
 //!
 //! Each attempt takes the best path that the request has used least, and waits for the window.
@@ -23,7 +24,7 @@ use crate::circuit::{Circuit, Hop};
 use crate::guard_link::GuardLink;
 use crate::link_table::LinkTable;
 use crate::path::{AttemptId, PathId};
-use crate::request::{Attempt, AttemptState, RequestKind, RequestState};
+use crate::request::{Attempt, AttemptState, DIRECT_HOP_COUNT, RequestKind, RequestState};
 use crate::sample::SAMPLE_LENGTH;
 use crate::timers::Timers;
 
@@ -46,6 +47,8 @@ pub(crate) enum SuspectedHop {
     None,
     Middle,
     Destination,
+    /// Any relay of the chain can have dropped it. To suspect the destination would let that one cost it its receipts.
+    Chain,
 }
 
 /// After how many silent paths a circuit leaves a guard that responds to probes. A silent path does not show which of
@@ -83,11 +86,14 @@ impl Attempt {
 }
 
 impl RequestState {
-    /// Returns the time that the relays beyond the guard are allowed for one attempt.
+    /// Returns the time that the relays beyond the guard are allowed for the last attempt.
     fn get_relay_timeout(&self, circuit: &Circuit) -> Duration {
+        let further_count = self.attempts.last().map_or(0, |attempt| attempt.count_hops() - DIRECT_HOP_COUNT);
+        let timeout =
+            circuit.get_relay_timeout() + circuit.relay_round_trip.smoothed() * further_count / DIRECT_HOP_COUNT;
         match self.kind {
-            RequestKind::Acknowledgement => circuit.get_relay_timeout().max(Timers::ACKNOWLEDGEMENT_TIMEOUT),
-            _ => circuit.get_relay_timeout(),
+            RequestKind::Acknowledgement => timeout.max(Timers::ACKNOWLEDGEMENT_TIMEOUT),
+            _ => timeout,
         }
     }
 
@@ -185,10 +191,15 @@ impl RequestState {
             SuspectedHop::None
         } else if attempt.get_new_report(link) == SuspectedHop::Destination {
             SuspectedHop::Destination
+        } else if has_path_responded && attempt.is_chained() {
+            SuspectedHop::Chain
         } else if has_path_responded && attempt.unconfirmed_leader.is_some() {
             // Substitutes for all followers of a lost leader would hide their envelope from routine polls.
             SuspectedHop::None
-        } else if has_path_responded || circuit.is_silent(Hop::Destination(self.destination), now) {
+        } else if has_path_responded
+            || circuit.is_silent(Hop::Destination(self.destination), now)
+            || (self.is_late && self.attempts[0].is_chained())
+        {
             SuspectedHop::Destination
         } else {
             SuspectedHop::Middle
@@ -217,8 +228,11 @@ impl RequestState {
         let attempt = &self.attempts[attempt_index];
         let suspect = self.diagnose_timeout(attempt, circuit, link, now);
         let is_reported = attempt.get_new_report(link) == suspect;
+        if attempt.is_chained() && suspect != SuspectedHop::None && !is_reported {
+            circuit.failure_times.insert(Hop::Chain, now);
+        }
         match suspect {
-            SuspectedHop::None => {}
+            SuspectedHop::None | SuspectedHop::Chain => {}
             SuspectedHop::Middle => {
                 // A report is no sign of overload, so it does not stall the request.
                 let state = if is_reported { AttemptState::PathRefused } else { AttemptState::PathTimedOut };

@@ -6,6 +6,7 @@
 //! ```
 
 mod arena;
+mod chain;
 mod relay_set;
 
 use std::io;
@@ -19,6 +20,7 @@ use gullwing_protocol::revocation_log::{LogSuffix, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
 
 pub use self::arena::FrameArena;
+pub use self::chain::{Chain, ChainEntry, MAX_CHAIN_LENGTH};
 pub use self::relay_set::RelaySet;
 
 /// The longest encoded [`Cell`]. With a session's header it fits a 1,406-byte datagram.
@@ -223,9 +225,29 @@ pub enum Cell {
         /// As in a [`Cell::Status`].
         silent_relays: RelaySet,
     },
+    /// A [`Cell::ToDestination`] of a chain, from its middle or its previous relay.
+    ToChain {
+        /// The middle's tag.
+        tag: CircuitTag,
+        /// The receiver's layer.
+        layer: Bytes,
+        /// The layers of the other relays.
+        chain: Box<Chain>,
+    },
+    /// The short responses that a chain has collected, to its middle.
+    FromChain {
+        /// The middle's tag.
+        tag: CircuitTag,
+        /// The sender can have altered those of other relays, which only the client can tell.
+        responses: Vec<ChainEntry>,
+    },
 }
 
 impl Cell {
+    /// The first bytes of the frames of [`Cell::ToChain`] and [`Cell::FromChain`].
+    pub(crate) const TO_CHAIN_INDEX: u8 = 19;
+    pub(crate) const FROM_CHAIN_INDEX: u8 = 20;
+
     /// Returns the frame that carries this cell.
     pub fn encode(&self) -> Bytes {
         let mut frame = Vec::with_capacity(borsh::object_length(self).expect("a cell's length fits usize"));
@@ -274,19 +296,59 @@ impl Cell {
         Ok(cell)
     }
 
-    /// Returns whether `frame` encodes a [`Cell::FromDestination`] or a [`Cell::FromMiddle`].
-    pub(crate) fn is_relay_response(frame: &[u8]) -> bool {
-        matches!(frame, [3 | 4, ..])
+    /// Returns whether `frame` encodes a [`Cell::FromMiddle`].
+    pub(crate) fn is_middle_response(frame: &[u8]) -> bool {
+        matches!(frame, [4, ..])
     }
 }
 
 /// One entry of a request to the middle, which sends `layer` on to `destination`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Forward {
     /// The next hop.
     pub destination: Destination,
+    /// Whether it may travel in a [`Chain`] with the other such entries of its cell. Ignored for an issuer.
+    pub is_chained: bool,
     /// The destination's layer.
     pub layer: Bytes,
+}
+
+/// The encoding of the first two fields of a [`Forward`]. A put leaves no byte for a flag.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum NextHop {
+    Relay(RelayIndex),
+    Issuer(IssuerIndex),
+    ChainedRelay(RelayIndex),
+}
+
+impl Forward {
+    /// Returns an entry that is not chained.
+    pub fn new(destination: Destination, layer: Bytes) -> Self {
+        Self { destination, is_chained: false, layer }
+    }
+}
+
+impl BorshSerialize for Forward {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let next_hop = match self.destination {
+            Destination::Relay(relay) if self.is_chained => NextHop::ChainedRelay(relay),
+            Destination::Relay(relay) => NextHop::Relay(relay),
+            Destination::Issuer(issuer) => NextHop::Issuer(issuer),
+        };
+        (next_hop, &self.layer).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Forward {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match BorshDeserialize::deserialize_reader(reader)? {
+            (NextHop::Relay(relay), layer) => Self::new(Destination::Relay(relay), layer),
+            (NextHop::Issuer(issuer), layer) => Self::new(Destination::Issuer(issuer), layer),
+            (NextHop::ChainedRelay(relay), layer) => {
+                Self { destination: Destination::Relay(relay), is_chained: true, layer }
+            }
+        })
+    }
 }
 
 /// One entry of a response from the middle.
@@ -305,16 +367,20 @@ mod tests {
     #[test]
     fn reads_the_cells_of_a_packet_and_refuses_a_truncated_one() {
         let (tag, layer) = (CircuitTag(7), Bytes::from_static(&[1; 56]));
+        let entries = vec![ChainEntry { relay: RelayIndex(2), layer: layer.clone() }];
+        let chain = Box::new(Chain { middle: RelayIndex(1), requests: entries.clone(), responses: Vec::new() });
         let cells = [
             (Cell::FromMiddle { tag, layer: Err(ForwardFailure::Overloaded) }, true),
             (Cell::ToDestination { tag, layer: layer.clone() }, false),
             (Cell::FromGuard { tag, layer: Ok(layer.clone()) }, false),
-            (Cell::FromDestination { tag, layer: Ok(layer) }, true),
+            (Cell::FromDestination { tag, layer: Ok(layer.clone()) }, false),
+            (Cell::ToChain { tag, layer, chain }, false),
+            (Cell::FromChain { tag, responses: entries }, false),
         ];
         let frames = cells.each_ref().map(|(cell, _)| cell.encode());
         let mut packet = Bytes::from([&frames.concat(), &frames[3][..69]].concat());
         for (cell, is_response) in cells {
-            assert_eq!(Cell::is_relay_response(&cell.encode()), is_response);
+            assert_eq!(Cell::is_middle_response(&cell.encode()), is_response);
             assert_eq!(Cell::read_from_packet(&mut packet).unwrap(), cell);
         }
         assert_eq!(Cell::read_from_packet(&mut packet).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);

@@ -9,7 +9,9 @@ use gullwing_protocol::request::Request;
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{IssuerKeyId, VoucherSecret};
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ForwardFailure, FrameArena, ResponseEntry};
+use gullwing_transport::cell::{
+    Cell, Chain, ChainEntry, CircuitTag, Destination, Forward, ForwardFailure, FrameArena, ResponseEntry,
+};
 use gullwing_transport::onion::{
     ClientChannel, DestinationLayer, Layer, MiddleLayer, OnionError, OnionSecret, ServerChannel,
 };
@@ -40,6 +42,7 @@ proptest! {
     #[test]
     fn decodes_only_canonical_cells(number: u64, payload: Vec<u8>, index: Index, difference in 1u8..) {
         let (tag, time, layer) = (CircuitTag(number), Timestamp(number), || Bytes::from(payload.clone()));
+        let entries = || vec![ChainEntry { relay: RelayIndex(2), layer: layer() }];
         for cell in [
             Cell::ToGuard { tag, middle: RelayIndex(1), layer: layer() },
             Cell::ToMiddle { tag, layer: layer() },
@@ -52,6 +55,8 @@ proptest! {
             Cell::DirectoryRequest { since: time, first_chunk_index: 1 },
             Cell::DirectoryChunk { version: number, chunk_index: 1, chunk_count: 2, bytes: layer() },
             Cell::Peer(layer()),
+            Cell::ToChain { tag, layer: layer(), chain: Box::new(Chain { middle: RelayIndex(1), requests: entries(), responses: entries() }) },
+            Cell::FromChain { tag, responses: entries() },
         ] {
             let [changed, truncated, extended] = list_corruptions(&cell.encode(), index, difference);
             prop_assert_eq!(FrameArena::default().encode_cell(&cell), cell.encode());
@@ -70,7 +75,7 @@ proptest! {
     #[test]
     fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 0..300), 0..5), index: Index, difference in 1u8..) {
         let destination = Destination::Relay(RelayIndex(1));
-        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, layer: payload.into() }).collect();
+        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 2 == 0, layer: payload.into() }).collect();
         let responses: Vec<_> = forwards.iter().map(|forward| ResponseEntry { destination, layer: Ok(forward.layer.clone()) }).collect();
         let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().public_key(), &mut rand::rng()).unwrap();
 

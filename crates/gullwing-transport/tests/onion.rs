@@ -15,7 +15,7 @@ fn generate_secret() -> OnionSecret {
 }
 
 fn build_forward(length: usize) -> Forward {
-    Forward { destination: DESTINATION, layer: vec![1; length].into() }
+    Forward::new(DESTINATION, vec![1; length].into())
 }
 
 fn accept_channel<L: Layer>(secret: &OnionSecret, layer: &[u8]) -> Result<ServerChannel<L>, OnionError> {
@@ -131,7 +131,7 @@ fn seal_batch(secret: &OnionSecret, requests: &[LongRequest]) -> Vec<Forward> {
     let mut batch = RequestBatch::default();
     let seal_request = |request| {
         let mut channel = ClientChannel::<LongLayer>::new(&secret.public_key(), &mut rand::rng()).unwrap();
-        Forward { destination: DESTINATION, layer: channel.seal_batched_request(request, &mut batch).unwrap().1 }
+        Forward::new(DESTINATION, channel.seal_batched_request(request, &mut batch).unwrap().1)
     };
     requests.iter().map(seal_request).collect()
 }

@@ -306,7 +306,11 @@ impl Observer {
             | (Machine::Relay(guard), Machine::Client(client), cell) => {
                 self.operators[guard as usize].observe_as_guard(client, cell.as_ref(), time_ms, &mut self.owners);
             }
-            (Machine::Relay(source), _, Some(Cell::FromDestination { tag, .. })) if is_delayed => {
+            (
+                Machine::Relay(source),
+                _,
+                Some(Cell::FromDestination { tag, .. } | Cell::ToChain { tag, .. } | Cell::FromChain { tag, .. }),
+            ) if is_delayed => {
                 let Operator { record, tag_addresses, .. } = &mut self.operators[source as usize];
                 let trace = tag_addresses.get(&tag).and_then(|subject| record.get_mut(subject));
                 trace.into_iter().for_each(|trace| trace.times_ms.push(time_ms));
@@ -323,6 +327,13 @@ impl Observer {
             Cell::ToDestination { tag, layer } => {
                 operator.observe_as_storage(tag, &layer, time_ms, &mut self.owners);
             }
+            Cell::ToChain { tag, layer, chain } => {
+                operator.observe_as_storage(tag, &layer, time_ms, &mut self.owners);
+                let trace = operator.tag_addresses.get(&tag).and_then(|subject| operator.record.get_mut(subject));
+                if let Some(trace) = trace {
+                    chain.requests.iter().chain(&chain.responses).for_each(|entry| trace.add_ciphertext(&entry.layer));
+                }
+            }
             Cell::Peer(bytes) => operator.observe_peer_message(&bytes, time_ms),
             _ => {}
         }
@@ -337,6 +348,8 @@ impl Observer {
                         | Cell::ToDestination { .. }
                         | Cell::FromDestination { .. }
                         | Cell::FromMiddle { .. }
+                        | Cell::ToChain { .. }
+                        | Cell::FromChain { .. }
                 )
             );
         let is_from_active_relay =

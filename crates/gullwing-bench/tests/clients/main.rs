@@ -3,6 +3,7 @@
 //! Every test runs with many seeds. Each seed gives other keys, and so other guards, middles and holders.
 
 mod access_links;
+mod chains;
 mod congestion;
 mod conversations;
 mod fixture;

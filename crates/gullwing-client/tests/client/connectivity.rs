@@ -93,7 +93,8 @@ async fn a_poll_leaves_the_silent_guard_of_an_idle_link_after_one_timeout() {
         alice.save_text("bob", "text").await;
         tokio::time::sleep(Duration::from_secs(30)).await;
         network.set_silent_relays(&[guard]);
-        let report = bob.poll(PollMode::Routine, Duration::from_millis(800)).await.unwrap();
+        // The timeout of a chain includes its two further hops of 25 ms.
+        let report = bob.poll(PollMode::Routine, Duration::from_millis(850)).await.unwrap();
         assert_eq!(report.delivered.len(), 1, "hello={hello:?}");
     }
 }

@@ -4,6 +4,7 @@ mod absences;
 mod acknowledgements;
 mod arrival_order;
 mod catch_up;
+mod chains;
 mod compact;
 mod connectivity;
 mod contact_changes;

@@ -70,6 +70,8 @@ pub struct Faults {
     pub handshake_delays: BTreeMap<RelayIndex, Duration>,
     /// For how long a storage relay delays each response.
     pub storage_delays: BTreeMap<RelayIndex, Duration>,
+    /// A storage relay that passes no chain on, and returns invented responses for the other relays.
+    pub chain_forger: Option<RelayIndex>,
     /// Relays that drop everything.
     pub silent_relays: BTreeSet<RelayIndex>,
     /// The pairs of relays of which the first cannot reach the second.

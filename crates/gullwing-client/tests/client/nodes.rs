@@ -22,6 +22,8 @@ use crate::revocation_log::{LogFault, TestLog};
 use crate::storage::StorageState;
 
 const RELAY_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
+/// From the guard and back, for a chain of three relays.
+const CHAIN_NOTICE_DELAY: Duration = Duration::from_millis(265);
 
 /// A request cell that reached its middle.
 #[derive(Debug, Clone)]
@@ -29,6 +31,7 @@ pub struct Observation {
     pub guard: RelayIndex,
     pub middle: RelayIndex,
     pub destinations: Vec<Destination>,
+    pub is_chained: bool,
     /// Those of the middle's layer and of each destination's.
     pub channel_ids: Vec<ChannelId>,
 }
@@ -186,19 +189,54 @@ impl Nodes {
                 let destinations = forwards.iter().map(|forward| forward.destination).collect();
                 let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
-                self.observations.push(Observation { guard, middle, destinations, channel_ids });
+                let is_chained = forwards.iter().any(|forward| forward.is_chained);
+                self.observations.push(Observation { guard, middle, destinations, is_chained, channel_ids });
                 let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
-                let seal_entry = |entry| Ok(channel.seal_response(&vec![entry], &mut rand::rng()).unwrap());
-                let entries =
-                    forwards.into_iter().flat_map(|forward| self.forward_request(middle, forward, faults, time));
-                entries
-                    .map(|(delay, entry)| {
-                        (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_entry(entry) })
+                let seal_entries = |entries| Ok(channel.seal_response(&entries, &mut rand::rng()).unwrap());
+                self.forward_requests(middle, forwards, faults, time)
+                    .into_iter()
+                    .map(|(delay, entries)| {
+                        (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_entries(entries) })
                     })
                     .collect()
             }
             other => panic!("a client sent {other:?}"),
         }
+    }
+
+    /// Returns the content of each response cell. A silent relay loses a chain, unless the middle knows of it or an
+    /// earlier relay has had a fragment.
+    fn forward_requests(
+        &mut self,
+        middle: RelayIndex,
+        forwards: Vec<Forward>,
+        faults: &Faults,
+        time: Timestamp,
+    ) -> Vec<(Duration, Vec<ResponseEntry>)> {
+        let (mut cells, mut chain, mut is_split) = (Vec::new(), Vec::new(), false);
+        let (forger, mut chain_delay) = (faults.chain_forger.map(Destination::Relay), RELAY_ROUND_TRIP_TIME * 3 / 2);
+        let is_forged = forwards.iter().any(|forward| forward.is_chained && Some(forward.destination) == forger);
+        let mut is_lost = false;
+        for forward in forwards {
+            let (destination, is_carried) = (forward.destination, forward.is_chained && !is_split);
+            if forward.is_chained && is_forged && Some(destination) != forger {
+                chain.push(ResponseEntry { destination, layer: Ok(vec![0; 56].into()) });
+            } else if !(is_carried && is_lost) {
+                let mut responses = self.forward_request(middle, forward, faults, time);
+                is_split |= is_carried && responses.len() > 1;
+                is_lost |= is_carried && responses.is_empty();
+                if let Some((delay, entry)) =
+                    responses.pop_if(|(_, entry)| is_carried && !is_split && entry.layer.is_ok())
+                {
+                    chain_delay += delay - RELAY_ROUND_TRIP_TIME * 3 / 2;
+                    chain.push(entry);
+                }
+                cells.extend(responses.into_iter().map(|(delay, entry)| (delay, vec![entry])));
+            }
+        }
+        cells.extend((is_lost || chain_delay > CHAIN_NOTICE_DELAY).then_some((CHAIN_NOTICE_DELAY, Vec::new())));
+        cells.extend((!is_lost && !chain.is_empty()).then_some((chain_delay, chain)));
+        cells
     }
 
     fn forward_request(
@@ -208,7 +246,7 @@ impl Nodes {
         faults: &Faults,
         time: Timestamp,
     ) -> Vec<(Duration, ResponseEntry)> {
-        let Forward { destination, layer } = forward;
+        let Forward { destination, layer, .. } = forward;
         let secret = match destination {
             Destination::Relay(relay) if faults.is_unreachable(middle, relay) => {
                 let refusal = ResponseEntry { destination, layer: Err(ForwardFailure::Unreachable) };

@@ -1,6 +1,7 @@
 //! One fetch to one address, on that address's circuit.
 
 mod acknowledgement_queue;
+mod chaining;
 mod commit;
 mod compact;
 mod cursor;

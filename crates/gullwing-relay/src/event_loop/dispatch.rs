@@ -4,9 +4,12 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::{Cell, CircuitTag, Destination, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry};
+use gullwing_transport::cell::{
+    Cell, Chain, ChainEntry, CircuitTag, Destination, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry,
+};
 
 use super::EventLoop;
+use crate::chain::{forward_chain, is_chain_admissible, send_to_middle};
 use crate::context::RelayContext;
 use crate::cpu_priority::CpuPriority;
 use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks};
@@ -44,6 +47,9 @@ impl EventLoop {
         self.context.links.close_link(link);
         let Some(peer) = peer else { return };
         for cell in frames.iter().flat_map(|frame| Cell::decode(frame)) {
+            if let Cell::ToChain { tag, chain, .. } = &cell {
+                forward_chain(&mut self.context, *tag, chain.clone());
+            }
             if let Some(refusal) = refuse_as_unreachable(&self.context.metrics, cell) {
                 self.handle_response(peer, refusal);
             }
@@ -106,8 +112,9 @@ impl EventLoop {
     /// Handles a cell of `length` bytes from a node in the directory.
     fn handle_node_cell(&mut self, peer: NodeId, cell: Cell, length: usize) {
         match cell {
-            Cell::ToMiddle { tag, layer } => self.admit_request(peer, Role::Middle, tag, layer),
-            Cell::ToDestination { tag, layer } => self.admit_request(peer, Role::Storage, tag, layer),
+            Cell::ToMiddle { tag, layer } => self.admit_request(peer, Role::Middle, tag, layer, None),
+            Cell::ToDestination { tag, layer } => self.admit_request(peer, Role::Storage, tag, layer, None),
+            Cell::ToChain { tag, layer, chain } => self.admit_request(peer, Role::Storage, tag, layer, Some(chain)),
             Cell::StatusRequest => self.context.send_response(&peer, self.build_status(Some(peer))),
             cell => {
                 self.context.links.charge_bytes(length);
@@ -158,6 +165,12 @@ impl EventLoop {
             (Cell::FromDestination { tag, layer }, Some(destination)) => {
                 self.middle.queue_response(tag, ResponseEntry { destination, layer }, self.context.now);
             }
+            (Cell::FromChain { tag, responses }, Some(Destination::Relay(_))) => {
+                for ChainEntry { relay, layer } in responses {
+                    let response = ResponseEntry { destination: Destination::Relay(relay), layer: Ok(layer) };
+                    self.middle.queue_response(tag, response, self.context.now);
+                }
+            }
             (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
                 self.context.links.record_replication(peer);
                 let is_dropped = self.to_replication.try_send((peer, bytes)).is_err();
@@ -176,29 +189,25 @@ impl EventLoop {
         }
     }
 
-    fn admit_request(&mut self, peer: NodeId, role: Role, tag: CircuitTag, layer: Bytes) {
-        if let Err(failure) = self.queue_request(peer, role, tag, layer) {
-            self.context.metrics.count_refusal(failure);
-            self.context.send_response(&peer, role.build_response(tag, Err(failure)));
-        }
-    }
-
-    fn queue_request(&mut self, peer: NodeId, role: Role, tag: CircuitTag, layer: Bytes) -> Result<(), ForwardFailure> {
+    fn admit_request(&mut self, peer: NodeId, role: Role, tag: CircuitTag, layer: Bytes, chain: Option<Box<Chain>>) {
         let context = &mut self.context;
-        let relay = context
-            .directory
-            .find_relay(&peer)
-            .filter(|relay| role == Role::Storage || context.can_share_circuit(relay))
-            .ok_or(ForwardFailure::Unreachable)?;
-        if !context.links.admit_request_bytes(layer.len(), context.now) {
-            return Err(ForwardFailure::Overloaded);
-        }
-        let queue = match relay.class.direction {
-            Direction::Send => &mut self.send_requests,
-            Direction::Receive => &mut self.receive_requests,
+        let relay = context.directory.find_relay(&peer).filter(|relay| match &chain {
+            Some(chain) => is_chain_admissible(context, relay, chain),
+            None => role == Role::Storage || context.can_share_circuit(relay),
+        });
+        let Some(relay) = relay else {
+            context.metrics.count_refusal(ForwardFailure::Unreachable);
+            return context.send_response(&peer, role.build_response(tag, Err(ForwardFailure::Unreachable)));
         };
-        let request = SealedRequest { role, peer: relay.index, tag, layer, received_at: context.now };
-        queue.push(request).map_err(|_| ForwardFailure::Overloaded)
+        let queue = match relay.class.direction {
+            Direction::Send if chain.is_none() => &mut self.send_requests,
+            _ => &mut self.receive_requests,
+        };
+        let request = SealedRequest { role, peer: relay.index, tag, layer, chain, received_at: context.now };
+        let is_admitted = context.links.admit_request_bytes(request.layer.len(), context.now);
+        if let Err(request) = if is_admitted { queue.push(request) } else { Err(request) } {
+            refuse_request(context, request);
+        }
     }
 
     /// Serves one batch from each request queue.
@@ -221,12 +230,11 @@ impl EventLoop {
                 match request {
                     Ok(request) if request.role == Role::Middle => self.middle.forward_request(context, &request),
                     Ok(request) => self.storage_requests.push(request),
-                    Err(request) => refuse_late_request(context, &request),
+                    Err(request) => refuse_request(context, request),
                 }
             }
         }
-        self.mailboxes.serve_batch(context, &self.storage_requests);
-        self.storage_requests.clear();
+        self.mailboxes.serve_batch(context, &mut self.storage_requests);
         self.mailboxes.send_delayed_responses(context);
         self.middle.flush_responses(context);
         context.links.drain_closed_links().for_each(|link| self.guard.remove_client(link));
@@ -237,16 +245,21 @@ impl EventLoop {
 fn refuse_as_unreachable(metrics: &Metrics, cell: Cell) -> Option<Cell> {
     let (role, tag) = match cell {
         Cell::ToMiddle { tag, .. } => (Role::Middle, tag),
-        Cell::ToDestination { tag, .. } => (Role::Storage, tag),
+        Cell::ToDestination { tag, .. } | Cell::ToChain { tag, .. } => (Role::Storage, tag),
         _ => return None,
     };
     metrics.count_refusal(ForwardFailure::Unreachable);
     Some(role.build_response(tag, Err(ForwardFailure::Unreachable)))
 }
 
-fn refuse_late_request(context: &mut RelayContext, request: &SealedRequest) {
+/// Refuses `request` for lack of capacity. The other relays of its chain are still asked.
+fn refuse_request(context: &mut RelayContext, request: SealedRequest) {
     context.metrics.count_refusal(ForwardFailure::Overloaded);
-    if let Some(peer) = context.directory.get_relay(request.peer).map(|relay| relay.node.id) {
-        context.send_response(&peer, request.role.build_response(request.tag, Err(ForwardFailure::Overloaded)));
+    let refusal = request.role.build_response(request.tag, Err(ForwardFailure::Overloaded));
+    if let Some(chain) = request.chain {
+        send_to_middle(context, &chain, refusal);
+        forward_chain(context, request.tag, chain);
+    } else if let Some(peer) = context.directory.get_relay(request.peer).map(|relay| relay.node.id) {
+        context.send_response(&peer, refusal);
     }
 }

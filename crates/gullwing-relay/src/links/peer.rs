@@ -210,6 +210,11 @@ impl Peer {
             || !self.remaining_probation.is_zero()
     }
 
+    /// Returns whether the peer is being probed, or its last link has failed.
+    pub(super) fn is_suspected(&self) -> bool {
+        self.is_probed() || self.failure_count > 1 || !self.remaining_backoff.is_zero()
+    }
+
     /// Returns whether no timeout is running.
     pub(super) fn is_idle(&self) -> bool {
         let timers = [self.remaining_demand, self.remaining_backoff, self.remaining_probation];

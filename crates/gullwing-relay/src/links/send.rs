@@ -32,7 +32,7 @@ const MAX_SPARE_LIST_COUNT: usize = 256;
 /// A user waits for each cell of a send. Empty polls are many and can wait, so they get no extra packets.
 fn select_delivery(cell: &Cell, direction: Direction) -> Delivery {
     match cell {
-        Cell::Peer(_) => Delivery::BestEffort,
+        Cell::Peer(_) | Cell::ToChain { .. } => Delivery::BestEffort,
         _ if direction == Direction::Send => Delivery::Urgent,
         Cell::FromMiddle { layer: Ok(layer), .. } | Cell::FromDestination { layer: Ok(layer), .. }
             if layer.len() >= COMPACT_FRAGMENT_RESPONSE_LENGTH =>

@@ -99,7 +99,7 @@ impl Circuit {
 
     pub async fn send_request(&mut self, request: &Request) {
         let (_, layer) = self.storage_channel.seal_request(request).unwrap();
-        let forward = Forward { destination: Destination::Relay(self.storage.index), layer };
+        let forward = Forward::new(Destination::Relay(self.storage.index), layer);
         let (_, layer) = self.middle_channel.seal_request(&vec![forward]).unwrap();
         let cell = Cell::ToGuard { tag: CircuitTag(1), middle: self.middle.index, layer };
         if self.last_request_at.is_some_and(|time| time.elapsed() > SESSION_IDLE_TIMEOUT / 3) {

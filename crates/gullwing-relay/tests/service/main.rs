@@ -2,6 +2,7 @@
 
 mod admission;
 mod batching;
+mod chains;
 mod circuit;
 mod datagrams;
 mod envelope;

@@ -40,7 +40,7 @@ impl Clock for ManualClock {
     }
 }
 
-fn derive_identity(node_index: u32) -> SigningKey {
+pub fn derive_identity(node_index: u32) -> SigningKey {
     SigningKey::from_seed(&[node_index as u8; 32])
 }
 

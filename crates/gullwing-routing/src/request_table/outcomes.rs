@@ -7,7 +7,9 @@ use gullwing_transport::cell::{Destination, ForwardFailure};
 use super::RequestTable;
 use crate::context::Context;
 use crate::path::{AttemptId, PathId};
-use crate::request::{Attempt, AttemptState, EventKind, RequestId, RequestKind, RequestState, SHORT_RESPONSE_LENGTH};
+use crate::request::{
+    Attempt, AttemptState, DIRECT_HOP_COUNT, EventKind, RequestId, RequestKind, RequestState, SHORT_RESPONSE_LENGTH,
+};
 
 /// The number of queued events, about 8 MB, from which pushes are dropped. The next fetch returns their fragments.
 const MAX_EVENT_COUNT: usize = 8192;
@@ -138,7 +140,9 @@ impl RequestTable {
             if is_first {
                 let relay_time = (now - attempt.position.sent_at).saturating_sub(link.round_trip.smoothed());
                 if request.kind != RequestKind::Acknowledgement {
-                    context.circuits[self.circuit_id].relay_round_trip.add_sample(relay_time);
+                    context.circuits[self.circuit_id]
+                        .relay_round_trip
+                        .add_sample(relay_time * DIRECT_HOP_COUNT / attempt.count_hops());
                 }
                 context.handle_admission(set, attempt.link_id, attempt.position);
             }

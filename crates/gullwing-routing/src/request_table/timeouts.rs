@@ -45,6 +45,7 @@ impl RequestTable {
                         request.limit_acknowledgement_deadline(circuit, link, now);
                     }
                     let is_late = suspect == SuspectedHop::Destination
+                        || (suspect == SuspectedHop::Chain && self.has_response)
                         || (suspect == SuspectedHop::Middle && is_silence_ambiguous);
                     if is_late && request.kind != RequestKind::Acknowledgement {
                         self.events.extend(request.mark_late());

@@ -181,7 +181,8 @@ impl RequestTable {
             let get_rank = |&(_, &Batch { path_id, .. }): &(usize, &Batch)| {
                 // A first attempt stays with the others of its envelope or poll.
                 let failure_time = circuit.failure_times.get(&Hop::LastLink(path_id.middle, request.destination));
-                let use_count = request.count_attempts(|attempt| attempt.id.path_id == path_id);
+                let use_count =
+                    request.count_attempts(|attempt| attempt.id.path_id == path_id && !attempt.is_chained());
                 (
                     use_count / request.kind.get_attempts_per_path(),
                     failure_time.filter(|_| !request.attempts.is_empty()),
@@ -204,7 +205,9 @@ impl RequestTable {
         let content = (request.build_request)(channel.binding());
         request.kind = RequestKind::new(&content);
         let (sequence_number, layer) = channel.seal_batched_request(&content, &mut batch.prefix)?;
-        let (id, forward) = (AttemptId { sequence_number, destination, path_id }, Forward { destination, layer });
+        let chain_length = std::mem::replace(&mut request.chain_length, 1);
+        let id = AttemptId { sequence_number, destination, path_id };
+        let forward = Forward { destination, is_chained: chain_length > 1, layer };
         let leader = batch.forwards.iter().rfind(|(_, other)| !other.is_abbreviated());
         let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
         request.transmit_time = None;
@@ -218,6 +221,7 @@ impl RequestTable {
             backoff,
             state: AttemptState::Sent,
             request_length: forward.layer.len(),
+            chain_length,
             reservation: link.window.reserve(reserved_length, &self.reserved_length, now),
             unconfirmed_leader: leader.map(|&(id, _)| id).filter(|_| forward.is_abbreviated()),
             ignores_report,

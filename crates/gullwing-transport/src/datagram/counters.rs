@@ -13,6 +13,7 @@ use tokio::io::ReadBuf;
 
 use super::Delivery;
 use super::packet::{ControlMessage, Packet};
+use crate::cell::Cell;
 use crate::socket::DatagramSocket;
 
 #[derive(Clone, Copy)]
@@ -21,6 +22,7 @@ enum Cause {
     SendMiddleStorage,
     ReceiveGuardMiddle,
     ReceiveMiddleStorage,
+    ReceiveChain,
     Replication,
     Status,
     Copy,
@@ -31,11 +33,12 @@ enum Cause {
 }
 
 /// In the order of [`Cause`].
-const CAUSE_NAMES: [&str; 11] = [
+const CAUSE_NAMES: [&str; 12] = [
     "send_guard_middle",
     "send_middle_storage",
     "receive_guard_middle",
     "receive_middle_storage",
+    "receive_chain",
     "replication",
     "status",
     "copy",
@@ -90,6 +93,7 @@ impl DatagramCounters {
             (Some(2 | 3), Delivery::Urgent) => Cause::SendMiddleStorage,
             (Some(1 | 4), _) => Cause::ReceiveGuardMiddle,
             (Some(2 | 3), _) => Cause::ReceiveMiddleStorage,
+            (Some(&Cell::TO_CHAIN_INDEX | &Cell::FROM_CHAIN_INDEX), _) => Cause::ReceiveChain,
             (Some(10), _) => Cause::Replication,
             _ => Cause::Status,
         };
@@ -101,8 +105,10 @@ impl DatagramCounters {
 /// Returns the number of packets that the encoded cells `frames` need if two circuits never share one. A cell without
 /// a circuit needs its own.
 pub fn count_circuits(frames: &[Bytes]) -> usize {
-    // The variant's index and the circuit tag.
-    let get_circuit = |frame: &Bytes| frame.first_chunk::<9>().copied().filter(|prefix| (1..=4).contains(&prefix[0]));
+    let get_circuit = |frame: &Bytes| match frame.split_first()? {
+        (1..=4 | &Cell::TO_CHAIN_INDEX | &Cell::FROM_CHAIN_INDEX, tag) => tag.first_chunk::<8>().copied(),
+        _ => None,
+    };
     frames.chunk_by(|first, second| get_circuit(first).is_some() && get_circuit(first) == get_circuit(second)).count()
 }
 
@@ -159,18 +165,26 @@ impl DatagramSocket for CountingSocket {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cell::{Cell, CircuitTag};
+    use crate::cell::{Chain, CircuitTag};
 
     #[test]
     fn counts_each_packet_under_its_first_cell_and_each_further_circuit_as_saved() {
         let (counters, layer) = (DatagramCounters::default(), Bytes::from_static(&[0; 16]));
         let to_middle = |tag| Cell::ToMiddle { tag: CircuitTag(tag), layer: layer.clone() };
+        let chain = Box::new(Chain {
+            middle: gullwing_protocol::directory::RelayIndex(0),
+            requests: Vec::new(),
+            responses: Vec::new(),
+        });
+        let to_chain = |tag| Cell::ToChain { tag: CircuitTag(tag), layer: layer.clone(), chain: chain.clone() };
         for (cells, delivery) in [
             (vec![to_middle(1)], Delivery::Urgent),
             (vec![to_middle(1), to_middle(1), to_middle(2)], Delivery::BestEffort),
             (vec![Cell::FromMiddle { tag: CircuitTag(1), layer: Ok(layer.clone()) }], Delivery::Retransmitted),
             (vec![Cell::ToDestination { tag: CircuitTag(1), layer: layer.clone() }], Delivery::BestEffort),
             (vec![Cell::FromDestination { tag: CircuitTag(1), layer: Ok(layer.clone()) }], Delivery::Urgent),
+            (vec![to_chain(1), to_chain(2)], Delivery::BestEffort),
+            (vec![Cell::FromChain { tag: CircuitTag(1), responses: Vec::new() }], Delivery::BestEffort),
             (vec![Cell::Peer(layer.clone()); 3], Delivery::BestEffort),
             (vec![Cell::StatusRequest], Delivery::BestEffort),
         ] {
@@ -182,6 +196,7 @@ mod tests {
             ("send_middle_storage", 1, 0),
             ("receive_guard_middle", 2, 1),
             ("receive_middle_storage", 1, 0),
+            ("receive_chain", 2, 1),
             ("replication", 1, 2),
             ("status", 1, 0),
         ];

@@ -220,8 +220,9 @@ impl Session {
         self.transmit_packet(frames, is_protected, 0, output);
         self.mtu.record_packet(number, output.buffer.len(), frames);
         if self.unacknowledged_frames.len() < MAX_WINDOW_PACKET_COUNT {
-            // A peer that has lost the session has also lost the circuits of any responses.
-            self.unacknowledged_frames.extend(frames.iter().filter(|frame| !Cell::is_relay_response(frame)).cloned());
+            // A guard that has lost the session has also lost the circuit. A middle can have a new one, whose chain has
+            // arrived through another relay.
+            self.unacknowledged_frames.extend(frames.iter().filter(|frame| !Cell::is_middle_response(frame)).cloned());
         }
         if is_protected {
             // Only an urgent packet gets an immediate copy. For any other, `number` also fills that copy's entry.

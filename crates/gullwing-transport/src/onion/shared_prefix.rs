@@ -175,5 +175,5 @@ fn restore_follower(follower: &Forward, ciphertext: &[u8]) -> Forward {
     let mut layer = Vec::with_capacity(FOLLOWER_LENGTH);
     layer.extend_from_slice(&follower.layer[..FOLLOWER_LENGTH - PREFIX_LENGTH]);
     layer.extend_from_slice(ciphertext);
-    Forward { destination: follower.destination, layer: layer.into() }
+    Forward::new(follower.destination, layer.into())
 }

@@ -157,7 +157,7 @@ impl<'a> CircuitProbe<'a> {
         let (mut batch, mut forwards) = (RequestBatch::default(), Vec::new());
         for (rank, (destination, channel)) in circuit.destinations.iter_mut().enumerate() {
             let (_, layer) = channel.seal_batched_request(&self.build_request(rank, channel.binding()), &mut batch)?;
-            forwards.push(Forward { destination: *destination, layer });
+            forwards.push(Forward::new(*destination, layer));
         }
         let seal_cell = |entries| {
             Ok(Cell::ToGuard {

@@ -72,8 +72,18 @@ fn classify_packet(route: Route, packet: Packet<'_>) -> (&'static str, &'static 
         _ => "service",
     };
     let cause = match (packet, packet.list_frames().first().map(|frame| Cell::decode(frame).unwrap())) {
-        (_, Some(Cell::ToGuard { .. } | Cell::ToMiddle { .. } | Cell::ToDestination { .. })) => "request",
-        (_, Some(Cell::FromGuard { .. } | Cell::FromMiddle { .. } | Cell::FromDestination { .. })) => "response",
+        (_, Some(Cell::ToGuard { .. } | Cell::ToMiddle { .. } | Cell::ToDestination { .. } | Cell::ToChain { .. })) => {
+            "request"
+        }
+        (
+            _,
+            Some(
+                Cell::FromGuard { .. }
+                | Cell::FromMiddle { .. }
+                | Cell::FromDestination { .. }
+                | Cell::FromChain { .. },
+            ),
+        ) => "response",
         (_, Some(Cell::Peer(_))) => "replication",
         (_, Some(Cell::StatusRequest | Cell::Status { .. } | Cell::StatusUpdate { .. } | Cell::FailureHint(_))) => {
             "status"

@@ -50,6 +50,7 @@ impl AddressFetch<'_> {
         for (source_index, range_index) in self.list_due_pages() {
             self.sources[source_index].request_page(&mut self.exchange, &self.plan, range_index);
         }
+        self.chain_first_pages();
     }
 
     /// Returns the indexes of the sources and ranges whose next page is due, in token order.
