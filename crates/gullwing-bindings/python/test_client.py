@@ -19,6 +19,7 @@ from gullwing import (
     GroupState,
     GullwingError,
     Message,
+    OutgoingFile,
     PollMode,
     Retirement,
     SendReport,
@@ -29,6 +30,7 @@ from gullwing import (
     generate_passphrase,
     generate_recovery_code,
     is_passphrase_guessable,
+    wipe,
 )
 
 PASSPHRASE = "test passphrase"
@@ -116,6 +118,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         messages = (await self.alice.poll(PollMode.FULL, TIMEOUT)).delivered
         self.assertEqual([(other.group, other.body) for other in messages if not other.notice], [("team", b"hello")])
         self.assertEqual(len(self.bob.list_history("team")[-1].copies), 1)
+
+    async def test_sends_a_disappearing_file_and_wipes_the_identity(self) -> None:
+        await self.alice.set_timer("bob", 3600, TIMEOUT)
+        file = OutgoingFile(name="map.png", media_type=None, content=bytes(range(256)) * 100)
+        self.assertEqual(self.alice.compute_file_cost("bob", len(file.content)), 27)
+        await self.alice.send_file("bob", file, TIMEOUT)
+        [_, message] = (await self.bob.poll(PollMode.FULL, TIMEOUT, "default")).delivered
+        assert message.file is not None
+        self.assertEqual((message.file.media_type, self.bob.read_file(message.id)), ("image/png", file.content))
+        self.assertIsNotNone(message.expires_at)
+        wipe(str(self.directory / "bob"))
+        self.assertFalse((self.directory / "bob").exists())
 
     async def test_delivers_a_message_once_and_a_reply_to_the_stranger(self) -> None:
         body = bytes(range(256)) * 10

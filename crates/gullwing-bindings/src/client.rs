@@ -72,9 +72,22 @@ impl Client {
     }
 
     /// Fetches the waiting messages and tries the outbox once. `timeout` does not count the wait of a full poll.
-    pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, GullwingError> {
+    /// With `mailbox` it asks only that one, and reports no message as missing.
+    #[uniffi::method(default(mailbox = None))]
+    pub async fn poll(
+        &self,
+        mode: PollMode,
+        timeout: Duration,
+        mailbox: Option<String>,
+    ) -> Result<PollReport, GullwingError> {
+        let poll = async {
+            match &mailbox {
+                Some(name) => self.inner.poll_mailbox(name, mode, timeout).await,
+                None => self.inner.poll(mode, timeout).await,
+            }
+        };
         let deliveries = self.dispatcher.collect_deliveries();
-        let Some(report) = self.run_until_suspended(self.inner.poll(mode, timeout)).await.transpose()? else {
+        let Some(report) = self.run_until_suspended(poll).await.transpose()? else {
             let (delivered, retry_deadline) =
                 (std::mem::take(&mut *deliveries.lock()), self.inner.get_retry_deadline().ok());
             return Ok(gullwing_client::PollReport { delivered, retry_deadline, ..Default::default() }.into());

@@ -80,6 +80,12 @@ pub async fn change_passphrase(
     Ok(gullwing_client::Client::change_passphrase(Path::new(&data_directory), &passphrase, &new_passphrase).await?)
 }
 
+/// Overwrites and deletes the identity in `data_directory`, without its passphrase. Delete an exported key too.
+#[uniffi::export]
+pub fn wipe(data_directory: &str) -> Result<(), GullwingError> {
+    Ok(gullwing_client::Client::wipe(Path::new(data_directory))?)
+}
+
 /// Returns six random words, for a prompt to offer.
 #[uniffi::export]
 pub fn generate_passphrase() -> String {

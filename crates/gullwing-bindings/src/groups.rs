@@ -1,4 +1,4 @@
-//! Groups. Each async call commits its change, and returns the states of the messages that tell the others.
+//! Groups, and the settings that they share with contacts. Each async call commits its change, and returns the states of the messages that tell the others.
 
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ pub struct Group {
     is_administrator_revoked: bool,
     members: Vec<GroupMember>,
     confirms_immediately: bool,
+    timer_seconds: Option<u32>,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -95,6 +96,16 @@ impl Client {
     #[uniffi::method(default(name = None))]
     pub fn list_groups(&self, name: Option<String>) -> Result<Vec<Group>, GullwingError> {
         Ok(self.inner.list_groups(name.as_deref())?)
+    }
+
+    /// Makes the later messages of the contact or group `name` disappear at all ends after `seconds`, or ends that.
+    pub async fn set_timer(
+        &self,
+        name: String,
+        seconds: Option<u32>,
+        timeout: Duration,
+    ) -> Result<Vec<SendReport>, GullwingError> {
+        Ok(convert_reports(self.inner.set_timer(&name, seconds, timeout).await?))
     }
 
     /// Sets whether the contact or group `name` gets its confirmations within seconds, which shows when this device receives.

@@ -6,6 +6,7 @@ mod client;
 mod data_directory;
 mod error;
 mod events;
+mod files;
 mod groups;
 mod invitations;
 mod records;

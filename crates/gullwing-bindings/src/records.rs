@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use gullwing_client::{
-    BroadcastList, DeliveryState, ErrorKind, MessageDirection, NetworkId, Notice, PollMode, Retirement, SendStatus,
+    BroadcastList, DeliveryState, ErrorKind, FileInfo, MessageDirection, NetworkId, Notice, PollMode, Retirement,
+    SendStatus,
 };
 
 /// 9999-12-31 00:00 UTC. A sender chooses its timestamp, and a later one would overflow Python's `datetime`.
@@ -98,6 +99,11 @@ pub enum Notice {
     },
     /// The sender has removed the user from the group, or closed it.
     RemovedFromGroup,
+    /// A stranger's file was discarded, because strangers' files have used up their share.
+    FileRefused,
+    TimerChanged {
+        seconds: Option<u32>,
+    },
 }
 
 /// An entry of the history.
@@ -141,6 +147,15 @@ pub struct Message {
     /// If it was sent to a group, what became of it for each member.
     #[uniffi(default = [])]
     copies: Vec<MessageCopy>,
+    /// Present if it is a file, which `read_file` returns. `body` is then empty.
+    #[uniffi(default = None)]
+    file: Option<FileInfo>,
+    /// While a file is pending, how many of its bytes are saved.
+    #[uniffi(default = None)]
+    saved_length: Option<u64>,
+    /// When it disappears. The application must erase its own copies.
+    #[uniffi(default = None)]
+    expires_at: Option<SystemTime>,
 }
 
 /// What one member of a group was sent of a message.
@@ -180,6 +195,9 @@ impl From<gullwing_client::Message> for Message {
             suggested_name: message.suggested_name,
             notice: message.notice,
             group: message.group,
+            file: message.file,
+            saved_length: message.saved_length,
+            expires_at: message.expires_at.map(|time| convert_time(time.0)),
             copies: message.copies.into_iter().map(Into::into).collect(),
         }
     }
@@ -355,6 +373,9 @@ pub struct Contact {
     /// Whether it gets its confirmations within seconds.
     #[uniffi(default = false)]
     confirms_immediately: bool,
+    /// After how many seconds the messages to it disappear.
+    #[uniffi(default = None)]
+    timer_seconds: Option<u32>,
 }
 
 impl Contact {
@@ -371,6 +392,7 @@ impl Contact {
             is_stranger: contact.is_stranger,
             suggested_name: contact.suggested_name,
             confirms_immediately: contact.confirms_immediately,
+            timer_seconds: contact.timer_seconds,
         }
     }
 }

@@ -13,7 +13,7 @@ pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, F
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
 use crate::model::peer_state::PeerState;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{ClientError, groups, names};
+use crate::{ClientError, files, groups, names};
 
 pub(crate) const STRANGER_PREFIX: &str = "stranger-";
 
@@ -240,6 +240,7 @@ pub(crate) fn delete_contact(transaction: &mut dyn Transaction, id: ContactId) -
     set_verified_number(transaction, id, None)?;
     suggestions::delete_suggestion(transaction, id)?;
     IMMEDIATE_CONFIRMATIONS.delete(transaction, &id)?;
+    files::end_stranger_share(transaction, id)?;
     groups::request_synchronization(transaction, Epoch(0))?;
     CONTACTS.delete(transaction, &id).map(drop)
 }

@@ -1,8 +1,9 @@
 //! The errors of the public API.
 
 use gullwing_protocol::genesis::GenesisError;
-use gullwing_protocol::message::{MessageId, MessageTooLong};
+use gullwing_protocol::message::{MAX_FILE_LENGTH, MessageId, MessageTooLong};
 use gullwing_runtime::config::ConfigError;
+use gullwing_runtime::files::FileError;
 
 use crate::limits::{
     MAX_GROUP_SIZE, MAX_IDEMPOTENCY_KEY_LENGTH, MAX_MEMBER_COUNT, MAX_MEMBERSHIP_COUNT, MAX_NAME_LENGTH,
@@ -176,6 +177,26 @@ pub enum ClientError {
     /// The message exceeds the length limit.
     #[error(transparent)]
     MessageTooLong(#[from] MessageTooLong),
+    /// A file exceeds the length limit.
+    #[error("the file is too long: the limit is {MAX_FILE_LENGTH} bytes (10 MiB)")]
+    FileTooLong,
+    /// A file of the user cannot be read or written.
+    #[error(transparent)]
+    File(FileError),
+    /// This message is a text or a notice.
+    #[error("message {0} has no file")]
+    MessageWithoutFile(MessageId),
+    /// A file costs more than the identity can pay. Nothing was spent.
+    #[error("the file needs {token_count} tokens, and {available_count} are available: add a voucher")]
+    TooFewTokens {
+        /// The cost for all recipients.
+        token_count: usize,
+        /// The tokens and the vouchers' quotas.
+        available_count: u64,
+    },
+    /// A timer has no duration.
+    #[error("seconds is 0, expected at least 1")]
+    InvalidTimer,
     /// The network file is invalid.
     #[error(transparent)]
     Genesis(#[from] GenesisError),
@@ -234,6 +255,10 @@ impl ClientError {
             | Self::AmbiguousSuggestion(_)
             | Self::ForeignInvitation
             | Self::FullGroup(_)
+            | Self::FileTooLong
+            | Self::File(_)
+            | Self::MessageWithoutFile(_)
+            | Self::InvalidTimer
             | Self::IncorrectRecoveryCode
             | Self::UnrecoverableLink
             | Self::MessageTooLong(_)
@@ -277,6 +302,7 @@ impl ClientError {
             | Self::IdempotencyKeyConflict(_)
             | Self::Store(StoreError::AlreadyExists(_)) => ErrorKind::AlreadyExists,
             Self::Store(StoreError::IncorrectPassphrase) => ErrorKind::IncorrectPassphrase,
+            Self::TooFewTokens { .. } => ErrorKind::VoucherRequired,
             Self::Token(error) | Self::Send(SendError::Token(error)) => match error {
                 TokenError::Store(_) => ErrorKind::Storage,
                 _ if error.is_retriable() => ErrorKind::Network,

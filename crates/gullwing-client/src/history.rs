@@ -12,9 +12,10 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
 use gullwing_protocol::time::Timestamp;
 
+use crate::files::release_file;
 use crate::groups::derive_thread_id;
 use crate::model::content::Notice;
-use crate::model::ids::{ContactId, ConversationId};
+use crate::model::ids::{ContactId, ConversationId, FileKey};
 use crate::model::message::MessageDirection;
 use crate::model::order::{Position, SenderOrder};
 use crate::store::{Index, Order, StoreError, Table, Transaction};
@@ -26,6 +27,7 @@ const RECORDS: Table<HistoryKey, HistoryRecord> = Table::backed_up("history_v4")
 const BODIES: Table<HistoryKey, Vec<u8>> = Table::backed_up("message_bodies");
 /// The messages of each contact, and under `None` those of all.
 const ENTRIES: Index<Option<ContactId>, Entry> = Index::backed_up("history_entries");
+const EXPIRIES: Index<(), (Timestamp, HistoryKey)> = Index::backed_up("history_expiries");
 const COMMIT_COUNT: Table<(), u64> = Table::backed_up("history_commit_count");
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -57,7 +59,11 @@ pub(crate) struct HistoryRecord {
     pub kind: MessageKind,
     pub group_id: Option<GroupId>,
     pub timer_seconds: Option<u32>,
+    /// Present if it has a timer.
+    pub expires_at: Option<Timestamp>,
     pub notice: Option<Notice>,
+    /// Present if it holds a reference to a file.
+    pub file_key: Option<FileKey>,
     /// Present for a received message.
     pub origin: Option<Origin>,
     /// Assigned by [`insert_message`].
@@ -98,7 +104,9 @@ impl HistoryRecord {
             kind,
             group_id: None,
             timer_seconds: None,
+            expires_at: None,
             notice: None,
+            file_key: None,
             origin: None,
             position,
         }
@@ -147,6 +155,7 @@ pub(crate) fn insert_record(
     for partition in record.list_partitions() {
         ENTRIES.insert(transaction, &partition, &Entry::new(key, record.position))?;
     }
+    record.expires_at.map(|time| EXPIRIES.insert(transaction, &(), &(time, key))).transpose()?;
     RECORDS.put(transaction, &key, &record).map(|()| record)
 }
 
@@ -170,6 +179,31 @@ pub(crate) fn set_timestamp(
     let key = (MessageDirection::Outgoing, id);
     let Some(record) = get_record(transaction, key)? else { return Ok(()) };
     RECORDS.put(transaction, &key, &HistoryRecord { timestamp, ..record })
+}
+
+/// Replaces the expiry of `record`, which is stored under `key`.
+pub(crate) fn set_expiry(
+    transaction: &mut dyn Transaction,
+    key: HistoryKey,
+    record: HistoryRecord,
+    time: Timestamp,
+) -> Result<(), StoreError> {
+    record.expires_at.map(|time| EXPIRIES.remove(transaction, &(), &(time, key))).transpose()?;
+    EXPIRIES.insert(transaction, &(), &(time, key))?;
+    RECORDS.put(transaction, &key, &HistoryRecord { expires_at: Some(time), ..record })
+}
+
+/// Returns the messages that expire at or before `time`.
+pub(crate) fn list_expired_keys(
+    transaction: &mut dyn Transaction,
+    time: Timestamp,
+) -> Result<Vec<HistoryKey>, StoreError> {
+    let range = ..=(time, (MessageDirection::Outgoing, MessageId([u8::MAX; 16])));
+    Ok(EXPIRIES
+        .list_range(transaction, &(), range, Order::Ascending, usize::MAX)?
+        .into_iter()
+        .map(|(_, key)| key)
+        .collect())
 }
 
 pub(crate) fn count_messages(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
@@ -214,13 +248,15 @@ fn take_record(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<Opt
     if let Some(origin) = &record.origin {
         ranks::delete_rank(transaction, origin, record.position)?;
     }
+    record.expires_at.map(|time| EXPIRIES.remove(transaction, &(), &(time, key))).transpose()?;
     RECORDS.delete(transaction, &key).map(|_| Some(record))
 }
 
 /// Deletes a message, and returns whether it existed.
 pub(crate) fn delete_message(transaction: &mut dyn Transaction, key: HistoryKey) -> Result<bool, StoreError> {
     BODIES.delete(transaction, &key)?;
-    Ok(take_record(transaction, key)?.is_some())
+    let Some(record) = take_record(transaction, key)? else { return Ok(false) };
+    release_file(transaction, record.file_key).map(|()| true)
 }
 
 /// Deletes the messages of the partition `contact_id`, and returns their keys, oldest first.
@@ -233,8 +269,11 @@ pub(crate) fn delete_contact_messages(
     for entry in &entries {
         let key = entry.get_key();
         let record = get_record(transaction, key)?;
-        // The direct messages of its sender stay.
-        if record.as_ref().is_some_and(|record| record.group_id.is_some()) {
+        // The rest of this loop handles only what a plain direct message has, and is faster.
+        if record
+            .as_ref()
+            .is_some_and(|other| other.group_id.is_some() || other.expires_at.is_some() || other.file_key.is_some())
+        {
             delete_message(transaction, key)?;
             continue;
         }

@@ -36,6 +36,7 @@ mod contacts;
 mod conversations;
 mod error;
 mod event_log;
+mod files;
 mod groups;
 mod history;
 mod identities;
@@ -52,6 +53,7 @@ mod received_ids;
 mod scheduler;
 mod search;
 pub mod store;
+mod timers;
 mod unlisted;
 mod withheld;
 
@@ -62,12 +64,13 @@ pub use gullwing_protocol::contact_link::ContactLink;
 pub use gullwing_protocol::genesis::{Genesis, NetworkId};
 pub use gullwing_protocol::identity::{RecoveryCode, RecoveryCodeError};
 pub use gullwing_protocol::invitation::{Invitation, InvitationError};
-pub use gullwing_protocol::message::MessageId;
+pub use gullwing_protocol::message::{MAX_FILE_LENGTH, MessageId};
 pub use gullwing_protocol::voucher::Voucher;
 pub use gullwing_routing as routing;
 
 pub use self::api::contacts::Contact;
 pub use self::api::events::EventPage;
+pub use self::api::files::OutgoingFile;
 pub use self::api::groups::{Group, GroupMember};
 pub use self::api::history::HistoryQuery;
 pub use self::api::lists::BroadcastList;
@@ -83,7 +86,7 @@ pub use self::error::{ClientError, ErrorKind};
 pub use self::identities::Retirement;
 pub use self::messaging::messages::sort_deliveries;
 pub use self::messaging::submission::SendOptions;
-pub use self::model::content::Notice;
+pub use self::model::content::{FileInfo, Notice};
 pub use self::model::event::{
     ContactChange, ContactChangeReason, Delivery, Event, MissingMessage, OverlapWait, PendingMessage,
 };

@@ -10,3 +10,6 @@ pub(crate) const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 256;
 pub(crate) const MAX_GROUP_SIZE: usize = 100;
 /// The most invitations in the lifetime of a group. The removals of all fit one message.
 pub(crate) const MAX_MEMBERSHIP_COUNT: usize = 2000;
+/// The bytes of files that one stranger may have on the device, and that all may have together.
+pub(crate) const MAX_STRANGER_FILE_LENGTH: u64 = 50 << 20;
+pub(crate) const MAX_TOTAL_STRANGER_FILE_LENGTH: u64 = 250 << 20;

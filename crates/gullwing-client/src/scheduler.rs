@@ -1,6 +1,7 @@
 //! The order of polls, retries and reports.
 
 mod attempt;
+mod file_attempt;
 mod follow;
 mod future_epochs;
 mod inbox;
@@ -14,8 +15,8 @@ mod retry;
 pub(crate) use self::attempt::read_clocks;
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;
-pub(crate) use self::maintenance::synchronize_groups;
-pub(crate) use self::poll::run_poll;
+pub(crate) use self::maintenance::{erase_expired_messages, synchronize_groups};
+pub(crate) use self::poll::{PollTarget, run_poll};
 pub use self::poll_report::PollReport;
 pub(crate) use self::reports::get_last_complete_poll;
 pub(crate) use self::retry::{RetryPolicy, attempt_messages, build_pending_report, run_attempts};

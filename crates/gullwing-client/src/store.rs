@@ -5,6 +5,7 @@
 
 mod memory;
 mod sqlite;
+mod wipe;
 
 pub use gullwing_runtime::store::{
     AccessMode, Index, Order, PartitionedTable, Store, StoreError, Table, Transaction, Value, WriteOperation,
@@ -13,3 +14,4 @@ pub use gullwing_runtime::store::{
 pub use self::memory::MemoryStore;
 pub(crate) use self::sqlite::FILE_NAME;
 pub use self::sqlite::SqliteStore;
+pub(crate) use self::wipe::wipe_directory;

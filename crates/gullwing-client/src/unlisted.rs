@@ -31,6 +31,8 @@ pub(crate) enum BodySource {
     Instruction(Vec<u8>),
     /// In the entry of the history with this id, of which each member of a group gets a copy.
     Copy(MessageId),
+    /// In the chunk with this index of the file of the sent message with this id.
+    Chunk(MessageId, u32),
 }
 
 impl UnlistedMessage {
@@ -42,7 +44,7 @@ impl UnlistedMessage {
     pub(crate) fn get_parent_id(&self) -> Option<MessageId> {
         match self.source {
             BodySource::Instruction(_) => None,
-            BodySource::Copy(id) => Some(id),
+            BodySource::Copy(id) | BodySource::Chunk(id, _) => Some(id),
         }
     }
 

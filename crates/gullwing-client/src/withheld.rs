@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 
+use crate::files::release_file;
 use crate::history::{HistoryRecord, Origin};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId};
 use crate::store::{Index, Order, StoreError, Table, Transaction};
@@ -11,6 +12,7 @@ use crate::store::{Index, Order, StoreError, Table, Transaction};
 const MESSAGES: Table<MessageId, WithheldMessage> = Table::backed_up("withheld_messages");
 /// By the ids of [`HistoryRecord::list_partitions`].
 const IDS_BY_PARTITION: Index<ContactId, MessageId> = Index::backed_up("withheld_ids_by_partition");
+const FILE_IDS: Table<MessageId, ()> = Table::backed_up("withheld_file_ids");
 const IDS_BY_EXPIRY: Index<(), (Timestamp, MessageId)> = Index::backed_up("withheld_ids_by_expiry");
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -29,6 +31,7 @@ impl WithheldMessage {
     }
 
     pub(crate) fn insert(&self, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+        self.record.file_key.map(|_| FILE_IDS.put(transaction, &id, &())).transpose()?;
         for partition in self.record.list_partitions().flatten() {
             IDS_BY_PARTITION.insert(transaction, &partition, &id)?;
         }
@@ -43,6 +46,7 @@ impl WithheldMessage {
             IDS_BY_PARTITION.remove(transaction, &partition, &id)?;
         }
         IDS_BY_EXPIRY.remove(transaction, &(), &(message.expires_at, id))?;
+        FILE_IDS.delete(transaction, &id)?;
         MESSAGES.delete(transaction, &id).map(|_| Some(message))
     }
 }
@@ -60,7 +64,11 @@ pub(crate) fn list_expired_ids(
 }
 
 pub(crate) fn delete_messages(transaction: &mut dyn Transaction, ids: &[MessageId]) -> Result<(), StoreError> {
-    ids.iter().try_for_each(|id| WithheldMessage::take(transaction, *id).map(drop))
+    for id in ids {
+        let file_key = WithheldMessage::take(transaction, *id)?.and_then(|message| message.record.file_key);
+        release_file(transaction, file_key)?;
+    }
+    Ok(())
 }
 
 /// Like [`crate::history::reassign_history`].
@@ -80,4 +88,8 @@ pub(crate) fn reassign_messages(
         }
     }
     Ok(())
+}
+
+pub(crate) fn list_file_ids(transaction: &mut dyn Transaction) -> Result<Vec<MessageId>, StoreError> {
+    Ok(FILE_IDS.list(transaction)?.into_iter().map(|(id, ())| id).collect())
 }

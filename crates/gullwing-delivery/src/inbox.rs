@@ -19,6 +19,11 @@ pub trait Inbox: Sync {
     /// Returns the mailboxes to poll, oldest first.
     fn list_mailboxes(&self, transaction: &mut dyn Transaction) -> Result<Vec<Mailbox>, StoreError>;
 
+    /// Returns whether [`Self::list_mailboxes`] omits none. Only then can its poll serve a concurrent one.
+    fn has_all_mailboxes(&self) -> bool {
+        true
+    }
+
     /// Returns the keys of the mailbox `id`, unless they are erased.
     fn get_secrets(
         &self,

@@ -1,5 +1,6 @@
 //! Messages, and their division into the parts that envelopes carry.
 
+mod file;
 mod group;
 mod header;
 mod instruction;
@@ -8,12 +9,16 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::file::{
+    CHUNK_LENGTH, FileChunk, FileDescriptor, MAX_FILE_LENGTH, compute_chunk_hash, compute_file_hash,
+    count_file_envelopes,
+};
 pub use self::group::{GroupSettings, GroupUpdate, MemberEntry, MemberReport, MembershipId, Removal, RemovalSecret};
 pub use self::header::{
     AcknowledgedRange, ConversationHeader, GroupId, MAX_MANDATORY_HEADER_LENGTH, MessageReference,
     StreamAcknowledgement, StreamEnd, StreamId, StreamQuery,
 };
-pub use self::instruction::Instruction;
+pub use self::instruction::{Instruction, TimerSetting};
 use crate::define_bytes_type;
 use crate::genesis::Coding;
 use crate::hash::compute_truncated_hash;
@@ -40,6 +45,11 @@ impl MessageSeed {
         MessageId(compute_truncated_hash("gullwing/v1/message-id", self))
     }
 
+    /// Returns the seed of the chunk with `index` of this message's file.
+    pub fn derive_chunk_seed(&self, index: u32) -> Self {
+        Self(compute_truncated_hash("gullwing/v4/chunk-seed", &(self, index)))
+    }
+
     /// Returns the key of the tags of all the message's envelopes.
     pub fn derive_tag_key(&self) -> SealTagKey {
         SealTagKey(compute_truncated_hash("gullwing/v1/seal-tag-key", self))
@@ -58,6 +68,10 @@ impl MessageKind {
     pub const CONTROL: Self = Self(1);
     /// An [`Instruction`].
     pub const INSTRUCTION: Self = Self(2);
+    /// A [`FileDescriptor`].
+    pub const FILE: Self = Self(3);
+    /// A [`FileChunk`].
+    pub const FILE_CHUNK: Self = Self(4);
 
     /// Returns whether the message has a body and a sequence number.
     pub fn is_content(self) -> bool {

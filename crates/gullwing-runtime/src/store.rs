@@ -102,6 +102,11 @@ pub trait Store: Send + Sync + 'static {
         if operation(transaction.as_mut()) { transaction.commit() } else { Ok(()) }
     }
 
+    /// Fails with [`StoreError::NotFound`] if the store has been wiped since it was opened.
+    fn check_existence(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Removes every remaining copy of the deleted and replaced values, for example from a write-ahead log.
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
         Ok(())

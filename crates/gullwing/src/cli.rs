@@ -6,6 +6,7 @@ mod context;
 mod daemon;
 mod demo;
 mod directory;
+mod erasure;
 mod groups;
 mod history;
 mod identity;
@@ -93,7 +94,7 @@ enum Command {
     /// Create, change, show and remove broadcast lists
     #[command(subcommand)]
     List(lists::ListCommand),
-    /// Send a message to a contact, a group or a list
+    /// Send a message or a file to a contact, a group or a list
     Send(send::SendArguments),
     /// Send a failed or unconfirmed message again. Its recipient gets it at most once
     Resend(send::ResendArguments),
@@ -101,6 +102,11 @@ enum Command {
     Receive(receive::ReceiveArguments),
     /// Show or erase received and sent messages
     History(history::HistoryArguments),
+    /// Make the messages of a contact or group disappear
+    #[command(subcommand)]
+    Timer(erasure::TimerCommand),
+    /// Erase the identity and all its messages, without the passphrase or the network
+    Wipe(erasure::WipeArguments),
     /// List the messages that are not saved yet
     Outbox,
     /// Show the tokens, the vouchers, the outbox and the last complete poll
@@ -247,6 +253,8 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
         Command::Group(command) => return block_on(groups::run_group_command(context, command)),
         Command::Confirmations(arguments) => block_on(groups::set_confirmations(context, arguments))?,
+        Command::Timer(command) => return block_on(erasure::run_timer_command(context, command)),
+        Command::Wipe(_) => erasure::wipe_identity(context)?,
         Command::List(command) => block_on(lists::run_list_command(context, command))?,
         Command::Resend(arguments) => return block_on(send::resend_message(context, arguments)),
         Command::Status => block_on(status::print_status(context))?,

@@ -78,6 +78,16 @@ pub(crate) fn build_message_record(message: &Message) -> Value {
                 json!(message.copies.iter().filter(|copy| copy.delivery == DeliveryState::Confirmed).count());
         }
     }
+    if let Some(time) = message.expires_at {
+        record["expires_at_ms"] = json!(time);
+    }
+    if let Some(file) = &message.file {
+        record["file"] = json!(file);
+        if let Some(length) = message.saved_length {
+            record["progress"] = json!({"saved_length": length, "total_length": file.length});
+        }
+        return record;
+    }
     if let Some(notice) = &message.notice {
         (record["status"], record["notice"]) = (json!("notice"), json!(notice));
         return record;
@@ -133,6 +143,7 @@ pub(crate) fn build_contact_record(contact: &Contact, network_id: &NetworkId) ->
         "revoked_contact": contact.revoked_contact,
         "suggested_name": contact.suggested_name,
         "confirms_immediately": contact.confirms_immediately,
+        "timer_seconds": contact.timer_seconds,
     })
 }
 
@@ -163,6 +174,7 @@ pub(crate) fn build_group_record(group: &Group) -> Value {
         "is_accepted": group.state == GroupState::Member,
         "is_administrator_revoked": group.is_administrator_revoked,
         "confirms_immediately": group.confirms_immediately,
+        "timer_seconds": group.timer_seconds,
     })
 }
 
@@ -173,6 +185,11 @@ pub(crate) fn build_change_record(reports: &[SendReport]) -> Value {
         None => json!({"status": "saved", "pending_count": 0}),
         Some(report) => json!({"status": "pending", "pending_count": pending.len(), "reason": report.pending_reason}),
     }
+}
+
+/// Returns what a send would cost.
+pub(crate) fn build_cost_record(token_count: usize, status: &Status) -> Value {
+    json!({"token_count": token_count, "available_count": status.count_available_tokens()})
 }
 
 /// Returns a broadcast list.

@@ -22,7 +22,10 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     run_future(async {
         let client = open_client(&SAMPLE_RECORDS).unwrap();
         let data_directory = tempfile::tempdir().unwrap();
-        let call = json_rpc::handle_line(line, |method, parameters| {
+        let call = json_rpc::handle_line(line, |method, mut parameters| {
+            // A path would let the input read and write the fuzzing machine's files.
+            parameters.remove("path");
+            parameters.get_mut("file").and_then(|file| file.as_object_mut()?.remove("path"));
             methods::call_method(&client, data_directory.path(), method, parameters)
         });
         let Ok(Some(output)) = timeout(Duration::from_secs(60), call).await else { return false };

@@ -7,16 +7,28 @@ use gullwing_protocol::hash::encode_value;
 use super::data_directory::GENESIS;
 use crate::backup::{decrypt_snapshot, encrypt_snapshot, read_snapshot, write_snapshot};
 use crate::cipher::run_key_derivation;
-use crate::store::SqliteStore;
+use crate::messaging::deletion::ExpiredMessages;
+use crate::store::{AccessMode, SqliteStore, Transaction};
 use crate::{Client, ClientError, ClientOptions};
 
 impl Client {
     /// Returns the mailboxes, contacts, history, outbox, vouchers, guards and proxy, encrypted under `passphrase`.
     ///
-    /// Tokens are left out. By the time of a restore they may be spent, and offering one again would show relays
+    /// Disappearing messages and tokens are left out. By the time of a restore tokens may be spent, and offering one again would show relays
     /// that two envelopes have the same sender.
     pub async fn create_backup(&self, passphrase: &str) -> Result<Vec<u8>, ClientError> {
-        let mut snapshot = self.store().read(read_snapshot)?;
+        let read_untimed_snapshot = |transaction: &mut dyn Transaction| {
+            ExpiredMessages::find_timed(transaction)?.is_empty().then(|| read_snapshot(transaction)).transpose()
+        };
+        let mut snapshot = match self.store().read(read_untimed_snapshot)? {
+            Some(snapshot) => snapshot,
+            None => {
+                // This transaction is rolled back, so only the backup lacks the messages.
+                let transaction = &mut *self.store().begin_transaction(AccessMode::Write)?;
+                ExpiredMessages::find_timed(transaction)?.delete(self.router(), transaction)?;
+                read_snapshot(transaction)?
+            }
+        };
         // Only the store of a data directory holds the genesis.
         snapshot.insert(GENESIS.name().to_owned(), vec![(encode_value(&()), encode_value(self.router().genesis()))]);
         Ok(run_key_derivation(passphrase, move |passphrase| encrypt_snapshot(&snapshot, passphrase)).await?)

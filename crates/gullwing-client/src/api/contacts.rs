@@ -6,11 +6,11 @@ use itertools::Itertools as _;
 
 use crate::contacts::{self, ContactRecord, RouteStatus, find_contact};
 use crate::event_log::delete_contact_events;
-use crate::messaging::{announcements, contact_changes, lifecycle, links, moves, reassembly, routes};
+use crate::messaging::{announcements, contact_changes, deletion, lifecycle, links, moves, reassembly, routes};
 use crate::names::{self, Namespace};
 use crate::store::{StoreError, Transaction};
 use crate::tokens::delete_unused_link_tokens;
-use crate::{Client, ClientError, history, identities, lists};
+use crate::{Client, ClientError, history, identities, lists, timers};
 
 /// A safety number has this many groups of five digits, or 199 bits.
 const SAFETY_NUMBER_GROUP_COUNT: u8 = 12;
@@ -42,6 +42,8 @@ pub struct Contact {
     pub suggested_name: Option<String>,
     /// See [`Client::set_immediate_confirmations`].
     pub confirms_immediately: bool,
+    /// After how many seconds the messages to it disappear.
+    pub timer_seconds: Option<u32>,
 }
 
 pub(crate) fn build_contacts(
@@ -71,6 +73,7 @@ pub(crate) fn build_contacts(
             revoked_contact: contacts::find_device_owner(transaction, &record)?,
             suggested_name: contacts::suggestions::get_suggested_name(transaction, &record)?,
             confirms_immediately: contacts::confirms_immediately(transaction, record.id)?,
+            timer_seconds: timers::get_setting(transaction, reply_conversation.id)?.seconds,
             name: record.name,
         })
     };
@@ -141,7 +144,7 @@ impl Client {
         self.store().erase(|transaction| {
             let contact = find_contact(transaction, name)?;
             for partition in history::list_contact_partitions(contact.id) {
-                super::history::delete_thread(self.router(), transaction, partition)?;
+                deletion::delete_thread(self.router(), transaction, partition)?;
             }
             for conversation in &contact.conversations {
                 lifecycle::delete_conversation(self.router(), transaction, conversation.id)?;

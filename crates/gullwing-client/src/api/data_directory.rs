@@ -11,7 +11,8 @@ use gullwing_transport::tls::TlsNetwork;
 use crate::cipher::run_key_derivation;
 use crate::configured_sockets::ConfiguredSockets;
 use crate::routing::{DirectoryCache, Environment, RoutingOptions};
-use crate::store::{FILE_NAME, SqliteStore, Store, StoreError, Table};
+use crate::scheduler::erase_expired_messages;
+use crate::store::{FILE_NAME, SqliteStore, Store, StoreError, Table, wipe_directory};
 use crate::{Client, ClientError, ClientOptions, StoreKey};
 
 /// The network of a data directory.
@@ -40,6 +41,12 @@ impl Client {
             })
         };
         Self::load_store(run_key_derivation(passphrase, create_store).await?, data_directory, ClientOptions::default())
+    }
+
+    /// Overwrites and deletes the identity in `data_directory`, with all its messages. It needs neither the passphrase nor
+    /// the network, ends every [`Client::follow`] of the identity, and can be repeated after an interruption.
+    pub fn wipe(data_directory: &Path) -> Result<(), ClientError> {
+        Ok(wipe_directory(data_directory)?)
     }
 
     /// Returns whether `data_directory` holds an identity. Needs no passphrase.
@@ -118,13 +125,17 @@ impl Client {
             overrides: options,
             has_failed: false.into(),
         });
-        Self::new(Environment {
+        let client = Self::new(Environment {
             clock: Arc::new(SystemClock),
             network: Arc::new(TlsNetwork::for_client(sockets)),
             store,
             rng: rand::make_rng(),
             routing_options: RoutingOptions { uses_datagrams, ..RoutingOptions::default() },
             directory_cache: DirectoryCache::new(Arc::new(genesis)),
-        })
+        })?;
+        if let Err(error) = erase_expired_messages(&client, false) {
+            tracing::warn!(%error, "the expired messages are not erased yet");
+        }
+        Ok(client)
     }
 }

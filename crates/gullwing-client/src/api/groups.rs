@@ -6,9 +6,9 @@ use futures::future::try_join_all;
 use gullwing_protocol::message::{GroupId, GroupSettings, MessageId, RemovalSecret};
 use rand::RngExt as _;
 
-use super::history::delete_thread;
 use crate::contacts::{self, find_contact, suggestions};
 use crate::groups::{self, GroupRecord, find_group};
+use crate::messaging::deletion::delete_thread;
 use crate::messaging::group_changes::GroupChanges;
 use crate::messaging::members::{find_member, is_party};
 use crate::messaging::{recipients, routes};
@@ -33,6 +33,8 @@ pub struct Group {
     pub members: Vec<GroupMember>,
     /// Whether its messages are confirmed without the random delay, or would be after [`Client::accept_group`].
     pub confirms_immediately: bool,
+    /// After how many seconds its messages disappear.
+    pub timer_seconds: Option<u32>,
 }
 
 /// Another member of a [`Group`].
@@ -46,7 +48,7 @@ pub struct GroupMember {
     pub is_invited: bool,
 }
 
-fn get_administration(group: &mut GroupRecord) -> Result<&mut Administration, ClientError> {
+pub(super) fn get_administration(group: &mut GroupRecord) -> Result<&mut Administration, ClientError> {
     match (group.role.get_state(), &mut group.role) {
         (GroupState::Member, Role::Administrator(administration)) => Ok(administration),
         (state, Role::Administrator(_)) => Err(ClientError::NotMember { name: group.name.clone(), state }),
@@ -77,7 +79,16 @@ pub(super) fn build_group(transaction: &mut dyn Transaction, group: GroupRecord)
     }
     members.sort_by(|first, second| first.name.cmp(&second.name));
     members.dedup();
-    Ok(Group { name: group.name, state, administrator, is_administrator_revoked, members, confirms_immediately })
+    let timer_seconds = group.role.settings().timer_seconds;
+    Ok(Group {
+        name: group.name,
+        state,
+        administrator,
+        is_administrator_revoked,
+        members,
+        confirms_immediately,
+        timer_seconds,
+    })
 }
 
 /// Each call that changes a group commits the change, and then sends the messages that tell the others, as

@@ -2,21 +2,22 @@
 
 use std::ops::Bound;
 
-use gullwing_protocol::message::{MessageId, MessageKind};
+use gullwing_protocol::message::{FileDescriptor, MessageId, MessageKind};
 
 use crate::contacts::find_contact;
 use crate::conversations::ConversationLog;
 use crate::history::{self, HistoryKey};
+use crate::messaging::deletion::{delete_entry, delete_send_records, delete_thread};
 use crate::messaging::messages::{NameCache, build_message};
-use crate::messaging::reassembly::{delete_contact_parts, delete_message_parts};
+use crate::messaging::reassembly::delete_contact_parts;
 use crate::messaging::sent_messages::describe_sent_message;
-use crate::messaging::submission::delete_sent_messages;
 use crate::model::ids::ContactId;
 use crate::model::message::{Message, MessageDirection};
 use crate::routing::Router;
+use crate::scheduler::erase_expired_messages;
 use crate::search::SearchText;
 use crate::store::{Order, StoreError, Transaction};
-use crate::{Client, ClientError, event_log, groups, unlisted, withheld};
+use crate::{Client, ClientError, groups, unlisted};
 
 /// The messages that a search reads in one transaction, during which other calls of the client wait.
 const SEARCH_BATCH_LENGTH: usize = 512;
@@ -30,7 +31,7 @@ pub struct HistoryQuery {
     pub before: Option<MessageId>,
     /// Only the messages after this one.
     pub after: Option<MessageId>,
-    /// Only the texts that contain this one. Case, accents and the kind of white space do not count.
+    /// Only the texts and file names that contain this one. Case, accents and the kind of white space do not count.
     pub search: Option<String>,
     /// Only this many of the messages that remain: the oldest with `after`, and otherwise the newest. There is one more
     /// if that is the other copy of a message to oneself, because an id cannot name the boundary between them.
@@ -46,6 +47,7 @@ impl Client {
     /// Returns the messages of `query` in the order in which this device wrote and received them. One that arrived
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
+        erase_expired_messages(self, false)?;
         let (contact_id, mut range) = self.store().read(|transaction| {
             let contact_id = query.contact.as_ref().map(|name| find_thread_id(transaction, name)).transpose()?;
             let mut find_bound = |id: Option<MessageId>| match id {
@@ -94,13 +96,10 @@ impl Client {
     pub fn delete_message(&self, id: MessageId) -> Result<(), ClientError> {
         self.store().erase(|transaction| {
             let id = unlisted::find_entry_id(transaction, id)?;
-            let was_received = history::delete_message(transaction, (MessageDirection::Incoming, id))?;
-            let was_sent = history::delete_message(transaction, (MessageDirection::Outgoing, id))?;
-            if was_received {
-                delete_message_parts(transaction, id)?;
-            }
+            let was_received = delete_entry(self.router(), transaction, (MessageDirection::Incoming, id))?;
+            let was_sent = delete_entry(self.router(), transaction, (MessageDirection::Outgoing, id))?;
             // A control message is only in the outbox.
-            let was_queued = (was_sent || !was_received) && delete_send_records(self.router(), transaction, &[id])?;
+            let was_queued = !was_sent && !was_received && delete_send_records(self.router(), transaction, &[id])?;
             if was_received || was_sent || was_queued { Ok(()) } else { Err(ClientError::UnknownMessage(id)) }
         })
     }
@@ -117,6 +116,9 @@ impl Client {
 
 fn is_match(transaction: &mut dyn Transaction, key: HistoryKey, search_text: &SearchText) -> Result<bool, StoreError> {
     let body = history::get_body(transaction, key)?.unwrap_or_default();
+    if let Some(descriptor) = FileDescriptor::decode(&body) {
+        return Ok(search_text.occurs_in(&descriptor.name));
+    }
     Ok(str::from_utf8(&body).is_ok_and(|text| search_text.occurs_in(text))
         && history::get_record(transaction, key)?.is_some_and(|record| record.kind == MessageKind::TEXT))
 }
@@ -147,28 +149,4 @@ pub(crate) fn find_thread_id(transaction: &mut dyn Transaction, name: &str) -> R
         Some(id) => Ok(groups::derive_thread_id(id)),
         None => Ok(find_contact(transaction, name)?.id),
     }
-}
-
-/// Deletes the listed and the withheld messages of the partition `contact_id`, and returns the number of the former.
-pub(super) fn delete_thread(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    contact_id: ContactId,
-) -> Result<usize, StoreError> {
-    let withheld_ids = withheld::list_ids(transaction, contact_id)?;
-    withheld::delete_messages(transaction, &withheld_ids)?;
-    let keys = history::delete_contact_messages(transaction, contact_id)?;
-    let sent_keys = keys.iter().filter(|(direction, _)| *direction == MessageDirection::Outgoing);
-    delete_send_records(router, transaction, &Vec::from_iter(sent_keys.map(|(_, id)| *id)))?;
-    Ok(keys.len())
-}
-
-/// Deletes everything else about the sent messages `ids`. Returns whether one was in the outbox.
-fn delete_send_records(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    ids: &[MessageId],
-) -> Result<bool, StoreError> {
-    event_log::delete_save_events(transaction, ids)?;
-    delete_sent_messages(router, transaction, ids)
 }

@@ -18,7 +18,7 @@ impl Client {
     /// Returns the pending messages, oldest first.
     pub fn list_outbox(&self) -> Result<Vec<OutboxEntry>, ClientError> {
         self.store().read(|transaction| {
-            let records = OutboxRecord::list(transaction)?;
+            let records = OutboxRecord::list_roots(transaction)?;
             let build_entry = |(id, OutboxRecord { conversation_id, pending_reason, .. })| {
                 let contact = contacts::find_by_conversation(transaction, conversation_id)?.map(|contact| contact.name);
                 let relays = read_progress(transaction, id)?.map(|progress| progress.relays).unwrap_or_default();
@@ -52,7 +52,8 @@ impl Client {
         synchronize_groups(self, false)?;
         let messages = self.store().read(|transaction| {
             let mut messages = Vec::new();
-            for (id, record) in OutboxRecord::list(transaction)?.into_iter().filter(|(_, other)| other.due_at.is_none())
+            for (id, record) in
+                OutboxRecord::list_roots(transaction)?.into_iter().filter(|(_, other)| other.due_at.is_none())
             {
                 let is_instruction = |message: UnlistedMessage| message.get_parent_id().is_none();
                 let is_notice =

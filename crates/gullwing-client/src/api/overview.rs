@@ -14,7 +14,7 @@ use crate::event_log::{self, Entry};
 use crate::history::{self, HistoryRecord};
 use crate::messaging::messages::NameCache;
 use crate::model::ids::ContactId;
-use crate::scheduler::synchronize_groups;
+use crate::scheduler::{erase_expired_messages, synchronize_groups};
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, Event, Message, MessageDirection, contacts, groups};
 
@@ -79,6 +79,7 @@ type ThreadSummary = (Option<Message>, usize, Option<MessageId>);
 impl Client {
     /// Returns a summary per contact, in the order in which they were added.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, ClientError> {
+        erase_expired_messages(self, false)?;
         Ok(self.store().read(|transaction| {
             let records = contacts::list_contacts(transaction)?;
             let threads = self.summarize_threads(transaction, records.iter().map(|record| record.id))?;
@@ -96,6 +97,7 @@ impl Client {
 
     /// Returns a summary per group, oldest first.
     pub fn list_group_conversations(&self) -> Result<Vec<GroupSummary>, ClientError> {
+        erase_expired_messages(self, false)?;
         synchronize_groups(self, true)?;
         self.store().read(|transaction| {
             let records = groups::list_groups(transaction)?;

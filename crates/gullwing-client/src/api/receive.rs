@@ -5,8 +5,8 @@ use std::time::Duration;
 use gullwing_delivery::receive::count_discarded_envelopes;
 use gullwing_protocol::time::Timestamp;
 
-use crate::scheduler::{ClientInbox, run_follower, run_poll};
-use crate::{Client, ClientError, PollMode, PollReport};
+use crate::scheduler::{ClientInbox, PollTarget, run_follower, run_poll};
+use crate::{Client, ClientError, PollMode, PollReport, identities};
 
 impl Client {
     /// Fetches the waiting messages of all mailboxes, sends their receipts and tries the outbox once. The event
@@ -23,7 +23,20 @@ impl Client {
     /// Overlapping calls are merged, and each message is in the report of exactly one. Sends and other polls proceed
     /// while a call waits. Dropping the future loses nothing, and the next poll continues.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
-        run_poll(self, mode, timeout).await
+        run_poll(self, mode.into(), timeout).await
+    }
+
+    /// Like [`Client::poll`], for `mailbox` alone, so that no relay is deferred for the sake of another mailbox. It reports
+    /// no message as missing. Two mailboxes that are polled seconds apart can be linked by a relay that has both.
+    pub async fn poll_mailbox(
+        &self,
+        mailbox: &str,
+        mode: PollMode,
+        timeout: Duration,
+    ) -> Result<PollReport, ClientError> {
+        let record = self.store().read(|transaction| identities::find_mailbox(transaction, mailbox))?;
+        let mailbox_id = Some(record.ok_or_else(|| ClientError::UnknownMailbox(mailbox.to_owned()))?.id);
+        run_poll(self, PollTarget { mode, mailbox_id }, timeout).await
     }
 
     /// Receives messages and retries the outbox until the future is dropped or the store is corrupt. Messages go to

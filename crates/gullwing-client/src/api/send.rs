@@ -9,9 +9,10 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::contacts::find_contact;
+use crate::messaging::drafts::Draft;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
-use crate::messaging::submission::{QueuedMessage, insert_message, queue_message, requeue_message, submit_message};
+use crate::messaging::submission::{QueuedMessage, queue_message, requeue_message, submit_message};
 use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts, synchronize_groups};
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
@@ -52,7 +53,7 @@ impl Client {
     pub fn enqueue_message(&self, contact: &str, body: &[u8]) -> Result<MessageId, ClientError> {
         self.store().write(|transaction| {
             let contact = find_contact(transaction, contact)?;
-            let (id, message) = insert_message(self.router(), transaction, &contact, body)?;
+            let (id, message) = Draft::from_text(body).insert_message(self.router(), transaction, &contact)?;
             message.save(transaction, id)?;
             queue_message(self.router(), transaction, id, read_clocks(self)).map(|()| id)
         })
@@ -73,14 +74,24 @@ impl Client {
         options: &SendOptions,
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
+        self.send_draft(name, Draft::from_text(body), options, timeout).await
+    }
+
+    pub(super) async fn send_draft(
+        &self,
+        name: &str,
+        draft: Draft<'_>,
+        options: &SendOptions,
+        timeout: Duration,
+    ) -> Result<Vec<RecipientReport>, ClientError> {
         let (deadline, mut is_interrupted) = (compute_deadline(timeout), false);
         synchronize_groups(self, true)?;
         let (list, messages) = self.store().write(|transaction| {
-            submit_message(self.router(), transaction, (name, body), options, read_clocks(self))
+            submit_message(self.router(), transaction, (name, draft), options, read_clocks(self))
         })?;
         if messages.len() > 1 {
             // One redemption replaces one per member. Each attempt reports its own lack of tokens.
-            let envelope_count = body.len().div_ceil(self.parameters().coding.body_capacity()).max(1);
+            let envelope_count = draft.body.len().div_ceil(self.parameters().coding.body_capacity()).max(1);
             let redemption = self.wallet().prefetch(messages.len() * envelope_count);
             tokio::select! {
                 biased;

@@ -206,7 +206,7 @@ pub(crate) fn find_unused_name(transaction: &mut dyn Transaction, prefix: &str) 
     Ok(names.find(|name| mailboxes.iter().all(|mailbox| mailbox.name != *name)).expect("the range is unbounded"))
 }
 
-fn find_mailbox(transaction: &mut dyn Transaction, name: &str) -> Result<Option<MailboxRecord>, StoreError> {
+pub(crate) fn find_mailbox(transaction: &mut dyn Transaction, name: &str) -> Result<Option<MailboxRecord>, StoreError> {
     let mailboxes = list_mailboxes(transaction)?;
     names::find_by_name(name, |name| Ok(mailboxes.iter().find(|mailbox| mailbox.name == *name).cloned()))
 }

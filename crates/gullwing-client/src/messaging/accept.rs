@@ -1,11 +1,14 @@
 //! The transaction that turns a decrypted envelope into a contact's state, a history entry and events.
 
 use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
+use gullwing_protocol::message::MessageKind;
 
 use super::attribution::{Relation, Sender, identify_sender};
 use super::messages::CompletedMessage;
 use super::reassembly::PartialMessage;
-use super::{announcements, contact_changes, content, headers, legacy_moves, moves, reassembly, routes};
+use super::{
+    announcements, contact_changes, content, file_reception, headers, legacy_moves, moves, reassembly, routes,
+};
 use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
@@ -14,7 +17,7 @@ use crate::model::peer_state::PeerState;
 use crate::model::stream::FINAL_REPEAT_AGE;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::{identities, received_ids};
+use crate::{files, identities, received_ids};
 
 /// Applies `received`, which arrived in the mailbox `mailbox_id`, and adds the events to emit after the commit.
 pub(crate) fn accept_envelope(
@@ -44,7 +47,18 @@ pub(crate) fn accept_envelope(
     if is_blocked && is_new_content {
         received_ids::record_blocked_id(transaction, mailbox_id, id)?;
     }
-    let partial = (is_content && !is_blocked).then(|| reassembly::collect_parts(transaction, mailbox_id, received));
+    // A refused chunk is not acknowledged, so its sender can send it again.
+    let is_refused = is_new_content
+        && !is_blocked
+        && part.kind == MessageKind::FILE_CHUNK
+        && file_reception::is_share_limited(transaction, sender.contact.as_ref(), part.header.group_id)?
+        && !files::has_stranger_capacity(transaction, sender.contact.as_ref().map(|contact| contact.id))?;
+    if is_refused {
+        received_ids::record_missing_id(transaction, id)?;
+        reassembly::discard_parts(transaction, id, |_| true)?;
+    }
+    let partial = (is_content && !is_blocked && !is_refused)
+        .then(|| reassembly::collect_parts(transaction, mailbox_id, received));
     let partial = partial.transpose()?;
     let message = partial.as_ref().and_then(|partial| partial.join_parts(part.part_count));
     let delivered_id =
@@ -72,11 +86,15 @@ pub(crate) fn accept_envelope(
         let contact_id = contact.as_ref().map(|(contact, _)| contact.id);
         reassembly::save_parts(transaction, mailbox_id, envelope, &PartialMessage { contact_id, ..partial })?;
     }
-    if let (Some(id), Some((contact, index)), Some((envelope_ids, body))) = (delivered_id, &contact, message) {
+    if let Some((contact, index)) = contact.as_ref().filter(|_| delivered_id.is_some() || is_refused) {
         let (conversation_id, mailbox, received) = (contact.conversations[*index].id, mailbox.name, attributed);
+        let (id, (envelope_ids, body)) = (delivered_id.unwrap_or(id), message.unwrap_or_default());
         let message =
             CompletedMessage { id, contact, conversation_id, mailbox, received, is_forked, envelope_ids, body };
-        content::apply_content(router, transaction, message, events)?;
+        match is_refused {
+            true => content::report_refused_file(router, transaction, &message, events)?,
+            false => content::apply_content(router, transaction, message, events)?,
+        }
     }
     // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
     let conversation =

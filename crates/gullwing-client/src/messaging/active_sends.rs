@@ -7,7 +7,7 @@ use std::time::Duration;
 use gullwing_delivery::compute_deadline;
 use gullwing_protocol::message::MessageId;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce};
 use tokio::time::{Instant, timeout_at};
 
 use crate::model::send_report::SendReport;
@@ -15,10 +15,16 @@ use crate::model::send_report::SendReport;
 /// The most attempts at once that no send is waiting for.
 const MAX_BACKGROUND_ATTEMPT_COUNT: usize = 16;
 
+/// The most chunks of files that are sent at once. They have 1.6 MB of fragments.
+pub(crate) const MAX_CHUNK_WINDOW_LENGTH: usize = 16;
+/// How much longer than the fastest one a chunk may take, before fewer are sent at once.
+const MAX_CHUNK_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+
 /// The messages that the tasks of this client are sending.
 pub(crate) struct ActiveSends {
     sends: Mutex<BTreeMap<MessageId, Weak<ActiveSend>>>,
     pub background_permits: Semaphore,
+    pub chunk_window: ChunkWindow,
     pub interruption: Notify,
 }
 
@@ -57,6 +63,7 @@ impl Default for ActiveSends {
         Self {
             sends: Mutex::default(),
             interruption: Notify::new(),
+            chunk_window: ChunkWindow { permits: Semaphore::new(1), state: Mutex::new((1, Duration::MAX)) },
             background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
         }
     }
@@ -73,5 +80,41 @@ impl ActiveSends {
 
     pub(crate) fn contains(&self, id: MessageId) -> bool {
         self.sends.lock().get(&id).is_some_and(|send| send.strong_count() > 0)
+    }
+}
+
+/// Sends only as many chunks at once as the link carries without a queue, in which a short message would wait.
+pub(crate) struct ChunkWindow {
+    permits: Semaphore,
+    /// The number of permits, and the shortest time that a chunk has taken.
+    state: Mutex<(usize, Duration)>,
+}
+
+/// The right to send one chunk.
+pub(crate) struct ChunkSlot<'a> {
+    window: &'a ChunkWindow,
+    permit: SemaphorePermit<'a>,
+    start_time: Instant,
+}
+
+impl ChunkWindow {
+    pub(crate) async fn acquire_slot(&self) -> ChunkSlot<'_> {
+        let permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        ChunkSlot { window: self, permit, start_time: Instant::now() }
+    }
+}
+
+impl ChunkSlot<'_> {
+    pub(crate) fn record_save(self) {
+        let (duration, (length, min_duration)) = (self.start_time.elapsed(), &mut *self.window.state.lock());
+        // A chunk that is sent alone measures the link anew, which may have become slower.
+        *min_duration = if *length == 1 { duration } else { duration.min(*min_duration) };
+        if duration > *min_duration + MAX_CHUNK_QUEUEING_DELAY {
+            *length -= 1;
+            self.permit.forget();
+        } else if *length < MAX_CHUNK_WINDOW_LENGTH {
+            *length += 1;
+            self.window.permits.add_permits(1);
+        }
     }
 }

@@ -2,7 +2,9 @@
 
 use gullwing_protocol::envelope::{SealError, SealInput, has_room_for_route, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
-use gullwing_protocol::message::{ConversationHeader, MessageId, MessageKind, MessagePart, split_message};
+use gullwing_protocol::message::{
+    ConversationHeader, FileDescriptor, MessageId, MessageKind, MessagePart, split_message,
+};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::SpendableToken;
@@ -13,11 +15,11 @@ use super::content::{self, Content};
 use super::members::has_ended_membership;
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_destination};
-use crate::ClientError;
 use crate::conversations::{ConversationLog, Position, Save, SentMessage};
 use crate::routing::Router;
 use crate::send::Saved;
 use crate::store::{StoreError, Transaction};
+use crate::{ClientError, timers};
 
 /// A queued message with the keys and acknowledgements that its conversation has now.
 pub(crate) struct PreparedMessage {
@@ -99,9 +101,15 @@ pub(crate) fn prepare_message(
         _ => message.is_some_and(|message| message.requests_confirmation),
     };
     let mut log = ConversationLog::load(transaction, record.conversation_id)?;
-    let Content { kind, timestamp: sent_at, group_id, body } = content::load_content(transaction, id)?
-        .unwrap_or_else(|| Content::new(MessageKind::CONTROL, router.now(), Vec::new()));
-    let header = ConversationHeader { requests_confirmation, group_id, ..build_header(transaction, &log, position)? };
+    let Content { kind, timestamp: sent_at, group_id, timer_seconds, body, .. } =
+        content::load_content(transaction, id)?
+            .unwrap_or_else(|| Content::new(MessageKind::CONTROL, router.now(), Vec::new()));
+    let header = ConversationHeader {
+        requests_confirmation,
+        group_id,
+        timer_seconds,
+        ..build_header(transaction, &log, position)?
+    };
     let mut parts = split_message(record.seed, kind, sent_at, &body, router.genesis().parameters.coding)?;
     parts.iter_mut().for_each(|part| part.header = header.clone());
     let unsaved_position = position.filter(|position| {
@@ -149,6 +157,19 @@ impl PreparedMessage {
             && destination.version == self.destination.version
             && destination.sender_route.certificate() == self.destination.sender_route.certificate();
         Ok(is_unchanged.then_some(record))
+    }
+
+    pub(crate) fn is_chunk(&self) -> bool {
+        self.parts[0].kind == MessageKind::FILE_CHUNK
+    }
+
+    /// Returns the number of chunks that must be saved before this message. A repeat needs none.
+    pub(crate) fn count_chunks(&self) -> u32 {
+        if self.parts[0].kind != MessageKind::FILE || !matches!(self.record.payload, Payload::Content { .. }) {
+            return 0;
+        }
+        let body = Vec::from_iter(self.parts.iter().flat_map(|part| part.body.iter().copied()));
+        FileDescriptor::decode(&body).map_or(0, |descriptor| descriptor.count_chunks())
     }
 
     fn has_room_for_route(&self, router: &Router, part: &MessagePart) -> bool {
@@ -228,6 +249,9 @@ impl PreparedMessage {
         record.delete(transaction)?;
         let mut log = ConversationLog::load(transaction, record.conversation_id)?;
         if let Some(message) = SentMessage::load(transaction, self.id)? {
+            if message.last_save.is_none() && self.parts[0].header.timer_seconds.is_some() {
+                timers::record_first_save(transaction, self.id, self.is_chunk(), router.now())?;
+            }
             let last_save = Some(Save { epoch, relays: relays.clone(), peer_version: Some(self.destination.version) });
             let awaits_confirmation = message.requests_confirmation && !message.is_confirmed();
             SentMessage { last_save, awaits_confirmation, ..message }.save(transaction, self.id)?;

@@ -2,47 +2,56 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::message::{GroupId, Instruction, MessageId, MessageKind, MessageSeed};
+use gullwing_protocol::hash::{compute_truncated_hash, encode_value};
+use gullwing_protocol::message::{FileChunk, GroupId, Instruction, MessageId, MessageKind, MessageSeed};
 use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
+use super::file_reception::{apply_chunk, attach_file};
 use super::group_changes;
-use super::messages::{CompletedMessage, build_received_record};
+use super::messages::{CompletedMessage, build_received_record, insert_received_message};
 use super::outbox::{OutboxRecord, Payload};
 use super::release::{MAX_WITHHOLDING_TIME, deliver_or_withhold};
 use super::submission::{assign_position, delete_sent_messages};
 use crate::conversations::{SentMessage, list_sent_ids};
 use crate::history::{self, HistoryRecord};
-use crate::invitations;
 use crate::model::content::Notice;
 use crate::model::event::{Delivery, Event};
-use crate::model::ids::ConversationId;
+use crate::model::ids::{ConversationId, FileKey};
 use crate::model::message::MessageDirection;
+use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{Audience, BodySource, UnlistedMessage};
 use crate::withheld::WithheldMessage;
+use crate::{files, invitations, timers};
 
 /// The fields of an outgoing message that do not depend on its conversation.
 pub(crate) struct Content {
     pub kind: MessageKind,
     pub timestamp: Timestamp,
     pub group_id: Option<GroupId>,
+    pub timer_seconds: Option<u32>,
+    file_key: Option<FileKey>,
     pub body: Vec<u8>,
 }
 
 impl Content {
     pub(crate) fn new(kind: MessageKind, timestamp: Timestamp, body: Vec<u8>) -> Self {
-        Self { kind, timestamp, group_id: None, body }
+        Self { kind, timestamp, group_id: None, timer_seconds: None, file_key: None, body }
     }
 }
 
 /// Returns the content of the sent message `id`, unless it is a control message.
 pub(crate) fn load_content(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Content>, StoreError> {
     let key = (MessageDirection::Outgoing, id);
-    if let Some(HistoryRecord { kind, timestamp, .. }) = history::get_record(transaction, key)? {
-        return Ok(history::get_body(transaction, key)?.map(|body| Content::new(kind, timestamp, body)));
+    if let Some(HistoryRecord { kind, timestamp, timer_seconds, file_key, .. }) = history::get_record(transaction, key)?
+    {
+        return Ok(history::get_body(transaction, key)?.map(|body| Content {
+            timer_seconds,
+            file_key,
+            ..Content::new(kind, timestamp, body)
+        }));
     }
     let Some(UnlistedMessage { timestamp, audience, source }) = UnlistedMessage::load(transaction, id)? else {
         return Ok(None);
@@ -50,6 +59,15 @@ pub(crate) fn load_content(transaction: &mut dyn Transaction, id: MessageId) -> 
     let content = match source {
         BodySource::Instruction(body) => Some(Content::new(MessageKind::INSTRUCTION, timestamp, body)),
         BodySource::Copy(entry_id) => load_content(transaction, entry_id)?,
+        BodySource::Chunk(descriptor_id, index) => {
+            let Some(descriptor @ Content { file_key: Some(key), .. }) = load_content(transaction, descriptor_id)?
+            else {
+                return Ok(None);
+            };
+            let bytes = files::get_chunk(transaction, key, index)?;
+            let body = bytes.map(|bytes| encode_value(&FileChunk { descriptor_id, index, bytes }));
+            body.map(|body| Content { kind: MessageKind::FILE_CHUNK, body, ..descriptor })
+        }
     };
     Ok(content.map(|content| Content { timestamp, group_id: audience.map(|audience| audience.group_id), ..content }))
 }
@@ -106,24 +124,50 @@ pub(super) fn apply_content(
     message: CompletedMessage<'_>,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
-    let (mut record, received) = (build_received_record(router, &message), message.received);
-    if record.kind == MessageKind::INSTRUCTION {
-        record.notice = apply_instruction(router, transaction, &message, events)?;
-        if record.notice.is_none() {
-            return Ok(());
-        }
-    }
-    let withheld = WithheldMessage {
-        body: if record.notice.is_some() { Vec::new() } else { message.body },
-        record,
+    let (record, received) = (build_received_record(router, &message), message.received);
+    let notice = match record.kind {
+        MessageKind::INSTRUCTION => apply_instruction(router, transaction, &message, events)?,
+        _ => None,
+    };
+    let transfer_expiry = timers::compute_transfer_expiry(record.timer_seconds, router.now());
+    let mut withheld = WithheldMessage {
+        body: if notice.is_some() { Vec::new() } else { message.body },
+        record: HistoryRecord { notice, ..record },
         arrival: (received.identity_id, received.epoch),
         requests_confirmation: received.envelope.part.header.requests_confirmation
             && received.attribution.is_verified(),
-        expires_at: router.now() + MAX_WITHHOLDING_TIME,
+        expires_at: transfer_expiry.into_iter().fold(router.now() + MAX_WITHHOLDING_TIME, Timestamp::min),
     };
+    match withheld.record.kind {
+        MessageKind::INSTRUCTION if withheld.record.notice.is_none() => return Ok(()),
+        MessageKind::FILE_CHUNK => return apply_chunk(router, transaction, (message.contact, withheld), events),
+        MessageKind::FILE => attach_file(transaction, message.id, &mut withheld)?,
+        _ => {}
+    }
     let delivery = deliver_or_withhold(router, transaction, message.id, withheld)?;
     events
         .extend(delivery.map(|delivery| Event::Delivered(Delivery { envelope_ids: message.envelope_ids, ..delivery })));
+    Ok(())
+}
+
+/// Tells the user, once per epoch, that a chunk like `message` was discarded for lack of space.
+pub(super) fn report_refused_file(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: &CompletedMessage<'_>,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let id =
+        MessageId(compute_truncated_hash("gullwing/v4/refused-file", &(message.contact.id, message.received.epoch)));
+    if !is_message_delivered(transaction, id)? {
+        record_delivered_id(transaction, id)?;
+        let record = HistoryRecord {
+            notice: Some(Notice::FileRefused),
+            group_id: None,
+            ..build_received_record(router, message)
+        };
+        events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &[])?));
+    }
     Ok(())
 }
 
@@ -145,6 +189,10 @@ fn apply_instruction(
         }
         (Some(Instruction::MemberReport(report)), Some(id)) => {
             group_changes::apply_report(router, transaction, (id, report), message, events)
+        }
+        (Some(Instruction::Timer(setting)), None) => {
+            let is_changed = timers::merge_setting(transaction, message.conversation_id, setting, router.now())?;
+            Ok(is_changed.then_some(Notice::TimerChanged { seconds: setting.seconds }))
         }
         _ => Ok(None),
     }

@@ -176,14 +176,17 @@ pub(super) fn apply_update(
     {
         return Ok(None);
     }
+    let previous_timer = participation.settings().timer_seconds;
     update.members.retain(|entry| entry.route.is_valid());
     participation.apply_update(received.envelope.certificate.generation(), update);
     let mut changes = GroupChanges::new(router, true);
     changes.synchronize_group(transaction, &mut group)?;
     events.append(&mut changes.events);
+    let seconds = group.role.settings().timer_seconds;
     match (previous, group.role.get_state()) {
         (Some((GroupState::Member, parties)), GroupState::Member) => {
-            describe_member_changes(transaction, &group, &parties)
+            Ok(describe_member_changes(transaction, &group, &parties)?
+                .or((seconds != previous_timer).then_some(Notice::TimerChanged { seconds })))
         }
         (Some((previous_state, _)), state) if previous_state == state => Ok(None),
         (_, GroupState::Invited) => Ok(Some(Notice::GroupInvitation)),

@@ -16,7 +16,7 @@ use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Transaction};
-use crate::{contacts, groups};
+use crate::{contacts, groups, timers};
 
 /// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
 const UNCHECKED_IDS: Index<(), ConversationId> = Index::local("unchecked_conversations");
@@ -60,6 +60,7 @@ pub(crate) fn delete_conversation(
     delete_unlisted_messages(router, transaction, id)?;
     withdraw_conversation_messages(transaction, id)?;
     UNCHECKED_IDS.remove(transaction, &(), &id)?;
+    timers::delete_setting(transaction, id)?;
     let identity_id = get_local_identity(transaction, id)?;
     ConversationLog::load(transaction, id)?.delete(transaction, identity_id)
 }
@@ -124,6 +125,9 @@ pub(crate) fn merge_conversations(
         }
     }
     UNCHECKED_IDS.remove(transaction, &(), &source_id)?;
+    let timer = timers::get_setting(transaction, source_id)?;
+    timers::merge_setting(transaction, target_id, timer, router.now())?;
+    timers::delete_setting(transaction, source_id)?;
     log.save(transaction)
 }
 

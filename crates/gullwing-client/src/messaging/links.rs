@@ -11,7 +11,7 @@ use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::{ClientError, identities};
+use crate::{ClientError, files, identities};
 
 /// The prefix of the names of the mailboxes that are created for writing to published links.
 const PSEUDONYM_PREFIX: &str = "pseudonym";
@@ -196,6 +196,7 @@ pub(crate) fn set_name(
         }
     }
     contacts::suggestions::delete_suggestion(transaction, contact.id)?;
+    files::end_stranger_share(transaction, contact.id)?;
     let index = contact.get_reply_index();
     (contact.is_stranger, contact.conversations[index].is_accepted) = (false, true);
     Ok(())

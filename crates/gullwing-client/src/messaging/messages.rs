@@ -3,10 +3,9 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use gullwing_protocol::fragment::EnvelopeId;
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{FileDescriptor, MessageId};
 
 use crate::contacts::{self, ContactNames, ContactRecord};
-use crate::groups;
 use crate::history::{self, HistoryKey, HistoryRecord, Origin};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
@@ -15,6 +14,7 @@ use crate::model::message::{Message, MessageDirection};
 use crate::model::order::SenderOrder;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Transaction};
+use crate::{groups, timers};
 
 /// The names that one transaction has read. Decoding a contact's keys costs as much as loading a message.
 pub(crate) type NameCache = BTreeMap<ContactId, Option<ContactNames>>;
@@ -35,6 +35,8 @@ pub(crate) fn build_message(
         (Entry::Vacant(entry), _) => entry.insert(contacts::get_names(transaction, record.contact_id)?).clone(),
     };
     let Some(names) = names else { return Ok(None) };
+    let body = history::get_body(transaction, key)?.unwrap_or_default();
+    let file = record.file_key.and_then(|_| FileDescriptor::decode(&body)).map(|descriptor| (&descriptor).into());
     Ok(Some(Message {
         id,
         direction,
@@ -45,7 +47,10 @@ pub(crate) fn build_message(
         mailbox: record.mailbox.clone(),
         timestamp: record.timestamp,
         content_kind: record.kind.0,
-        body: history::get_body(transaction, key)?.unwrap_or_default(),
+        body: if file.is_some() { Vec::new() } else { body },
+        file,
+        saved_length: None,
+        expires_at: record.expires_at,
         notice: record.notice.clone(),
         is_pending: false,
         is_failed: false,
@@ -103,15 +108,17 @@ pub(super) fn build_received_record(router: &Router, message: &CompletedMessage<
     }
 }
 
-/// Adds the received message `id`, whose contact must be stored, to the history. Returns its delivery without the
+/// Adds the received message `id`, whose contact must be stored, to the history, and starts its timer. Returns its delivery without the
 /// envelopes.
 pub(crate) fn insert_received_message(
+    router: &Router,
     transaction: &mut dyn Transaction,
     id: MessageId,
     record: HistoryRecord,
     body: &[u8],
 ) -> Result<Delivery, StoreError> {
-    history::insert_message(transaction, id, record, &body.to_vec())?;
+    let expires_at = timers::compute_expiry(record.timer_seconds, router.now());
+    history::insert_message(transaction, id, HistoryRecord { expires_at, ..record }, &body.to_vec())?;
     find_delivery(transaction, id)?.ok_or_else(|| StoreError::Corrupt("a delivered message has no contact".into()))
 }
 

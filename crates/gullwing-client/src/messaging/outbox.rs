@@ -16,6 +16,7 @@ use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Table, Transaction};
+use crate::unlisted::{UnlistedMessage, list_child_ids};
 
 const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
 const IDS_BY_CONVERSATION: Index<ConversationId, MessageId> = Index::backed_up("outbox_by_conversation");
@@ -73,6 +74,19 @@ impl OutboxRecord {
 
     pub(crate) fn load(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Self>, StoreError> {
         OUTBOX.get(transaction, &id)
+    }
+
+    /// Like [`Self::list`], without the chunks that the attempts of their file's descriptor send.
+    pub(crate) fn list_roots(transaction: &mut dyn Transaction) -> Result<Vec<(MessageId, Self)>, StoreError> {
+        let mut records = Vec::new();
+        for (id, record) in Self::list(transaction)? {
+            let parent_id = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_parent_id());
+            let parent = parent_id.map_or(Ok(None), |id| Self::load(transaction, id))?;
+            if !parent.is_some_and(|parent| matches!(parent.payload, Payload::Content { .. })) {
+                records.push((id, record));
+            }
+        }
+        Ok(records)
     }
 
     /// Returns all records, oldest first.
@@ -208,6 +222,9 @@ pub(crate) fn queue_repeat(
 /// Stops sending the message `id`, and returns whether it was in the outbox. If it was never saved, it has failed.
 pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
     let Some(record) = OutboxRecord::load(transaction, id)? else { return Ok(false) };
+    for chunk_id in list_child_ids(transaction, id)? {
+        withdraw_message(transaction, chunk_id)?;
+    }
     if let Some(mut message) = SentMessage::load(transaction, id)?
         && let Some(position) = message.position.take_if(|_| message.last_save.is_none())
     {

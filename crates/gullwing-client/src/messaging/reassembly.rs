@@ -45,6 +45,7 @@ pub(crate) enum PartSender {
 pub(crate) struct PartialMessage {
     pub contact_id: Option<ContactId>,
     pub newest_epoch: Epoch,
+    pub has_timer: bool,
     pub parts: BTreeMap<u16, (EnvelopeId, Vec<u8>)>,
 }
 
@@ -104,6 +105,7 @@ pub(super) fn collect_parts(
     let mut partial =
         take_parts(transaction, part.seed.derive_id(), |other, _| *other == key)?.pop().unwrap_or_default();
     partial.newest_epoch = partial.newest_epoch.max(received.epoch);
+    partial.has_timer |= part.header.timer_seconds.is_some();
     partial.parts.insert(part.part_index, (received.id, part.body.clone()));
     Ok(partial)
 }
@@ -134,13 +136,28 @@ pub(crate) fn delete_message_parts(transaction: &mut dyn Transaction, id: Messag
 /// Erases the parts from `contact_id`. A message that is saved later still arrives.
 pub(crate) fn delete_contact_parts(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
     for id in PARTIAL_IDS.list(transaction, &contact_id)? {
-        let partials = take_parts(transaction, id, |_, partial| partial.contact_id == Some(contact_id))?;
-        if !is_message_delivered(transaction, id)? {
-            let parts = partials.iter().flat_map(|partial| partial.parts.values());
-            delete_parts(transaction, &parts.map(|(id, _)| *id).collect())?;
-        }
+        discard_parts(transaction, id, |partial| partial.contact_id == Some(contact_id))?;
     }
     Ok(())
+}
+
+/// Erases the partial messages with `id` that satisfy `predicate`. One that is saved again still arrives.
+pub(crate) fn discard_parts(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    predicate: impl Fn(&PartialMessage) -> bool,
+) -> Result<(), StoreError> {
+    let partials = take_parts(transaction, id, |_, partial| predicate(partial))?;
+    if partials.is_empty() || is_message_delivered(transaction, id)? {
+        return Ok(());
+    }
+    delete_parts(transaction, &partials.iter().flat_map(|partial| partial.parts.values()).map(|(id, _)| *id).collect())
+}
+
+/// Returns the partial messages that have a timer.
+pub(crate) fn list_timed_ids(transaction: &mut dyn Transaction) -> Result<Vec<MessageId>, StoreError> {
+    let partials = PARTIAL_MESSAGES.list_all(transaction)?.into_iter();
+    Ok(partials.filter(|(_, partial)| partial.has_timer).map(|((id, _), _)| id).collect())
 }
 
 pub(super) fn reassign_contact_parts(

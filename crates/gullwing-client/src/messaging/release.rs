@@ -1,10 +1,12 @@
-//! When a received message enters the history. That of a group can overtake the update that names its sender.
+//! When a received message enters the history. That of a group can overtake the update that names its sender, and
+//! the descriptor of a file can overtake its chunks.
 
 use std::time::Duration;
 
 use gullwing_protocol::message::{GroupId, MessageId};
 
 use super::confirmations::queue_confirmation;
+use super::file_reception::is_file_complete;
 use super::members::is_admitted;
 use super::messages::insert_received_message;
 use crate::conversations::ConversationLog;
@@ -14,13 +16,16 @@ use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::withheld::{self, WithheldMessage};
 
-/// How long a message waits for what it depends on.
-pub(super) const MAX_WITHHOLDING_TIME: Duration = Duration::from_hours(30 * 24);
+/// How long a message waits for what it depends on. It covers the final repeat of that.
+pub(super) const MAX_WITHHOLDING_TIME: Duration = Duration::from_hours(40 * 24);
 
 fn is_ready(router: &Router, transaction: &mut dyn Transaction, message: &WithheldMessage) -> Result<bool, StoreError> {
-    let Some(id) = message.record.group_id.filter(|_| message.record.notice.is_none()) else { return Ok(true) };
-    groups::get_group(transaction, id)?
-        .map_or(Ok(false), |group| is_admitted(router, transaction, &group, &message.record, message.arrival))
+    let is_admitted = match message.record.group_id.filter(|_| message.record.notice.is_none()) {
+        Some(id) => groups::get_group(transaction, id)?
+            .map_or(Ok(false), |group| is_admitted(router, transaction, &group, &message.record, message.arrival))?,
+        None => true,
+    };
+    Ok(is_admitted && is_file_complete(transaction, message)?)
 }
 
 /// Adds the new `message` to the history, or withholds it.
@@ -31,7 +36,7 @@ pub(super) fn deliver_or_withhold(
     message: WithheldMessage,
 ) -> Result<Option<Delivery>, StoreError> {
     match is_ready(router, transaction, &message)? {
-        true => insert_received_message(transaction, id, message.record, &message.body).map(Some),
+        true => insert_received_message(router, transaction, id, message.record, &message.body).map(Some),
         false => message.insert(transaction, id).map(|()| None),
     }
 }
@@ -54,7 +59,7 @@ pub(super) fn release_message(
         queue_confirmation(router, transaction, &mut log, record.group_id)?;
         log.save(transaction)?;
     }
-    events.push(Event::Delivered(insert_received_message(transaction, id, record, &body)?));
+    events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &body)?));
     Ok(())
 }
 

@@ -1,7 +1,9 @@
 //! The `status` and `delivery` of a sent message, which are computed on read.
 
 use gullwing_protocol::message::MessageId;
+use itertools::Itertools as _;
 
+use super::file_sending::{compute_saved_length, list_unconfirmed_chunks};
 use super::messages::find_message;
 use super::outbox::{OutboxRecord, get_oldest_retained_epoch};
 use super::routes::get_peer_version;
@@ -22,10 +24,12 @@ pub(crate) fn describe_sent_message(
 ) -> Result<(), StoreError> {
     if let Some(sent) = SentMessage::load(transaction, message.id)? {
         (message.is_pending, message.is_failed) = (sent.is_pending(), sent.is_failed());
-        (message.delivery, message.list) = (Some(compute_delivery(router, transaction, &sent)?), sent.list);
+        (message.delivery, message.list) =
+            (Some(compute_whole_delivery(router, transaction, message, message.id, &sent)?), sent.list);
     } else if message.group.is_some() {
         for id in unlisted::list_child_ids(transaction, message.id)? {
-            message.copies.extend(describe_copy(router, transaction, id)?);
+            let copy = describe_copy(router, transaction, message, id)?;
+            message.copies.extend(copy);
         }
         message.copies.sort_by(|first, second| first.contact.cmp(&second.contact));
         message.is_pending = message.copies.iter().any(|copy| copy.is_pending);
@@ -34,19 +38,28 @@ pub(crate) fn describe_sent_message(
         message.delivery =
             Some(if is_confirmed == Some(true) { DeliveryState::Confirmed } else { DeliveryState::Unconfirmed });
     }
+    if let Some(file) = message.file.as_ref().filter(|_| message.is_pending) {
+        let ids = Vec::from_iter(message.copies.iter().map(|copy| copy.id).pad_using(1, |_| message.id));
+        let mut total_length = 0;
+        for id in &ids {
+            total_length += compute_saved_length(transaction, *id)?.min(file.length);
+        }
+        message.saved_length = Some(total_length / ids.len() as u64);
+    }
     Ok(())
 }
 
 fn describe_copy(
     router: &Router,
     transaction: &mut dyn Transaction,
+    entry: &Message,
     id: MessageId,
 ) -> Result<Option<MessageCopy>, StoreError> {
     let Some(sent) = SentMessage::load(transaction, id)? else { return Ok(None) };
     let Some(contact) = contacts::find_by_conversation(transaction, sent.conversation_id)? else { return Ok(None) };
     let membership = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_membership());
     let is_joined = membership.map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
-    let delivery = match compute_delivery(router, transaction, &sent)? {
+    let delivery = match compute_whole_delivery(router, transaction, entry, id, &sent)? {
         DeliveryState::Confirmed if is_joined == Some(false) => DeliveryState::Unconfirmed,
         delivery => delivery,
     };
@@ -57,6 +70,22 @@ fn describe_copy(
         is_failed: sent.is_failed(),
         delivery,
     }))
+}
+
+/// Like [`compute_delivery`], for the message `id` of `entry`. A file is confirmed only once all its chunks are.
+fn compute_whole_delivery(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    entry: &Message,
+    id: MessageId,
+    sent: &SentMessage,
+) -> Result<DeliveryState, StoreError> {
+    let chunks = if entry.file.is_some() && sent.is_confirmed() {
+        list_unconfirmed_chunks(transaction, id)?
+    } else {
+        Vec::new()
+    };
+    compute_delivery(router, transaction, chunks.first().map_or(sent, |(_, chunk)| chunk))
 }
 
 fn compute_delivery(

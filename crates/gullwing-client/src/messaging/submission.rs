@@ -2,26 +2,25 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId, MessageSeed, MessageTooLong};
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
-use rand::RngExt as _;
 
+use super::drafts::Draft;
+use super::file_sending::{list_unconfirmed_chunks, restart_transfer};
 use super::lifecycle::confirm_conversation;
-use super::members::{has_ended_membership, list_writable_members};
+use super::members::has_ended_membership;
 use super::outbox::{ClockReadings, OutboxRecord, Payload, open_stream, withdraw_message};
 use super::recipients::find_recipients;
-use super::routes::{check_conversation, get_mailbox_name};
+use super::routes::check_conversation;
 use crate::contacts::{self, ContactRecord};
 use crate::conversations::{Confirmation, ConversationLog, SentMessage};
 use crate::error::ClientError;
-use crate::groups::{self, GroupRecord};
-use crate::history::{self, HistoryRecord};
-use crate::identities;
+use crate::groups;
 use crate::limits::MAX_IDEMPOTENCY_KEY_LENGTH;
 use crate::names::normalize_name;
 use crate::routing::Router;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
-use crate::unlisted::{self, Audience, BodySource, UnlistedMessage};
+use crate::unlisted::{self, UnlistedMessage};
 
 /// The sends that had an idempotency key. Each is kept for the retention period of its last message.
 const SUBMISSIONS: Table<String, Submission> = Table::backed_up("idempotency_keys");
@@ -61,16 +60,16 @@ impl Submission {
 /// A recipient's name and message, and whether the message is in the outbox or saved.
 pub(crate) type QueuedMessage = (String, MessageId, Result<(), ClientError>);
 
-/// Queues `body` for the contact `name`, or for each member of the list or group `name`. Returns the name of that list
+/// Queues `draft` for the contact `name`, or for each member of the list or group `name`. Returns the name of that list
 /// or group, and the messages.
 pub(crate) fn submit_message(
     router: &Router,
     transaction: &mut dyn Transaction,
-    (name, body): (&str, &[u8]),
+    (name, draft): (&str, Draft<'_>),
     &SendOptions { requests_confirmation, ref idempotency_key }: &SendOptions,
     written_at: ClockReadings,
 ) -> Result<(Option<String>, Vec<QueuedMessage>), ClientError> {
-    let request_hash = compute_hash("gullwing/v1/send-request", &(normalize_name(name), body));
+    let request_hash = compute_hash("gullwing/v1/send-request", &(normalize_name(name), draft.body));
     if let Some(key) = idempotency_key {
         if !(1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len()) {
             return Err(ClientError::InvalidIdempotencyKey(key.len()));
@@ -82,19 +81,19 @@ pub(crate) fn submit_message(
             return Ok((submission.list, resume_messages(router, transaction, &submission.ids, written_at)?));
         }
     }
-    let (list, drafts) = match groups::find_by_name(transaction, name)? {
-        Some(group) => (Some(group.name.clone()), insert_group_message(router, transaction, &group, body)?),
+    let (list, unqueued_messages) = match groups::find_by_name(transaction, name)? {
+        Some(group) => (Some(group.name.clone()), draft.insert_group_message(router, transaction, &group)?),
         None => {
             let (contacts, list) = find_recipients(transaction, name)?;
-            let insert_draft = |contact: ContactRecord| {
-                let (id, message) = insert_message(router, transaction, &contact, body)?;
+            let insert_message = |contact: ContactRecord| {
+                let (id, message) = draft.insert_message(router, transaction, &contact)?;
                 Ok::<_, ClientError>((contact.name, id, SentMessage { list: list.clone(), ..message }))
             };
-            (list.clone(), contacts.into_iter().map(insert_draft).collect::<Result<_, _>>()?)
+            (list.clone(), contacts.into_iter().map(insert_message).collect::<Result<_, _>>()?)
         }
     };
     let mut messages = Vec::new();
-    for (contact_name, id, message) in drafts {
+    for (contact_name, id, message) in unqueued_messages {
         SentMessage { requests_confirmation, ..message }.save(transaction, id)?;
         match queue_message(router, transaction, id, written_at) {
             // One member's state must not stop an alert to the others.
@@ -130,55 +129,8 @@ fn resume_messages(
     if messages.is_empty() { Err(ClientError::UnknownMessage(ids[0])) } else { Ok(messages) }
 }
 
-/// Adds a message to the history. Returns its id, and its state for the caller to save.
-pub(crate) fn insert_message(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    contact: &ContactRecord,
-    body: &[u8],
-) -> Result<(MessageId, SentMessage), ClientError> {
-    if body.len() > MAX_MESSAGE_LENGTH {
-        return Err(MessageTooLong { length: body.len() }.into());
-    }
-    let (seed, conversation_id) = (MessageSeed(router.fork_rng().random()), contact.get_reply_conversation().id);
-    let mailbox = get_mailbox_name(transaction, conversation_id)?;
-    history::insert_message(
-        transaction,
-        seed.derive_id(),
-        HistoryRecord::new(contact.id, mailbox, router.now()),
-        &body.to_vec(),
-    )?;
-    Ok((seed.derive_id(), SentMessage::new(conversation_id, seed)))
-}
-
-/// Adds one entry to the history of `group`. Returns each member's name, and the id and the unsaved state of its copy.
-fn insert_group_message(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    group: &GroupRecord,
-    body: &[u8],
-) -> Result<Vec<(String, MessageId, SentMessage)>, ClientError> {
-    if body.len() > MAX_MESSAGE_LENGTH {
-        return Err(MessageTooLong { length: body.len() }.into());
-    }
-    let (members, mut rng) = (list_writable_members(transaction, group)?, router.fork_rng());
-    let (entry_id, timestamp) = (MessageId(rng.random()), router.now());
-    let mailbox = identities::get_mailbox(transaction, group.mailbox_id)?.map(|mailbox| mailbox.name);
-    let record = HistoryRecord::new(groups::derive_thread_id(group.id), mailbox.unwrap_or_default(), timestamp);
-    history::insert_message(
-        transaction,
-        entry_id,
-        HistoryRecord { group_id: Some(group.id), ..record },
-        &body.to_vec(),
-    )?;
-    let insert_copy = |(membership_id, contact, index): (_, ContactRecord, usize)| {
-        let seed = MessageSeed(rng.random());
-        let audience = Some(Audience { group_id: group.id, membership_id: Some(membership_id) });
-        UnlistedMessage { timestamp, audience, source: BodySource::Copy(entry_id) }
-            .save(transaction, seed.derive_id())?;
-        Ok((contact.name, seed.derive_id(), SentMessage::new(contact.conversations[index].id, seed)))
-    };
-    members.into_iter().map(insert_copy).collect()
+pub(crate) fn has_submission(transaction: &mut dyn Transaction, options: &SendOptions) -> Result<bool, StoreError> {
+    options.idempotency_key.as_ref().map_or(Ok(false), |key| SUBMISSIONS.contains(transaction, key))
 }
 
 /// Puts the message `id` of the history in the outbox, as due now.
@@ -190,7 +142,7 @@ pub(crate) fn queue_message(
 ) -> Result<(), ClientError> {
     let mut message = SentMessage::load(transaction, id)?.ok_or(ClientError::UnknownMessage(id))?;
     let record = OutboxRecord::load(transaction, id)?;
-    if message.is_confirmed() && record.is_none() {
+    if message.is_confirmed() && record.is_none() && list_unconfirmed_chunks(transaction, id)?.is_empty() {
         return Err(ClientError::ConfirmedMessage(id));
     }
     let seed = message.seed.ok_or(ClientError::MessageWithoutSeed(id))?;
@@ -201,6 +153,11 @@ pub(crate) fn queue_message(
         None => check_conversation(router, transaction, message.conversation_id)?,
     }
     confirm_conversation(transaction, message.conversation_id)?;
+    if message.last_save.is_some()
+        && !record.as_ref().is_some_and(|other| matches!(other.payload, Payload::Content { .. }))
+    {
+        restart_transfer(transaction, id)?;
+    }
     assign_position(router, transaction, id, &mut message)?;
     if let Confirmation::Lost { .. } = message.confirmation {
         message.confirmation = Confirmation::Unconfirmed;

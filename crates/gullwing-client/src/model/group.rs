@@ -7,7 +7,7 @@ mod administration;
 mod participation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::MembershipId;
+use gullwing_protocol::message::{GroupSettings, MembershipId};
 use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
 
@@ -58,6 +58,13 @@ impl Role {
             Self::Administrator(administration) if administration.is_closed() => GroupState::Left,
             Self::Administrator(_) => GroupState::Member,
             Self::Member(participation) => participation.get_state(),
+        }
+    }
+
+    pub(crate) fn settings(&self) -> &GroupSettings {
+        match self {
+            Self::Administrator(administration) => administration.settings(),
+            Self::Member(participation) => participation.settings(),
         }
     }
 

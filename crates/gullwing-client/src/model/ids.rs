@@ -13,6 +13,10 @@ define_bytes_type!(
     redacted ConversationId, 16
 );
 define_bytes_type!(
+    /// Identifies the stored chunks of a file.
+    redacted FileKey, 16
+);
+define_bytes_type!(
     /// Identifies a local identity in all its generations, including generation 0.
     redacted LocalIdentityId, 16
 );

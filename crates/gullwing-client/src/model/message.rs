@@ -7,7 +7,7 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
 
-use super::content::Notice;
+use super::content::{FileInfo, Notice};
 
 /// Whether a message was received or sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
@@ -63,6 +63,12 @@ pub struct Message {
     pub body: Vec<u8>,
     /// Present if it records what the contact's client has done. `body` is then empty.
     pub notice: Option<Notice>,
+    /// Present if it is a file, which [`crate::Client::read_file`] returns. `body` is then empty.
+    pub file: Option<FileInfo>,
+    /// While a file is pending, how many of its bytes are saved, on average over the members of a group.
+    pub saved_length: Option<u64>,
+    /// When it disappears. Until it is saved, that is at least a day after it was written.
+    pub expires_at: Option<Timestamp>,
     /// Whether it is outgoing, not saved yet, and being retried.
     pub is_pending: bool,
     /// Whether it is outgoing, not saved, and not retried until [`Client::resend_message`].

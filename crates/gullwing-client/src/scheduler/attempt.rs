@@ -3,6 +3,7 @@
 //! Nothing is sealed or put until the revocation log is confirmed and `resolve_destination` has then allowed it. The
 //! connection of a send confirms the log, so that costs no round trip of its own.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,11 +17,13 @@ use itertools::Itertools as _;
 use super::future_epochs::{record_save_epoch, verify_epoch_opening};
 use crate::conversations::SentMessage;
 use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
+use crate::messaging::file_sending::list_unsent_chunks;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::moves::complete_retirements;
 use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
 use crate::messaging::routes::{Destination, Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
+use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
 use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
@@ -35,6 +38,12 @@ pub(super) enum AttemptOutcome {
     Saved { report: SendReport, announcement_id: Option<MessageId> },
     /// Nothing may be sealed, so the network was not used.
     Held(Hold),
+}
+
+/// The chunks of a file that the peer with `version` lacks.
+pub(super) struct UnsentChunks {
+    pub indexes: Vec<u32>,
+    pub version: PeerVersion,
 }
 
 /// Connects to the guards that the messages which are due now would use. Sends nothing, and returns
@@ -58,12 +67,13 @@ pub(super) async fn connect_outbox_guards(client: &Client) -> Result<bool, Store
     Ok(join_all(halves.map(|half| client.router().connect_for_send(half, false))).await.iter().any(Result::is_ok))
 }
 
-/// Makes one attempt, and removes the message `id` from the outbox if it is saved.
+/// Makes one attempt, and removes the message `id` from the outbox if it is saved. For the descriptor of a file it returns
+/// the chunks that must be saved first, if there are any.
 pub(super) async fn attempt_message(
     client: &Client,
     id: MessageId,
     record_progress: &(dyn Fn() + Sync),
-) -> Result<AttemptOutcome, ClientError> {
+) -> Result<ControlFlow<AttemptOutcome, UnsentChunks>, ClientError> {
     let router = client.router();
     loop {
         let message = match client.store().read(|transaction| prepare_message(router, transaction, id))? {
@@ -72,12 +82,19 @@ pub(super) async fn attempt_message(
                 Box::pin(look_up_recipient(router, revocation_id, guard_half)).await?;
                 continue;
             }
-            Preparation::Held(hold) => return Ok(AttemptOutcome::Held(hold)),
+            Preparation::Held(hold) => return Ok(Break(AttemptOutcome::Held(hold))),
             Preparation::Obsolete => {
                 let report = client.store().write(|transaction| read_final_result(transaction, id))??;
-                return Ok(AttemptOutcome::Saved { report, announcement_id: None });
+                return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));
             }
         };
+        if let chunk_count @ 1.. = message.count_chunks() {
+            let (file, version) = ((message.record.seed, chunk_count), message.destination.version);
+            let indexes = client.store().read(|transaction| list_unsent_chunks(router, transaction, file, version))?;
+            if !indexes.is_empty() {
+                return Ok(Continue(UnsentChunks { indexes, version }));
+            }
+        }
         let written_at = match message.record.payload {
             Payload::Content { written_at } => written_at,
             Payload::Repeat { .. } => None,
@@ -101,14 +118,15 @@ pub(super) async fn attempt_message(
             if record.is_announcement() {
                 complete_retirements(router, transaction)?;
             }
-            let events = client.log_events(transaction, vec![Event::Saved(report.clone())])?;
+            let events = client
+                .log_events(transaction, Vec::from_iter((!message.is_chunk()).then(|| Event::Saved(report.clone()))))?;
             Ok::<_, StoreError>(Some((announcement_id, events)))
         })?;
         if let Some((announcement_id, events)) = result {
             // An event handler that suspends the client must end the refill too.
             client.start_token_refill();
             client.emit_events(events);
-            return Ok(AttemptOutcome::Saved { report, announcement_id });
+            return Ok(Break(AttemptOutcome::Saved { report, announcement_id }));
         }
     }
 }

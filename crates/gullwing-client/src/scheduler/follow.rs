@@ -8,7 +8,7 @@ use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::ClientInbox;
-use super::maintenance::synchronize_groups;
+use super::maintenance::{erase_expired_messages, synchronize_groups};
 use super::outbox_task::run_outbox_task;
 use super::poll::{receive_messages, retry_revocations};
 use crate::messaging::reports::count_due_conclusions;
@@ -38,6 +38,7 @@ pub(crate) async fn run_follower(client: &Client) -> Result<(), ClientError> {
     loop {
         let start_time = Instant::now();
         let Err(error) = follow_until_error(client).await;
+        client.store().check_existence()?;
         if !matches!(error, StoreError::Busy | StoreError::Backend(_) | StoreError::File(_)) {
             return Err(error.into());
         }
@@ -49,13 +50,15 @@ pub(crate) async fn run_follower(client: &Client) -> Result<(), ClientError> {
     }
 }
 
-/// Logs the deliveries that another process committed just before it was killed, or whose entries failed, and answers
-/// the pushed changes of groups.
+/// Logs the deliveries that another process committed just before it was killed, or whose entries failed, answers
+/// the pushed changes of groups, and erases the expired messages.
 async fn run_maintenance_task(client: &Client) -> Result<Infallible, StoreError> {
     loop {
         sleep(CHECK_INTERVAL).await;
+        client.store().check_existence()?;
         client.log_released_deliveries()?;
         synchronize_groups(client, true)?;
+        erase_expired_messages(client, false)?;
     }
 }
 
@@ -94,7 +97,7 @@ async fn run_search_task(client: &Client) -> Result<Infallible, StoreError> {
             backoff.reset();
             poll_time = Instant::now();
         } else if due_count > 0 && poll_time <= Instant::now() {
-            Box::pin(receive_messages(client, PollMode::Routine, GAP_POLL_TIMEOUT)).await?;
+            Box::pin(receive_messages(client, PollMode::Routine.into(), GAP_POLL_TIMEOUT)).await?;
             poll_time = Instant::now() + backoff.next_delay(&mut client.router().fork_rng());
         }
     }

@@ -31,6 +31,8 @@ const MAX_ROUND_AGE: Duration = Duration::from_secs(120);
 /// The inbox of one poll or follower.
 pub(crate) struct ClientInbox<'a> {
     pub(super) client: &'a Client,
+    /// The only mailbox that a poll asks.
+    pub(super) mailbox_id: Option<MailboxId>,
     /// The messages that a poll has delivered or found to be missing.
     report: Option<Mutex<PollReport>>,
 }
@@ -38,12 +40,12 @@ pub(crate) struct ClientInbox<'a> {
 impl<'a> ClientInbox<'a> {
     /// Creates an inbox that only emits events.
     pub(crate) fn new(client: &'a Client) -> Self {
-        Self { client, report: None }
+        Self { client, mailbox_id: None, report: None }
     }
 
     /// Creates an inbox that also collects its messages for [`Self::take_report`].
-    pub(super) fn for_poll(client: &'a Client) -> Self {
-        Self { client, report: Some(Mutex::default()) }
+    pub(super) fn for_poll(client: &'a Client, mailbox_id: Option<MailboxId>) -> Self {
+        Self { client, mailbox_id, report: Some(Mutex::default()) }
     }
 
     pub(crate) fn create_receiver(&self) -> Receiver<'_> {
@@ -73,7 +75,12 @@ impl Inbox for ClientInbox<'_> {
             last_epoch,
             is_published,
         };
-        Ok(identities::list_mailboxes(transaction)?.into_iter().map(build_mailbox).collect())
+        let mailboxes = identities::list_mailboxes(transaction)?.into_iter();
+        Ok(mailboxes.filter(|mailbox| self.mailbox_id.is_none_or(|id| id == mailbox.id)).map(build_mailbox).collect())
+    }
+
+    fn has_all_mailboxes(&self) -> bool {
+        self.mailbox_id.is_none()
     }
 
     fn get_secrets(

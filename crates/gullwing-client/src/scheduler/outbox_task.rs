@@ -93,7 +93,7 @@ async fn fetch_announcements(
         // An outage can begin during the first poll.
         for _ in 0..2 {
             client.wallet().synchronize_router().await?;
-            if receive_messages(client, PollMode::Routine, POLL_TIMEOUT).await?.answer_count > 0 {
+            if receive_messages(client, PollMode::Routine.into(), POLL_TIMEOUT).await?.answer_count > 0 {
                 break;
             }
         }

@@ -14,32 +14,54 @@ use tokio_util::sync::CancellationToken;
 
 use super::attempt::connect_outbox_guards;
 use super::inbox::ClientInbox;
+use super::maintenance::erase_expired_messages;
 use super::poll_report::PollReport;
 use super::reports::{record_answered_poll, record_complete_poll, report_lost_envelopes};
 use super::retry::{attempt_messages, list_released_records};
 use crate::messaging::compose;
+use crate::messaging::file_reception::list_pending_files;
 use crate::messaging::messages::refresh_deliveries;
 use crate::messaging::outbox::{get_oldest_retained_epoch, sample_reaction_delay};
 use crate::messaging::reassembly::list_pending_messages;
 use crate::messaging::revocations::submit_revocations;
+use crate::model::ids::MailboxId;
 use crate::store::StoreError;
 use crate::{Client, ClientError, Event};
 
 /// The most that slow connections add to the timeout of an explicit poll, as a multiple of that timeout.
 const MAX_CONNECTION_ALLOWANCE_FACTOR: u32 = 3;
 
+/// Which relays and mailboxes a poll asks.
+#[derive(Clone, Copy)]
+pub(crate) struct PollTarget {
+    pub mode: PollMode,
+    /// Absent for all mailboxes.
+    pub mailbox_id: Option<MailboxId>,
+}
+
+impl From<PollMode> for PollTarget {
+    fn from(mode: PollMode) -> Self {
+        Self { mode, mailbox_id: None }
+    }
+}
+
 /// Runs [`Client::poll`].
-pub(crate) async fn run_poll(client: &Client, mode: PollMode, timeout: Duration) -> Result<PollReport, ClientError> {
+pub(crate) async fn run_poll(
+    client: &Client,
+    target @ PollTarget { mode, .. }: PollTarget,
+    timeout: Duration,
+) -> Result<PollReport, ClientError> {
+    erase_expired_messages(client, false)?;
     let (deadline, reception_end, should_send) = (compute_deadline(timeout), CancellationToken::new(), SetOnce::new());
     let reception = async {
         let _end_guard = reception_end.drop_guard_ref();
-        let mut report = receive_and_measure_connections(client, mode, timeout).await?;
+        let mut report = receive_and_measure_connections(client, target, timeout).await?;
         if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
             // If a send guard connects, an outage may have ended, and an announcement may be waiting.
             let deadline = compute_deadline(extend_timeout(client, mode, timeout));
             if timeout_at(deadline, Box::pin(connect_outbox_guards(client))).await.unwrap_or(Ok(false))? {
                 let timeout = extend_timeout(client, mode, timeout);
-                report = report.merge_retry(Box::pin(receive_messages(client, mode, timeout)).await?);
+                report = report.merge_retry(Box::pin(receive_messages(client, target, timeout)).await?);
             } else {
                 should_send.set(false).ok();
             }
@@ -137,17 +159,17 @@ fn extend_timeout(client: &Client, mode: PollMode, timeout: Duration) -> Duratio
 /// than it had allowed.
 async fn receive_and_measure_connections(
     client: &Client,
-    mode: PollMode,
+    target @ PollTarget { mode, .. }: PollTarget,
     timeout: Duration,
 ) -> Result<PollReport, StoreError> {
     let (start_time, first_timeout) = (Instant::now(), extend_timeout(client, mode, timeout));
-    let mut report = receive_messages(client, mode, first_timeout).await?;
+    let mut report = receive_messages(client, target, first_timeout).await?;
     if mode != PollMode::Routine && report.answer_count == 0 && !report.is_complete {
         let measurement = client.router().wait_for_connection_measurement(start_time);
         timeout_at(compute_deadline(timeout.saturating_mul(MAX_CONNECTION_ALLOWANCE_FACTOR)), measurement).await.ok();
         let timeout = extend_timeout(client, mode, timeout);
         if timeout > first_timeout {
-            report = report.merge_retry(Box::pin(receive_messages(client, mode, timeout)).await?);
+            report = report.merge_retry(Box::pin(receive_messages(client, target, timeout)).await?);
         }
     }
     Ok(report)
@@ -190,10 +212,10 @@ async fn wait_for_fetch(client: &Client, reception_end: &CancellationToken, mode
 /// Polls without sending the outbox.
 pub(super) async fn receive_messages(
     client: &Client,
-    mode: PollMode,
+    PollTarget { mode, mailbox_id }: PollTarget,
     timeout: Duration,
 ) -> Result<PollReport, StoreError> {
-    let inbox = ClientInbox::for_poll(client);
+    let inbox = ClientInbox::for_poll(client, mailbox_id);
     let outcome = inbox.create_receiver().poll(mode, timeout).await?;
     build_report(client, &inbox, mode, &outcome)
 }
@@ -214,22 +236,27 @@ fn build_report(
         Ok::<_, StoreError>(pending)
     })?;
     let mut report = PollReport { pending, is_complete, is_directory_overdue, answer_count, ..inbox.take_report() };
-    if is_complete {
+    // A message that one mailbox lacks may be waiting in another.
+    let is_conclusive = is_complete && inbox.mailbox_id.is_none();
+    if is_conclusive {
         // No backlog is left, even if a follower's fetch still waits for a relay.
         let mut deliveries = client.delivery_queue().take_deliveries();
         refresh_deliveries(client.store(), &mut deliveries);
         client.emit_events(deliveries.into_iter().map(Event::Delivered));
         record_complete_poll(client, mode, outcome, &mut report)?;
     } else {
-        report.retry_deadline = Some(receiver.compute_retry_deadline()?);
+        report.retry_deadline = (!is_complete).then(|| receiver.compute_retry_deadline()).transpose()?;
         if answer_count > 0 {
             record_answered_poll(client, None)?;
         }
     }
     receiver.erase_expired_state()?;
-    if is_complete {
+    if is_conclusive {
         report.missing.extend(report_lost_envelopes(client)?);
     }
+    // These must not delay the conclusion that a chunk is missing, which gets it repeated.
+    let pending_files = client.store().read(list_pending_files)?;
+    report.pending.extend(pending_files.into_iter().filter(|file| file.epoch >= oldest_epoch));
     report.is_complete &= !is_narrow;
     Ok(report)
 }

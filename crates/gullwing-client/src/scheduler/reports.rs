@@ -48,7 +48,7 @@ pub(super) fn record_connection_state(client: &Client, is_connected: bool) {
 /// `start_time`.
 pub(super) fn record_answered_poll(client: &Client, start_time: Option<Timestamp>) -> Result<(), StoreError> {
     synchronize_groups(client, true)?;
-    erase_expired_messages(client)?;
+    erase_expired_messages(client, true)?;
     let router = client.router();
     let has_work = client.store().read(|transaction| {
         Ok::<_, StoreError>(

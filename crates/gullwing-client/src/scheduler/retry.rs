@@ -1,5 +1,6 @@
 //! When the messages of the outbox are attempted. Sends, polls and followers share one function.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -8,6 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::attempt::{AttemptOutcome, attempt_message};
+use super::file_attempt::attempt_file;
 use crate::messaging::active_sends::ActiveSend;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::outbox::OutboxRecord;
@@ -37,7 +39,7 @@ pub(super) fn is_withdrawal(error: &ClientError) -> bool {
 pub(super) fn list_released_records(client: &Client) -> Result<Vec<(MessageId, OutboxRecord)>, StoreError> {
     client.store().read(|transaction| {
         let mut records = Vec::new();
-        for (id, record) in OutboxRecord::list(transaction)? {
+        for (id, record) in OutboxRecord::list_roots(transaction)? {
             if !is_unchecked(transaction, record.conversation_id)? {
                 records.push((id, record));
             }
@@ -107,7 +109,7 @@ async fn run_exclusive_attempt(
 ) -> Result<SendReport, ClientError> {
     let (router, permits) = (client.router(), &client.active_sends().background_permits);
     let is_queued = permits.available_permits() == 0;
-    let _permit = if policy == RetryPolicy::Send { None } else { permits.acquire().await.ok() };
+    let permit = if policy == RetryPolicy::Send { None } else { permits.acquire().await.ok() };
     match policy {
         RetryPolicy::Follow => router.wait_for_retry(Priority::Send, 0).await,
         // The attempts that preceded this one have spent the retry budget.
@@ -121,7 +123,16 @@ async fn run_exclusive_attempt(
         Err(_) if policy == RetryPolicy::Poll => return Ok(build_pending_report(client, id, None)?),
         Err(_) => send.attempt_lock.lock().await,
     };
-    let result = Box::pin(attempt_message(client, id, &|| send.progress.notify_waiters())).await;
+    let record_progress = || send.progress.notify_waiters();
+    let result = match Box::pin(attempt_message(client, id, &record_progress)).await {
+        Ok(Continue(chunks)) => {
+            // Chunks have a limit of their own, so no short message waits for a file.
+            drop(permit);
+            Box::pin(attempt_file(client, id, chunks, &record_progress)).await
+        }
+        Ok(Break(outcome)) => Ok(outcome),
+        Err(error) => Err(error),
+    };
     if let Err(error) = &result
         && policy != RetryPolicy::Send
     {

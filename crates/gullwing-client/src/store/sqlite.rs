@@ -8,7 +8,8 @@ mod writer;
 
 use std::io;
 use std::ops::Deref;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt as _;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use gullwing_protocol::hash::encode_value;
@@ -62,6 +63,9 @@ pub struct SqliteStore {
     /// Reads proceed while a write waits for the disk or for another process.
     read_connection: Mutex<Connection>,
     cipher: Cipher,
+    data_directory: PathBuf,
+    /// Distinguishes the database from a later one at the same path.
+    inode: u64,
 }
 
 impl SqliteStore {
@@ -123,9 +127,12 @@ impl SqliteStore {
     }
 
     fn new(write_connection: Connection, data_directory: &Path, cipher: Cipher) -> Result<Self, StoreError> {
+        let path = data_directory.join(FILE_NAME);
         Ok(Self {
+            data_directory: std::path::absolute(data_directory).with_path(data_directory)?,
+            inode: path.metadata().with_path(&path)?.ino(),
             writer: Writer::new(write_connection),
-            read_connection: Mutex::new(open_connection(&data_directory.join(FILE_NAME))?),
+            read_connection: Mutex::new(open_connection(&path)?),
             cipher,
         })
     }
@@ -222,6 +229,16 @@ impl Store for SqliteStore {
                 cache: RecordCache::default(),
             })
         })
+    }
+
+    fn check_existence(&self) -> Result<(), StoreError> {
+        let metadata = self.data_directory.join(FILE_NAME).metadata();
+        match metadata
+            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |metadata| metadata.ino() != self.inode)
+        {
+            true => Err(StoreError::NotFound(self.data_directory.clone())),
+            false => Ok(()),
+        }
     }
 
     fn purge_deleted_records(&self) -> Result<(), StoreError> {

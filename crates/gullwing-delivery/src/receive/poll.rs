@@ -191,6 +191,7 @@ impl Receiver<'_> {
         // A merged poll knows only the stored deferrals.
         if report.is_complete
             && (is_routine || !report.is_directory_overdue)
+            && self.inbox.has_all_mailboxes()
             && self.list_unstored_fetches(schedule)?.is_empty()
         {
             permit.record_completion();

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{GroupUpdate, MemberReport};
 use crate::invitation::InvitationSecret;
+use crate::time::Timestamp;
 
 /// The body of a [`super::MessageKind::INSTRUCTION`]. A client acknowledges and ignores one that it cannot decode. Any
 /// order of arrival has the same effect.
@@ -15,4 +16,15 @@ pub enum Instruction {
     GroupUpdate(GroupUpdate),
     /// To the administrator of the group that the header names.
     MemberReport(MemberReport),
+    /// The timer of both ends' later messages in this conversation.
+    Timer(TimerSetting),
+}
+
+/// The greater of two settings counts, so both ends agree.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct TimerSetting {
+    /// When it was chosen, or just after the setting that it replaces.
+    pub time: Timestamp,
+    /// After how many seconds a message disappears.
+    pub seconds: Option<u32>,
 }

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, format_name, format_suggestion};
+use super::output::{Output, format_name, format_suggestion, format_timer};
 use super::prompts::read_text;
 use crate::records::{build_contact_change_record, build_contact_record};
 
@@ -144,6 +144,7 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
     for contact in client.list_contacts()? {
         let (name, mailbox) = (format_name(&contact.name), format_name(&contact.mailbox));
         let suggestion = format_suggestion(contact.suggested_name.as_deref());
+        let timer = format_timer(contact.timer_seconds);
         let blocked = if contact.is_blocked { ", blocked" } else { "" };
         let conflict = if contact.has_conflict { ", claimed by a second party" } else { "" };
         let link_state = if contact.has_unacknowledged_move { ", may still have your old link" } else { "" };
@@ -152,7 +153,7 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
             None if contact.is_revoked => ", has revoked its device: messages wait for its new link".into(),
             None => String::new(),
         };
-        let text = format!("{name}{suggestion} (mailbox {mailbox}{blocked}{revocation}{conflict}{link_state})");
+        let text = format!("{name}{suggestion} (mailbox {mailbox}{blocked}{revocation}{conflict}{link_state}{timer})");
         output.print_record(&build_contact_record(&contact, &client.network_id()), text)?;
         // Only an earlier release can have stored such a pair.
         if let Some(other_name) = names_by_skeleton.insert(compute_name_skeleton(&contact.name), contact.name.clone()) {

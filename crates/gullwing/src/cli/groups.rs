@@ -7,7 +7,7 @@ use gullwing_client::{Client, Group, GroupState, SendReport, SendStatus};
 
 use super::context::Context;
 use super::identity::open_client;
-use super::output::{Output, format_name, format_suggestion, show_progress};
+use super::output::{Output, format_name, format_suggestion, format_timer, show_progress};
 use super::send::finish_send;
 use crate::records::{build_change_record, build_group_record};
 
@@ -136,8 +136,11 @@ fn describe_group(group: &Group) -> String {
     let administrator = group.administrator.as_deref().map_or("you".into(), format_name);
     let revocation = if group.is_administrator_revoked { " from a REVOKED device: check the members" } else { "" };
     let confirmations = if group.confirms_immediately { ", immediate confirmations" } else { "" };
-    let mut text =
-        format!("{} (administered by {administrator}{revocation}{state}{confirmations})", format_name(&group.name));
+    let timer = format_timer(group.timer_seconds);
+    let mut text = format!(
+        "{} (administered by {administrator}{revocation}{state}{confirmations}{timer})",
+        format_name(&group.name)
+    );
     for member in &group.members {
         let (suggestion, invitation) =
             (format_suggestion(member.suggested_name.as_deref()), if member.is_invited { " (invited)" } else { "" });

@@ -1,8 +1,9 @@
 //! The `history` command, and the display of a message.
 
 use std::io;
+use std::path::PathBuf;
 
-use gullwing_client::{DeliveryState, HistoryQuery, Message, MessageDirection, MessageId, Notice};
+use gullwing_client::{DeliveryState, FileInfo, HistoryQuery, Message, MessageDirection, MessageId, Notice};
 use gullwing_protocol::message::MessageKind;
 
 use super::context::Context;
@@ -39,6 +40,13 @@ enum HistoryCommand {
         /// The message's id
         id: MessageId,
     },
+    /// Write the file of a message. Never overwrites one
+    Export {
+        /// The message's id
+        id: MessageId,
+        /// The file to create. It is not encrypted, and does not disappear with the message
+        path: PathBuf,
+    },
     /// Erase every message of a contact or group
     Clear {
         /// The contact or group
@@ -50,6 +58,7 @@ pub(super) async fn run_history_command(context: &Context, arguments: HistoryArg
     let client = open_client(context).await?;
     match arguments.command {
         Some(HistoryCommand::Delete { id }) => client.delete_message(id)?,
+        Some(HistoryCommand::Export { id, path }) => client.export_file(id, &path)?,
         Some(HistoryCommand::Clear { name }) => eprintln!("Erased {} messages.", client.delete_conversation(&name)?),
         None => {
             let HistoryArguments { contact, limit, before, search, .. } = arguments;
@@ -77,8 +86,15 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
         _ => String::new(),
     };
     let delivery = describe_deliveries(message).map(|text| format!(", {text}")).unwrap_or_default();
+    let expiry = message.expires_at.map(|time| format!(", disappears {}", format_time(time))).unwrap_or_default();
     let body: String = match str::from_utf8(&message.body) {
         _ if let Some(notice) = &message.notice => format!("\n  {}", describe_notice(notice, message)),
+        _ if let Some(FileInfo { name, media_type, length }) = &message.file => {
+            format!(
+                "\n  a file of {length} bytes for `gullwing history export`:{}",
+                format_body(&format!("{name} ({media_type})"))
+            )
+        }
         _ if message.content_kind != MessageKind::TEXT.0 => {
             format!(
                 "\n  content of kind {}, which needs a later release: `gullwing --json history` has it",
@@ -96,7 +112,7 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
     };
     // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
     let text = format!(
-        "{preposition} {}{}{warning}{list}, mailbox {}, {time}{delivery}, id {}{body}",
+        "{preposition} {}{}{warning}{list}, mailbox {}, {time}{delivery}{expiry}, id {}{body}",
         format_name(&message.contact),
         format_suggestion(message.suggested_name.as_deref()),
         format_name(&message.mailbox),
@@ -117,6 +133,11 @@ fn describe_notice(notice: &Notice, message: &Message) -> String {
                 [("joined", added), ("left or removed", removed)].into_iter().filter(|(_, names)| !names.is_empty());
             Vec::from_iter(changes.map(|(verb, names)| format!("{verb}: {}", names.join(", ")))).join("; ")
         }
+        Notice::FileRefused => "sent a file for which strangers have no space left. Accept this contact or delete \
+            files, and ask for it again"
+            .into(),
+        Notice::TimerChanged { seconds: Some(seconds) } => format!("has made messages disappear after {seconds} s"),
+        Notice::TimerChanged { seconds: None } => "has turned disappearing messages off".into(),
         Notice::RemovedFromGroup => "has removed you, or closed the group".into(),
         Notice::InvitationRefused => "tried an invitation that is used, expired or cancelled. If this is the person \
             that you invited, someone else may have joined in their place: compare safety numbers"

@@ -57,6 +57,11 @@ pub(super) fn format_suggestion(name: Option<&str>) -> String {
     name.map(|name| format!(" (not accepted yet as {name:?})")).unwrap_or_default()
 }
 
+/// Returns the clause for a contact or group with a timer.
+pub(super) fn format_timer(seconds: Option<u32>) -> String {
+    seconds.map(|seconds| format!(", messages disappear after {seconds} s")).unwrap_or_default()
+}
+
 /// Escapes the characters with which another party's text could control a terminal or reorder a line.
 pub(super) fn escape_text(text: &str) -> String {
     replace_controls(&text.replace("\r\n", "\n"), |control| control.escape_default().collect())

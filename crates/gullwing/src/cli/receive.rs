@@ -42,6 +42,9 @@ pub(super) struct ReceiveArguments {
     /// Ask every relay at once, even one that can then link your addresses to each other or to this device
     #[arg(long, conflicts_with = "follow")]
     no_wait: bool,
+    /// Poll only this mailbox, without waiting for the sake of the others. Poll those minutes apart
+    #[arg(long, value_name = "NAME", conflicts_with = "follow")]
+    mailbox: Option<String>,
     /// The time without a new message after which an incomplete poll ends. Slow connections extend it
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     #[arg(conflicts_with = "follow")]
@@ -55,6 +58,7 @@ pub(super) async fn receive_messages(context: &Context, arguments: ReceiveArgume
     client.enable_event_retention();
     let mut printer = MessagePrinter {
         client,
+        mailbox: arguments.mailbox,
         data_directory: context.get_data_directory(CLIENT_ROLE)?,
         events,
         unprinted_events: Vec::new(),
@@ -90,6 +94,8 @@ fn is_store_error(error: &anyhow::Error) -> bool {
 
 struct MessagePrinter {
     client: Client,
+    /// The only mailbox to poll.
+    mailbox: Option<String>,
     data_directory: PathBuf,
     events: UnboundedReceiver<Event>,
     unprinted_events: Vec<Event>,
@@ -126,8 +132,13 @@ impl MessagePrinter {
 
     /// Returns `None` after a signal. Messages are printed in sorted batches, of which a fast link has only one.
     async fn run_poll(&mut self, mode: PollMode, timeout: Duration) -> anyhow::Result<Option<PollResult>> {
-        let client = self.client.clone();
-        let mut poll = pin!(self.spawn_reception(async move { client.poll(mode, timeout).await }));
+        let (client, mailbox) = (self.client.clone(), self.mailbox.clone());
+        let mut poll = pin!(self.spawn_reception(async move {
+            match &mailbox {
+                Some(name) => client.poll_mailbox(name, mode, timeout).await,
+                None => client.poll(mode, timeout).await,
+            }
+        }));
         let (progress, mut print_time) = (show_progress("Asking the relays"), Instant::now() + MAX_SORTING_DELAY);
         let (mut events, mut message_count, mut printed_count) = (Vec::new(), 0, 0);
         let mut progress_time = Instant::now();

@@ -1,11 +1,12 @@
 //! The `send`, `resend` and `outbox` commands.
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use gullwing_client::{Client, MessageId, RecipientReport, SendOptions, SendReport, SendStatus};
+use gullwing_client::{Client, MessageId, OutgoingFile, RecipientReport, SendOptions, SendReport, SendStatus};
 
 use super::context::{Context, parse_seconds};
 use super::identity::open_client;
@@ -13,7 +14,9 @@ use super::output::{format_name, show_progress};
 use super::prompts::read_input;
 use super::status::warn_of_revocation;
 use super::voucher::warn_of_low_tokens;
-use crate::records::{build_member_record, build_outbox_record, build_result_record, build_send_record};
+use crate::records::{
+    build_cost_record, build_member_record, build_outbox_record, build_result_record, build_send_record,
+};
 
 pub(super) const PENDING_EXIT_CODE: u8 = 3;
 /// Bounds the delay that an unreachable issuer adds to a send that is already saved.
@@ -26,6 +29,12 @@ pub(super) struct SendArguments {
     /// The message, of at most 64 KiB. Put `--` before one that starts with a dash [default: a prompt, which
     /// keeps it out of the shell's history, or stdin]
     text: Option<OsString>,
+    /// Send this file, of at most 10 MiB, with any metadata that it has. It costs a token per KiB and recipient
+    #[arg(long, value_name = "PATH", conflicts_with = "text")]
+    file: Option<PathBuf>,
+    /// Only print what the file would cost
+    #[arg(long, requires = "file")]
+    dry_run: bool,
     /// Ask the recipient's device to confirm the delivery even without a reply
     #[arg(long)]
     confirm: bool,
@@ -58,11 +67,27 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
     if client.list_groups(Some(&arguments.name)).is_ok_and(|groups| groups[0].is_administrator_revoked) {
         eprintln!("warning: a revoked device wrote this group's member list: check it with `gullwing group show`");
     }
-    let body = arguments.text.map_or_else(|| read_input("message"), |text| Ok(text.into_encoded_bytes()))?;
+    let (name, timeout) = (&arguments.name, arguments.wait.timeout);
     let options = SendOptions { requests_confirmation: arguments.confirm, idempotency_key: None };
-    let progress = show_progress("Sending");
-    let reports = client.send_message(&arguments.name, &body, &options, arguments.wait.timeout).await?;
-    drop(progress);
+    let reports = if let Some(path) = &arguments.file {
+        let file = OutgoingFile::read(path)?;
+        let (token_count, status) = (client.compute_file_cost(name, file.content.len())?, client.get_status()?);
+        let text = format!(
+            "The file costs {token_count} tokens, and you have {}. It keeps its metadata, such as a photo's location.",
+            status.count_available_tokens()
+        );
+        if arguments.dry_run {
+            context.output.print_record(&build_cost_record(token_count, &status), text)?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        eprintln!("{text}");
+        let _progress = show_progress("Sending the file");
+        client.send_file(name, &file, &options, timeout).await?
+    } else {
+        let body = arguments.text.map_or_else(|| read_input("message"), |text| Ok(text.into_encoded_bytes()))?;
+        let _progress = show_progress("Sending");
+        client.send_message(name, &body, &options, timeout).await?
+    };
     for report @ RecipientReport { contact, list, id, result } in &reports {
         let text = match result {
             Ok(report) => describe_report(report),

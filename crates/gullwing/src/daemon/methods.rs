@@ -1,12 +1,12 @@
 //! The methods. Each makes the client call of the subcommand with its name, and returns what `--json` prints.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Client, ClientOptions, ContactLink, HistoryQuery, Invitation, MessageId, PollMode, RecipientReport, RecoveryCode,
-    Retirement, SendOptions, Voucher,
+    Client, ClientOptions, ContactLink, HistoryQuery, Invitation, MessageId, OutgoingFile, PollMode, RecipientReport,
+    RecoveryCode, Retirement, SendOptions, Voucher,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -15,9 +15,9 @@ use super::groups::call_group_method;
 use super::json_rpc::{Parameters, RpcError};
 use super::recovery::{RecoveryParameters, recover_identity, retire_restored_mailbox};
 use crate::records::{
-    build_code_record, build_contact_record, build_list_record, build_mailbox_record, build_member_record,
-    build_message_record, build_missing_record, build_outbox_record, build_pending_record, build_send_record,
-    build_status_record, build_token_record,
+    build_change_record, build_code_record, build_contact_record, build_cost_record, build_list_record,
+    build_mailbox_record, build_member_record, build_message_record, build_missing_record, build_outbox_record,
+    build_pending_record, build_send_record, build_status_record, build_token_record,
 };
 
 const DEFAULT_TIMEOUT_S: f64 = 30.0;
@@ -45,9 +45,34 @@ enum Call {
         name: String,
         text: Option<String>,
         base64: Option<String>,
+        file: Option<FileParameter>,
         timeout: Option<f64>,
         confirm: Option<bool>,
         idempotency_key: Option<String>,
+    },
+    #[serde(rename = "send.cost")]
+    ComputeCost {
+        name: String,
+        length: usize,
+    },
+    #[serde(rename = "history.export")]
+    ExportFile {
+        id: MessageId,
+        path: Option<PathBuf>,
+    },
+    #[serde(rename = "timer.set")]
+    SetTimer {
+        name: String,
+        seconds: u32,
+        timeout: Option<f64>,
+    },
+    #[serde(rename = "timer.clear")]
+    ClearTimer {
+        name: String,
+        timeout: Option<f64>,
+    },
+    Wipe {
+        yes: bool,
     },
     Resend {
         id: MessageId,
@@ -57,6 +82,7 @@ enum Call {
     Receive {
         timeout: Option<f64>,
         no_wait: Option<bool>,
+        mailbox: Option<String>,
     },
     Outbox {},
     History {
@@ -220,12 +246,28 @@ pub(crate) async fn call_method(
             build_send_record(&client.join(&invitation, &name, parse_timeout(timeout)?).await?)
         }
         Call::AcceptContact { name } => json!({"name": client.accept_contact(&name)?}),
-        Call::Send { name, text, base64, timeout, confirm, idempotency_key } => {
+        Call::Send { name, text, base64, file, timeout, confirm, idempotency_key } => {
             let options = SendOptions { requests_confirmation: confirm == Some(true), idempotency_key };
-            convert_reports(
-                client.send_message(&name, &parse_body(text, base64)?, &options, parse_timeout(timeout)?).await?,
-            )?
+            let timeout = parse_timeout(timeout)?;
+            convert_reports(match (file, text.is_some() || base64.is_some()) {
+                (Some(file), false) => client.send_file(&name, &file.load_file()?, &options, timeout).await?,
+                (Some(_), true) => return Err(RpcError::from_parameter_error("file excludes text and base64")),
+                (None, _) => client.send_message(&name, &parse_body(text, base64)?, &options, timeout).await?,
+            })?
         }
+        Call::ComputeCost { name, length } => {
+            build_cost_record(client.compute_file_cost(&name, length)?, &client.get_status()?)
+        }
+        Call::ExportFile { id, path: Some(path) } => client.export_file(id, check_path(&path)?).map(Value::from)?,
+        Call::ExportFile { id, path: None } => json!({"base64": BASE64_STANDARD.encode(client.read_file(id)?)}),
+        Call::SetTimer { name, seconds, timeout } => {
+            build_change_record(&client.set_timer(&name, Some(seconds), parse_timeout(timeout)?).await?)
+        }
+        Call::ClearTimer { name, timeout } => {
+            build_change_record(&client.set_timer(&name, None, parse_timeout(timeout)?).await?)
+        }
+        Call::Wipe { yes: true } => Client::wipe(data_directory).map(|()| json!({"status": "wiped"}))?,
+        Call::Wipe { yes: false } => return Err(RpcError::from_parameter_error("yes is false, expected true")),
         Call::Resend { id, timeout } => build_send_record(&client.resend_message(id, parse_timeout(timeout)?).await?),
         Call::Status {} => {
             let mut record =
@@ -233,9 +275,9 @@ pub(crate) async fn call_method(
             record["is_connected"] = json!(client.is_connected());
             record
         }
-        Call::Receive { timeout, no_wait } => {
+        Call::Receive { timeout, no_wait, mailbox } => {
             let mode = if no_wait == Some(true) { PollMode::Immediate } else { PollMode::Full };
-            receive_messages(client, mode, parse_timeout(timeout)?).await?
+            receive_messages(client, mailbox, mode, parse_timeout(timeout)?).await?
         }
         Call::Outbox {} => client.list_outbox()?.iter().map(build_outbox_record).collect(),
         Call::History { contact, limit, before, after, search } => {
@@ -328,8 +370,16 @@ fn convert_reports(mut reports: Vec<RecipientReport>) -> Result<Value, RpcError>
     }
 }
 
-async fn receive_messages(client: &Client, mode: PollMode, timeout: Duration) -> Result<Value, RpcError> {
-    let report = client.poll(mode, timeout).await?;
+async fn receive_messages(
+    client: &Client,
+    mailbox: Option<String>,
+    mode: PollMode,
+    timeout: Duration,
+) -> Result<Value, RpcError> {
+    let report = match &mailbox {
+        Some(name) => client.poll_mailbox(name, mode, timeout).await?,
+        None => client.poll(mode, timeout).await?,
+    };
     let delivered: Value = report.delivered.iter().map(|delivery| build_message_record(&delivery.message)).collect();
     let pending: Value = report.pending.iter().map(build_pending_record).collect();
     Ok(json!({
@@ -354,4 +404,36 @@ fn parse_body(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, R
 pub(super) fn parse_timeout(timeout_s: Option<f64>) -> Result<Duration, RpcError> {
     Duration::try_from_secs_f64(timeout_s.unwrap_or(DEFAULT_TIMEOUT_S))
         .map_err(|error| RpcError::InvalidParameters(format!("timeout: {error}")))
+}
+
+/// A file to send: its `path`, or its `name` and its content in `base64`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FileParameter {
+    path: Option<PathBuf>,
+    base64: Option<String>,
+    name: Option<String>,
+    media_type: Option<String>,
+}
+
+impl FileParameter {
+    fn load_file(self) -> Result<OutgoingFile, RpcError> {
+        let file = match (self.path, self.base64, &self.name) {
+            (Some(path), None, _) => OutgoingFile::read(check_path(&path)?)?,
+            (None, base64 @ Some(_), Some(name)) => {
+                OutgoingFile { name: name.clone(), media_type: None, content: parse_body(None, base64)? }
+            }
+            _ => return Err(RpcError::from_parameter_error("file: expected either path, or name and base64")),
+        };
+        Ok(OutgoingFile { name: self.name.unwrap_or(file.name), media_type: self.media_type, ..file })
+    }
+}
+
+/// The caller does not know the daemon's working directory.
+fn check_path(path: &Path) -> Result<&Path, RpcError> {
+    if path.is_absolute() {
+        Ok(path)
+    } else {
+        Err(RpcError::from_parameter_error("path is relative, expected an absolute one"))
+    }
 }

@@ -99,6 +99,10 @@ impl BackgroundProcess {
     }
 
     #[track_caller]
+    pub fn has_exited(&mut self) -> bool {
+        self.process.try_wait().unwrap().is_some()
+    }
+
     pub fn read_record(&self) -> Value {
         serde_json::from_str(&self.read_line()).unwrap()
     }

@@ -38,7 +38,8 @@ fn lets_a_source_without_a_voucher_write_to_a_tip_line() {
     source.send_text("newsroom", "second tip");
     assert_failed_send(&source.get_output(&["send", "newsroom", "third tip"]), "exhausted");
 
-    let tips = reporter.run_command(&["receive"]);
+    assert!(reporter.run_command(&["receive", "--mailbox", "default"]).is_empty());
+    let tips = reporter.run_command(&["receive", "--mailbox", "tips"]);
     assert_eq!(tips.len(), 2);
     reporter.send_text(tips[0]["from"].as_str().unwrap(), "thank you");
     assert_eq!(source.run_command(&["receive"])[0]["from"], "newsroom");

@@ -6,6 +6,8 @@ mod committee_faults;
 mod conversations;
 mod daemon;
 mod descriptor_limits;
+mod erasure;
+mod files;
 mod founding;
 mod groups;
 mod harness;

@@ -55,6 +55,15 @@ impl Administration {
         Self { era, is_restored: true, is_closed: false, version: 0, settings, settings_version: 0, memberships }
     }
 
+    pub(crate) fn settings(&self) -> &GroupSettings {
+        &self.settings
+    }
+
+    pub(crate) fn set_timer(&mut self, seconds: Option<u32>) {
+        self.version += 1;
+        (self.settings.timer_seconds, self.settings_version) = (seconds, self.version);
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.is_closed
     }

@@ -1,0 +1,166 @@
+//! Sending and reading files.
+
+use std::io::Read as _;
+use std::path::Path;
+use std::time::Duration;
+
+use gullwing_delivery::compute_deadline;
+use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::message::{
+    CHUNK_LENGTH, FileDescriptor, MAX_FILE_LENGTH, MessageId, compute_chunk_hash, compute_file_hash,
+    count_file_envelopes,
+};
+use gullwing_runtime::files::{WithPath as _, export_file};
+use rand::RngExt as _;
+use tokio::time::timeout_at;
+
+use crate::messaging::drafts::Draft;
+use crate::messaging::submission::has_submission;
+use crate::model::content::{clean_file_name, clean_media_type};
+use crate::model::ids::FileKey;
+use crate::model::message::MessageDirection;
+use crate::scheduler::erase_expired_messages;
+use crate::store::StoreError;
+use crate::{Client, ClientError, RecipientReport, SendOptions, files, groups, history, unlisted};
+
+/// The tokens that are fetched before the first chunk of a file is sent. They take one round trip.
+const FIRST_REDEMPTION_COUNT: usize = 128;
+
+/// A file to send. Its content is sent as it is, with any metadata.
+#[derive(Clone)]
+pub struct OutgoingFile {
+    /// Only its last path component is sent.
+    pub name: String,
+    /// By default, the one that the name's extension suggests.
+    pub media_type: Option<String>,
+    /// At most [`MAX_FILE_LENGTH`] bytes.
+    pub content: Vec<u8>,
+}
+
+impl OutgoingFile {
+    /// Reads the file at `path`. It reads no more than the limit allows, so `path` may be a pipe or a device.
+    pub fn read(path: &Path) -> Result<Self, ClientError> {
+        let mut content = Vec::new();
+        let result =
+            std::fs::File::open(path).and_then(|file| file.take(MAX_FILE_LENGTH as u64 + 1).read_to_end(&mut content));
+        result.with_path(path).map_err(ClientError::File)?;
+        check_file_length(content.len())?;
+        Ok(Self { name: path.to_string_lossy().into_owned(), media_type: None, content })
+    }
+
+    fn build_descriptor(&self) -> FileDescriptor {
+        let name = clean_file_name(&self.name);
+        let media_type = self.media_type.as_deref().or_else(|| mime_guess::from_path(&name).first_raw());
+        let chunk_hashes = Vec::from_iter(self.content.chunks(CHUNK_LENGTH).map(compute_chunk_hash));
+        FileDescriptor {
+            media_type: clean_media_type(media_type.unwrap_or_default()),
+            name,
+            length: self.content.len() as u32,
+            hash: compute_file_hash(self.content.len(), &chunk_hashes),
+        }
+    }
+}
+
+fn check_file_length(length: usize) -> Result<(), ClientError> {
+    if length <= MAX_FILE_LENGTH { Ok(()) } else { Err(ClientError::FileTooLong) }
+}
+
+impl Client {
+    /// Returns the tokens that a file of `length` bytes costs for the contact, list or group `name`. A recipient that lacks
+    /// the user's link can cost one more.
+    pub fn compute_file_cost(&self, name: &str, length: usize) -> Result<usize, ClientError> {
+        check_file_length(length)?;
+        Ok(self.list_recipients(name)?.len() * count_file_envelopes(length, self.parameters().coding))
+    }
+
+    /// Like [`Client::send_message`], for a file. It is saved once all of it is, and any later attempt continues it.
+    ///
+    /// If the vouchers are known not to cover [`Client::compute_file_cost`], the call fails and changes nothing.
+    pub async fn send_file(
+        &self,
+        name: &str,
+        file: &OutgoingFile,
+        options: &SendOptions,
+        timeout: Duration,
+    ) -> Result<Vec<RecipientReport>, ClientError> {
+        let (token_count, mut timeout) = (self.compute_file_cost(name, file.content.len())?, timeout);
+        let mut needs_prefetch = false;
+        if !self.store().read(|transaction| has_submission(transaction, options))? {
+            tokio::select! {
+                biased;
+                () = self.active_sends().interruption.notified() => timeout = Duration::ZERO,
+                result = timeout_at(compute_deadline(timeout / 2), self.check_file_tokens(name, token_count)) => {
+                    needs_prefetch = result.unwrap_or(Ok(false))?;
+                }
+            }
+        }
+        // The first chunks leave while the tokens of the later ones are fetched. Each reports its own lack of tokens.
+        let prefetch_tokens = async {
+            if needs_prefetch {
+                self.wallet().prefetch(token_count).await.ok();
+            }
+            std::future::pending().await
+        };
+        let (body, key) = (encode_value(&file.build_descriptor()), FileKey(self.router().fork_rng().random()));
+        let draft = Draft { body: &body, file: Some((key, &file.content)) };
+        tokio::select! {
+            biased;
+            result = self.send_draft(name, draft, options, timeout) => result,
+            result = prefetch_tokens => result,
+        }
+    }
+
+    /// Fails if no voucher can provide `token_count` tokens for `name`. An unreachable issuer is no failure. Returns
+    /// whether the user's own vouchers must provide more than the device has afterwards.
+    async fn check_file_tokens(&self, name: &str, token_count: usize) -> Result<bool, ClientError> {
+        let find_shortage = || {
+            let status = self.get_status()?;
+            let available_count = status.count_available_tokens();
+            let is_short = status.vouchers.iter().all(|voucher| voucher.remaining_count.is_some())
+                && available_count < token_count as u64;
+            Ok::<_, ClientError>(is_short.then_some(ClientError::TooFewTokens { token_count, available_count }))
+        };
+        // A redemption also updates the quotas, which other holders of a voucher may have lowered.
+        let first_count = token_count.min(self.count_tokens()? + FIRST_REDEMPTION_COUNT);
+        let result = if find_shortage()?.is_none() { self.wallet().prefetch(first_count).await } else { Ok(()) };
+        let error = match (find_shortage()?, result) {
+            (Some(error), _) => error,
+            (None, Err(error)) if !error.is_retriable() => error.into(),
+            (None, _) => return Ok(first_count < token_count),
+        };
+        let is_group = self.store().read(|transaction| groups::find_id(transaction, name))?.is_some();
+        let link_voucher = match &self.list_recipients(name)?[..] {
+            [contact] if !is_group => contact.link.and_then(|link| link.voucher),
+            _ => None,
+        };
+        match self.wallet().redeem_link_voucher(&link_voucher.ok_or(error)?, token_count).await {
+            Err(error) if !error.is_retriable() => Err(error.into()),
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns the content of the file of the received or sent message `id`.
+    pub fn read_file(&self, id: MessageId) -> Result<Vec<u8>, ClientError> {
+        erase_expired_messages(self, false)?;
+        self.store().read(|transaction| {
+            let id = unlisted::find_entry_id(transaction, id)?;
+            let record = match history::get_record(transaction, (MessageDirection::Incoming, id))? {
+                None => history::get_record(transaction, (MessageDirection::Outgoing, id))?,
+                record => record,
+            };
+            let key =
+                record.ok_or(ClientError::UnknownMessage(id))?.file_key.ok_or(ClientError::MessageWithoutFile(id))?;
+            let mut content = Vec::new();
+            for index in 0..files::count_chunks(transaction, key)? {
+                let build_error = || StoreError::Corrupt(format!("the file of message {id} lacks chunk {index}"));
+                content.extend(files::get_chunk(transaction, key, index)?.ok_or_else(build_error)?);
+            }
+            Ok(content)
+        })
+    }
+
+    /// Writes the result of [`Client::read_file`] to a new file at `path`, which only its owner can read. It never overwrites.
+    pub fn export_file(&self, id: MessageId, path: &Path) -> Result<(), ClientError> {
+        export_file(path, &self.read_file(id)?).map_err(ClientError::File)
+    }
+}

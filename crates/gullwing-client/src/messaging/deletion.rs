@@ -1,0 +1,108 @@
+//! Erasing messages with everything that belongs to them, at the user's request or when their time has passed.
+
+use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Timestamp;
+
+use super::file_reception::is_file_complete;
+use super::reassembly::{delete_message_parts, discard_parts, list_timed_ids};
+use super::submission::delete_sent_messages;
+use crate::history::{self, HistoryKey};
+use crate::model::event::{Event, MissingMessage};
+use crate::model::ids::ContactId;
+use crate::model::message::MessageDirection;
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+use crate::withheld::{self, WithheldMessage};
+use crate::{contacts, event_log};
+
+/// Deletes the entry with `key`, and returns whether it existed.
+pub(crate) fn delete_entry(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    key @ (direction, id): HistoryKey,
+) -> Result<bool, StoreError> {
+    let existed = history::delete_message(transaction, key)?;
+    match direction {
+        _ if !existed => {}
+        MessageDirection::Incoming => delete_message_parts(transaction, id)?,
+        MessageDirection::Outgoing => _ = delete_send_records(router, transaction, &[id])?,
+    }
+    Ok(existed)
+}
+
+/// Deletes the listed and the withheld messages of the partition `id`, and returns the number of the former.
+pub(crate) fn delete_thread(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+) -> Result<usize, StoreError> {
+    let withheld_ids = withheld::list_ids(transaction, id)?;
+    withheld::delete_messages(transaction, &withheld_ids)?;
+    let keys = history::delete_contact_messages(transaction, id)?;
+    let sent_keys = keys.iter().filter(|(direction, _)| *direction == MessageDirection::Outgoing);
+    delete_send_records(router, transaction, &Vec::from_iter(sent_keys.map(|(_, id)| *id)))?;
+    Ok(keys.len())
+}
+
+/// Deletes everything else about the sent messages `ids`. Returns whether one was in the outbox.
+pub(crate) fn delete_send_records(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    ids: &[MessageId],
+) -> Result<bool, StoreError> {
+    event_log::delete_save_events(transaction, ids)?;
+    delete_sent_messages(router, transaction, ids)
+}
+
+/// Messages whose time has passed.
+#[derive(Default)]
+pub(crate) struct ExpiredMessages {
+    pub keys: Vec<HistoryKey>,
+    withheld_ids: Vec<MessageId>,
+    partial_ids: Vec<MessageId>,
+}
+
+impl ExpiredMessages {
+    /// Returns those that expire until `time`. Only a corrected clock may select withheld ones without a timer.
+    pub(crate) fn find(
+        transaction: &mut dyn Transaction,
+        time: Timestamp,
+        is_clock_corrected: bool,
+    ) -> Result<Self, StoreError> {
+        let mut expired = Self { keys: history::list_expired_keys(transaction, time)?, ..Self::default() };
+        for id in withheld::list_expired_ids(transaction, time)? {
+            let has_timer = |message: WithheldMessage| message.record.timer_seconds.is_some();
+            if is_clock_corrected || WithheldMessage::load(transaction, id)?.is_some_and(has_timer) {
+                expired.withheld_ids.push(id);
+            }
+        }
+        Ok(expired)
+    }
+
+    /// Returns all that have a timer, also the incomplete ones.
+    pub(crate) fn find_timed(transaction: &mut dyn Transaction) -> Result<Self, StoreError> {
+        Ok(Self { partial_ids: list_timed_ids(transaction)?, ..Self::find(transaction, Timestamp(u64::MAX), false)? })
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.withheld_ids.is_empty() && self.partial_ids.is_empty()
+    }
+
+    /// Deletes them, and returns the events of the files that have stayed incomplete.
+    pub(crate) fn delete(&self, router: &Router, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
+        let mut events = Vec::new();
+        for id in &self.withheld_ids {
+            if let Some(message) = WithheldMessage::load(transaction, *id)?
+                && !is_file_complete(transaction, &message)?
+            {
+                let contact =
+                    contacts::get_contact(transaction, message.record.contact_id)?.map(|contact| contact.name);
+                events.push(Event::Missing(MissingMessage { id: None, contact, epoch: Some(message.arrival.1) }));
+            }
+        }
+        withheld::delete_messages(transaction, &self.withheld_ids)?;
+        self.partial_ids.iter().try_for_each(|id| discard_parts(transaction, *id, |partial| partial.has_timer))?;
+        self.keys.iter().try_for_each(|key| delete_entry(router, transaction, *key).map(drop))?;
+        Ok(events)
+    }
+}

@@ -1,0 +1,116 @@
+//! Disappearing messages.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode::Full;
+use gullwing_client::{Client, ClientError, ClientOptions, Notice, SendStatus};
+use tokio::time::{sleep, timeout};
+
+use crate::files::{build_file, count_records, save_file};
+use crate::groups::{create_team, list_team_texts, poll_users, write_to_team};
+use crate::moves::{deliver_envelopes, get_contact, pad_text, take_envelopes};
+use crate::network::{DAY, HOUR, TestNetwork};
+use crate::store::PASSPHRASE;
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+const TIMER_SECONDS: Option<u32> = Some(3600);
+
+async fn set_timer(user: &User, name: &str, seconds: Option<u32>) {
+    user.mint_tokens(2);
+    assert!(
+        user.set_timer(name, seconds, TIMEOUT).await.unwrap().iter().all(|report| report.status == SendStatus::Saved)
+    );
+}
+
+fn list_texts(client: &Client) -> Vec<String> {
+    let messages = client.list_history(None).unwrap().into_iter().filter(|message| message.notice.is_none());
+    messages.map(|message| String::from_utf8(message.body).unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_counts_from_the_save_and_from_the_delivery_and_applies_to_both_ends() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "kept").await;
+    set_timer(&alice, "bob", TIMER_SECONDS).await;
+    alice.save_text("bob", "secret").await;
+    save_file(&alice, "bob", &build_file(20_000)).await;
+    sleep(2 * HOUR).await;
+    assert_eq!((list_texts(&alice), count_records(&alice, "file_chunks")), (vec!["kept".into()], 0));
+
+    let notices =
+        Vec::from_iter(bob.run_poll(Full).await.delivered.into_iter().filter_map(|other| other.message.notice));
+    assert_eq!(notices, [Notice::TimerChanged { seconds: TIMER_SECONDS }]);
+    bob.save_text("alice", "reply").await;
+    sleep(HOUR / 2).await;
+    assert_eq!(list_texts(&bob), ["kept", "secret", "", "reply"]);
+    // A follower erases them without any call that reads the history.
+    timeout(HOUR, bob.follow()).await.unwrap_err();
+    assert_eq!(["message_bodies", "file_chunks"].map(|table| count_records(&bob, table)), [2, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_message_outlasts_its_timer_by_at_most_a_day() {
+    let (network, alice, _bob) = create_mutual_contacts();
+    set_timer(&alice, "bob", Some(1)).await;
+    network.lock().faults.is_device_offline = true;
+    assert_eq!(alice.send("bob", b"offline", TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    sleep(HOUR).await;
+    assert_eq!(list_texts(&alice), ["offline"]);
+    sleep(DAY).await;
+    assert_eq!((list_texts(&alice).len(), alice.list_outbox().unwrap().len()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_ends_agree_on_the_last_setting_in_any_order_of_arrival() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let mut envelopes = Vec::new();
+    for (user, name, seconds) in [(&alice, "bob", Some(5)), (&bob, "alice", None), (&alice, "bob", Some(7))] {
+        set_timer(user, name, seconds).await;
+        envelopes.splice(..0, take_envelopes(&network));
+        sleep(Duration::from_secs(1)).await;
+    }
+    deliver_envelopes(&network, &alice, &envelopes).await;
+    deliver_envelopes(&network, &bob, &envelopes).await;
+    assert_eq!([get_contact(&alice, "bob").timer_seconds, get_contact(&bob, "alice").timer_seconds], [Some(7); 2]);
+    assert!(matches!(alice.set_timer("bob", Some(0), TIMEOUT).await, Err(ClientError::InvalidTimer)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timer_of_an_administrator_applies_to_the_messages_of_all_members() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    assert!(matches!(bob.set_timer("team", TIMER_SECONDS, TIMEOUT).await, Err(ClientError::NotAdministrator(_))));
+    set_timer(&gusta, "team", TIMER_SECONDS).await;
+    bob.run_poll(Full).await;
+    write_to_team(&bob, "secret").await;
+    poll_users(&[&gusta, &carol]).await;
+    assert_eq!([&gusta, &carol].map(list_team_texts), [["secret"]; 2]);
+    sleep(HOUR).await;
+    assert_eq!([&gusta, &bob, &carol].map(|user| list_texts(user).len()), [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_nothing_of_a_disappearing_message_and_the_store_keeps_it() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    let (alice, bob) = (User::create_on_disk(&network, &directory.path().join("alice")), User::new(&network, 2));
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    bob.save_text("alice", "kept").await;
+    set_timer(&bob, "alice", Some(u32::MAX)).await;
+    bob.save_text("alice", "secret").await;
+    save_file(&bob, "alice", &build_file(100)).await;
+    let name = alice.run_poll(Full).await.delivered.remove(0).message.contact;
+    alice.enqueue_message(&name, b"pending").unwrap();
+    bob.save_text("alice", &pad_text("incomplete")).await;
+    deliver_envelopes(&network, &alice, &take_envelopes(&network)[..1]).await;
+    assert_eq!(count_records(&alice, "partial_messages_v4"), 1);
+
+    let (backup, path) = (alice.create_backup(PASSPHRASE).await.unwrap(), directory.path().join("restored"));
+    let restored = Client::restore_backup(&path, PASSPHRASE, backup, ClientOptions::default()).await.unwrap();
+    assert_eq!(list_texts(&alice), ["kept", "secret", "", "pending"]);
+    assert_eq!((list_texts(&restored), restored.list_outbox().unwrap().len()), (vec!["kept".into()], 0));
+    let store = gullwing_client::store::SqliteStore::open(&path, PASSPHRASE).unwrap();
+    for (table, expected_count) in [("message_bodies", 2), ("file_chunks", 0), ("partial_messages_v4", 0)] {
+        let count = <dyn gullwing_client::store::Store>::read(&store, |transaction| transaction.count_records(table));
+        assert_eq!(count.unwrap(), expected_count, "{table}");
+    }
+}
