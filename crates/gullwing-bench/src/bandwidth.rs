@@ -5,6 +5,8 @@
 //! The phone closes its connections after every poll and every send, which is the worst case.
 
 mod cells;
+#[cfg(test)]
+mod datagram_tests;
 mod device;
 mod directory;
 mod fleet;

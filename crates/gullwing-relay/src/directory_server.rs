@@ -3,19 +3,45 @@
 use bytes::Bytes;
 use gullwing_protocol::directory::{DirectoryView, UpdateCache};
 use gullwing_protocol::time::Timestamp;
-use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH};
+use gullwing_transport::cell::{Cell, MAX_CHUNK_LENGTH, PushedUpdate};
+use hashbrown::HashMap;
+
+use crate::context::RelayContext;
+use crate::links::{LinkId, Links};
 
 /// The most chunks in the response to one request.
 pub(crate) const MAX_CHUNKS_PER_REQUEST: usize = 64;
 
 /// Splits directory updates into cells.
+#[derive(Default)]
 pub(crate) struct DirectoryServer {
     updates: UpdateCache,
+    /// The timestamp from which the next push to each subscribed client starts.
+    subscribers: HashMap<LinkId, Timestamp>,
 }
 
 impl DirectoryServer {
-    pub(crate) fn new() -> Self {
-        Self { updates: UpdateCache::default() }
+    /// Answers the [`Cell::DirectorySubscription`] of the client on `link`.
+    pub(crate) fn add_subscriber(&mut self, context: &mut RelayContext, link: LinkId, since: Timestamp) {
+        self.subscribers.insert(link, since);
+        self.push_new_version(context, link);
+    }
+
+    pub(crate) fn remove_subscriber(&mut self, link: LinkId) {
+        self.subscribers.remove(&link);
+    }
+
+    /// Sends the client on `link` the changes that it lacks, if it has subscribed. It downloads those that exceed a cell
+    /// itself, so the next push starts after them either way.
+    pub(crate) fn push_new_version(&mut self, context: &mut RelayContext, link: LinkId) {
+        let directory = &context.directory;
+        let Some(since) = self.subscribers.get_mut(&link).filter(|since| **since < directory.timestamp()) else {
+            return;
+        };
+        let (since, version) = (std::mem::replace(since, directory.timestamp()), directory.version());
+        let update = self.updates.get_update(directory, since).filter(|update| update.len() <= MAX_CHUNK_LENGTH);
+        let update = update.map(|update| Box::new(PushedUpdate { since, version, bytes: Bytes::from_owner(update) }));
+        context.links.send_with_response(link, Cell::DirectoryPush(update));
     }
 
     /// Returns the response to a [`Cell::DirectoryRequest`]. It has at least one cell, so that a requester whose
@@ -31,6 +57,18 @@ impl DirectoryServer {
         split_into_chunks(update, first_chunk_index).map(move |(chunk_index, chunk_count, bytes)| {
             Cell::DirectoryChunk { version, chunk_index, chunk_count, bytes }
         })
+    }
+}
+
+/// Sends `chunks` on `link`. A single one waits for the response to a request that came with its own.
+pub(crate) fn send_chunks(links: &mut Links, link: LinkId, chunks: impl Iterator<Item = Cell>) {
+    for cell in chunks {
+        match cell {
+            Cell::DirectoryChunk { chunk_count: 1, .. } | Cell::PageChunk { chunk_count: 1, .. } => {
+                links.send_with_response(link, cell);
+            }
+            _ => links.send_on_link(link, cell),
+        }
     }
 }
 
@@ -76,7 +114,7 @@ mod tests {
         let mut directory = base.directory().clone();
         (1..60).for_each(|index| directory.relays[index % 24].activity_changes.push(Timestamp(10 * index as u64)));
         let view = base.trust_successor(directory, Some(GroupSignature([0; 48])));
-        let (mut server, mut updates) = (DirectoryServer::new(), HashMap::new());
+        let (mut server, mut updates) = (DirectoryServer::default(), HashMap::new());
         for since in (0..1000).map(Timestamp) {
             let Some(Cell::DirectoryChunk { bytes, chunk_count: 1, .. }) = server.build_chunks(&view, since, 0).next()
             else {

@@ -26,7 +26,6 @@ use tokio_util::sync::CancellationToken;
 use self::timer::LoopTimer;
 use crate::context::RelayContext;
 use crate::cpu_priority::{CpuPriority, PrioritySetter};
-use crate::directory_server::DirectoryServer;
 use crate::guard::Guard;
 use crate::links::{LinkEvent, TICK_INTERVAL};
 use crate::mailbox::MailboxService;
@@ -68,7 +67,6 @@ pub(crate) struct EventLoop {
     guard: Guard,
     middle: Middle,
     mailboxes: MailboxService,
-    directory_server: DirectoryServer,
     /// Requests on senders' circuits. They have their own queue, so polls cannot starve them.
     send_requests: RequestQueue,
     receive_requests: RequestQueue,
@@ -113,7 +111,6 @@ impl EventLoop {
             storage_requests: Vec::new(),
             guard: Guard::default(),
             mailboxes,
-            directory_server: DirectoryServer::new(),
             send_requests: RequestQueue::new(MAX_SEND_DELAY),
             receive_requests: RequestQueue::new(MAX_RECEIVE_DELAY),
         }

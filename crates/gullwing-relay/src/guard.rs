@@ -5,13 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_transport::cell::{Cell, CircuitTag, Congestion, ForwardFailure, MAX_CELL_LENGTH, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
 use hashbrown::HashMap;
 use rand::Rng;
 use tokio::time::Instant;
 
 use crate::context::RelayContext;
+use crate::directory_server::DirectoryServer;
 use crate::greeting::StatusSummary;
-use crate::links::LinkId;
+use crate::links::{LinkId, Links};
 
 /// Circuits per client connection. Another one replaces the least recently used, whose responses are then dropped.
 const MAX_CLIENT_CIRCUIT_COUNT: usize = 256;
@@ -34,7 +36,7 @@ const ROUND_TRIPS_PER_REQUEST: u32 = 3;
 struct ClientSession {
     admission: Result<(), Congestion>,
     expires_at: Instant,
-    /// The circuit of the last response, unless a request has followed it.
+    /// The circuit of the last short response, unless a request has followed it.
     answered_tag: Option<CircuitTag>,
 }
 
@@ -45,12 +47,21 @@ struct ClientCircuit {
     middle: RelayIndex,
 }
 
+struct CircuitEntry {
+    circuit: ClientCircuit,
+    /// The tag towards the middle.
+    tag: CircuitTag,
+    /// Until when the short responses of the connection's other circuits wait for one on this circuit.
+    awaited_until: Option<Instant>,
+}
+
 /// Translates between each client's tags and independent random tags, so that a middle cannot tell which
 /// circuits share a connection.
 #[derive(Default)]
 pub(crate) struct Guard {
-    /// The tag towards the middle of each circuit of each connection, least recently used first.
-    clients: HashMap<LinkId, Vec<(ClientCircuit, CircuitTag)>>,
+    pub(crate) directory_server: DirectoryServer,
+    /// The circuits of each connection, least recently used first.
+    clients: HashMap<LinkId, Vec<CircuitEntry>>,
     /// The inverse of `clients`.
     routes: HashMap<CircuitTag, (LinkId, ClientCircuit)>,
     sessions: HashMap<LinkId, ClientSession>,
@@ -76,8 +87,10 @@ impl Guard {
         if !(context.is_forwarding)() {
             return Ok(());
         }
-        let tag = self.translate_tag(link, ClientCircuit { tag, middle }, &mut context.rng);
-        context.links.send_request(node, Cell::ToMiddle { tag, layer })
+        let entry = self.open_circuit(link, ClientCircuit { tag, middle }, &mut context.rng);
+        context.links.send_request(node, Cell::ToMiddle { tag: entry.tag, layer })?;
+        entry.awaited_until = Some(context.now + MAX_RESPONSE_WAIT);
+        Ok(())
     }
 
     /// Records that the client on `link` has been sent a status.
@@ -91,6 +104,7 @@ impl Guard {
         let last = self.statuses.entry(link).or_insert(current);
         if last.is_outdated(&current) {
             *last = current;
+            self.directory_server.push_new_version(context, link);
             context.links.send_with_response(link, context.status_source.build_update());
         }
     }
@@ -120,22 +134,20 @@ impl Guard {
         session.admission
     }
 
-    fn translate_tag(&mut self, link: LinkId, circuit: ClientCircuit, rng: &mut impl Rng) -> CircuitTag {
+    fn open_circuit(&mut self, link: LinkId, circuit: ClientCircuit, rng: &mut impl Rng) -> &mut CircuitEntry {
         let circuits = self.clients.entry(link).or_default();
-        if let Some(position) = circuits.iter().rposition(|(other, _)| *other == circuit) {
+        if let Some(position) = circuits.iter().rposition(|entry| entry.circuit == circuit) {
             let entry = circuits.remove(position);
-            circuits.push(entry);
-            return entry.1;
+            return circuits.push_mut(entry);
         }
         let max_circuit_count =
             if self.routes.len() < SHARED_CIRCUIT_COUNT { MAX_CLIENT_CIRCUIT_COUNT } else { RESERVED_CIRCUIT_COUNT };
         if circuits.len() >= max_circuit_count {
-            self.routes.remove(&circuits.remove(0).1);
+            self.routes.remove(&circuits.remove(0).tag);
         }
         let tag = CircuitTag(rng.next_u64());
-        circuits.push((circuit, tag));
         self.routes.insert(tag, (link, circuit));
-        tag
+        circuits.push_mut(CircuitEntry { circuit, tag, awaited_until: None })
     }
 
     /// Forwards a response from `middle` to its client. A closed circuit is not reported to the middle, which
@@ -151,16 +163,23 @@ impl Guard {
         let layer =
             if matches!(layer, Err(ForwardFailure::NotAdmitted(_))) { Err(ForwardFailure::Overloaded) } else { layer };
         if let Some((link, circuit)) = self.routes.get(&tag).filter(|(_, circuit)| circuit.middle == middle) {
-            if let (Ok(layer), Some(session)) = (&layer, self.sessions.get_mut(link)) {
-                let timeout = if layer.len() >= MIN_DELIVERY_LENGTH { DELIVERY_TIMEOUT } else { SESSION_IDLE_TIMEOUT };
+            let is_short = layer.as_ref().is_ok_and(|layer| layer.len() < MIN_DELIVERY_LENGTH);
+            if let (Ok(_), Some(session)) = (&layer, self.sessions.get_mut(link)) {
+                let timeout = if is_short { SESSION_IDLE_TIMEOUT } else { DELIVERY_TIMEOUT };
                 let timeout = timeout + context.links.get_network_delay();
                 (session.admission, session.expires_at) = (Ok(()), session.expires_at.max(context.now + timeout));
-                if session.answered_tag.replace(tag) == Some(tag) && layer.len() < MIN_DELIVERY_LENGTH {
+                if is_short && session.answered_tag.replace(tag) == Some(tag) {
                     // It can answer acknowledgements, whose timeout would notice its loss only after seconds.
                     context.links.end_response_flight(*link);
                 }
             }
-            context.links.send_on_link(*link, Cell::FromGuard { tag: circuit.tag, layer });
+            let mut is_other_awaited = false;
+            for entry in self.clients.get_mut(link).into_iter().flatten() {
+                entry.awaited_until.take_if(|_| entry.tag == tag);
+                is_other_awaited |= entry.awaited_until > Some(context.now);
+            }
+            let send_cell = if is_short && is_other_awaited { Links::send_with_response } else { Links::send_on_link };
+            send_cell(&mut context.links, *link, Cell::FromGuard { tag: circuit.tag, layer });
         }
     }
 
@@ -168,8 +187,9 @@ impl Guard {
     pub(crate) fn remove_client(&mut self, link: LinkId) {
         self.sessions.remove(&link);
         self.statuses.remove(&link);
-        for (_, tag) in self.clients.remove(&link).unwrap_or_default() {
-            self.routes.remove(&tag);
+        self.directory_server.remove_subscriber(link);
+        for entry in self.clients.remove(&link).unwrap_or_default() {
+            self.routes.remove(&entry.tag);
         }
     }
 }
@@ -182,7 +202,7 @@ mod tests {
 
     fn translate_tag(guard: &mut Guard, link_index: u64, tag: u64) -> CircuitTag {
         let circuit = ClientCircuit { tag: CircuitTag(tag), middle: RelayIndex(0) };
-        guard.translate_tag(LinkId(link_index), circuit, &mut rand::rng())
+        guard.open_circuit(LinkId(link_index), circuit, &mut rand::rng()).tag
     }
 
     #[test]

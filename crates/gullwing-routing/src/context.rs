@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::budget::Priority;
 use crate::circuit::CircuitTable;
 use crate::clock::{ClockOffset, ClockReading};
+use crate::directory_pushes::ServedVersions;
 use crate::guard_link::{GuardLink, GuardStatus, LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
 use crate::link_table::LinkTable;
@@ -65,6 +66,7 @@ pub(crate) struct Context {
     pub options: RoutingOptions,
     pub rng: StdRng,
     pub directory: Arc<DirectoryView>,
+    pub served_versions: ServedVersions,
     pub clock_offset: ClockOffset,
     /// When a guard last sent its time.
     pub clock_checked_at: Option<ClockReading>,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{Cell, MAX_GREETING_LENGTH, SESSION_IDLE_TIMEOUT};
-use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
+use gullwing_transport::datagram::stream::{DEFAULT_RESPONSE_WAIT, MAX_RESPONSE_WAIT};
 use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::{ClockReading, ClockSample};
 use crate::delay::compute_allowance;
+use crate::directory_pushes::Subscription;
 use crate::guard_set::GuardSet;
 use crate::timers::{RoundTripEstimator, Timers};
 use crate::window::Window;
@@ -104,6 +105,7 @@ pub(crate) struct GuardLink {
     /// When the guard last refused to admit the client.
     pub refused_at: Option<Instant>,
     pub status: Option<GuardStatus>,
+    pub subscription: Subscription,
     /// When the end of the revocation log was requested, until it arrives.
     pub suffix_requested_at: Option<Instant>,
     /// The relays that the guard's last status reported as silent. They affect only paths through this guard.
@@ -159,6 +161,7 @@ impl GuardLink {
             is_downloading: false,
             refused_at: None,
             status: None,
+            subscription: Subscription::default(),
             suffix_requested_at: None,
             silent_relays: Vec::new(),
             round_trip: RoundTripEstimator::new(Timers::LINK_ROUND_TRIP),
@@ -190,6 +193,18 @@ impl GuardLink {
         }
         self.sent_cell_count += 1;
         CellPosition { index: self.sent_cell_count, sent_at: now }
+    }
+
+    /// Lets the guard keep its acknowledgement and its status for the response to the next request, but not until that
+    /// times out. `relay_timeout` is the time that it allows the relays behind it.
+    pub fn expect_response(&mut self, relay_timeout: Duration, now: Instant) {
+        let Some(loss) = self.loss.as_ref().filter(|_| self.set.class.direction == Direction::Receive) else { return };
+        let wait = relay_timeout.saturating_sub(Timers::RESPONSE_WAIT_MARGIN).min(MAX_RESPONSE_WAIT);
+        loss.limit_response_wait(wait);
+        // Only the subscription precedes the first request.
+        if self.is_resuming && self.sent_cell_count <= 1 {
+            self.expect_greeting(now + wait);
+        }
     }
 
     /// Asks the guard for its status, unless that of an earlier probe may still be on its way.
@@ -321,9 +336,14 @@ impl GuardLink {
     /// Opens the link before its guard has responded. The greeting is awaited like the status of a probe.
     pub fn record_resumption(&mut self, now: Instant) {
         // The greeting of a poll comes with its response.
-        let delay = if self.set.class.direction == Direction::Receive { MAX_RESPONSE_WAIT } else { Duration::ZERO };
-        (self.is_resuming, self.opened_at, self.probed_at) = (true, Some(now), Some(now + delay));
-        self.probe_position = Some(CellPosition { index: 0, sent_at: now + delay });
+        let delay = if self.set.class.direction == Direction::Receive { DEFAULT_RESPONSE_WAIT } else { Duration::ZERO };
+        (self.is_resuming, self.opened_at) = (true, Some(now));
+        self.expect_greeting(now + delay);
+    }
+
+    fn expect_greeting(&mut self, probe_time: Instant) {
+        (self.probed_at, self.probe_position) =
+            (Some(probe_time), Some(CellPosition { index: 0, sent_at: probe_time }));
     }
 
     pub fn record_arrival(&mut self, now: Instant) {

@@ -8,7 +8,7 @@
 //! | Modules | Job |
 //! | --- | --- |
 //! | `timers`, `sample`, `overlap`, `budget`, `refusals`, `delay`, `window`, `device_network`, `guard_link`, `link_table`, `path`, `circuit` | The parts of the state |
-//! | `context`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
+//! | `context`, `directory_pushes`, `guard_selection`, `roles` | What all exchanges share, and the choice of a guard and a middle |
 //! | `request`, `retry`, `request_table`, `state` | Requests, and the retry policy |
 //! | `driver`, `router`, `exchange`, `revocations` | The lock, tasks, sleeps and network |
 //!
@@ -22,6 +22,7 @@ mod context;
 mod delay;
 mod device_network;
 mod directory;
+mod directory_pushes;
 mod driver;
 mod error;
 mod exchange;

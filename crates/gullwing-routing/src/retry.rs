@@ -87,7 +87,7 @@ impl Attempt {
 
 impl RequestState {
     /// Returns the time that the relays beyond the guard are allowed for the last attempt.
-    fn get_relay_timeout(&self, circuit: &Circuit) -> Duration {
+    pub fn get_relay_timeout(&self, circuit: &Circuit) -> Duration {
         let further_count = self.attempts.last().map_or(0, |attempt| attempt.count_hops() - DIRECT_HOP_COUNT);
         let timeout =
             circuit.get_relay_timeout() + circuit.relay_round_trip.smoothed() * further_count / DIRECT_HOP_COUNT;

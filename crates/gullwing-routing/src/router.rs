@@ -22,6 +22,7 @@ use crate::clock::ClockOffset;
 use crate::context::Context;
 use crate::device_network::DeviceNetwork;
 use crate::directory::{DirectoryCache, load_directory};
+use crate::directory_pushes::ServedVersions;
 use crate::driver::{Shared, SharedOwner, spawn_task};
 use crate::error::RoutingError;
 use crate::exchange::Exchange;
@@ -93,6 +94,7 @@ impl Router {
                 recovery_task: None,
                 start_task: Box::new(move |task| spawn_task(shared.upgrade().expect("the state is locked"), task)),
                 has_changed: false,
+                served_versions: ServedVersions::new(directory_cache.genesis().directory.timestamp),
                 directory,
                 rng,
             };

@@ -1,10 +1,7 @@
 //! The whole routing state, and the dispatch of a guard's cells.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::StoreError;
 use gullwing_transport::cell::Cell;
 use tokio::sync::mpsc;
@@ -25,8 +22,6 @@ pub(crate) struct State {
     pub last_chunk_time: Option<Instant>,
     /// The link whose download spare guards last made unnecessary, and when.
     pub abandoned_download: Option<(LinkId, Instant)>,
-    /// The timestamp of the last directory that each guard has served, by the epoch in which that link started.
-    pub served_timestamps: BTreeMap<(RelayIndex, Epoch), Timestamp>,
     /// The last failure to save a part of the revocation log, until a confirmation has reported it.
     pub revocation_error: Option<Arc<StoreError>>,
     /// Sorted by id.
@@ -41,7 +36,6 @@ impl State {
             downloads: Vec::new(),
             last_chunk_time: None,
             abandoned_download: None,
-            served_timestamps: BTreeMap::new(),
             revocation_error: None,
             exchanges: Vec::new(),
             next_exchange_id: 0,
@@ -137,6 +131,7 @@ impl State {
                 }
                 self.context.handle_conditions(link_id, queueing_delay_ms, silent_relays.iter().collect());
             }
+            Cell::DirectoryPush(update) => self.context.handle_directory_push(link_id, update),
             Cell::DirectoryChunk { .. } | Cell::PageChunk { .. } => {
                 let download = self.downloads.iter().rfind(|(download_link_id, _)| *download_link_id == link_id);
                 if let Some((_, sender)) = download.filter(|(_, sender)| !sender.is_closed()) {

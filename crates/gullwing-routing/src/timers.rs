@@ -84,7 +84,9 @@ impl Timers {
     pub const SEND_MARGIN: Duration = Duration::from_millis(60);
     /// The same for a fetch, which waits for the tick of each relay and for the middle to combine responses.
     pub const RECEIVE_MARGIN: Duration = Duration::from_millis(130);
-    /// The same for an issuer. It reports a quota at once, but signs only after 220 ms and a round trip to the validators.
+    /// By how much a guard's wait for a fetch's response ends before its timeout. It covers two of the guard's ticks.
+    pub const RESPONSE_WAIT_MARGIN: Duration = Duration::from_millis(50);
+    /// The least margin for an issuer. It reports a quota at once, but signs only after 220 ms and a round trip to the validators.
     pub const ISSUER_MARGIN: Duration = Duration::from_millis(560);
     /// The relays' share of an acknowledgement's timeout. Its response waits for a commit, which can be slow.
     pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -241,6 +241,24 @@ pub enum Cell {
         /// The sender can have altered those of other relays, which only the client can tell.
         responses: Vec<ChainEntry>,
     },
+    /// Asks a guard for a [`Cell::DirectoryPush`] if it has a newer version, now and before each later status.
+    DirectorySubscription {
+        /// As in a [`Cell::DirectoryRequest`].
+        since: Timestamp,
+    },
+    /// The changes since the subscription or the last push, or `None` if they exceed one cell.
+    DirectoryPush(Option<Box<PushedUpdate>>),
+}
+
+/// A directory update that fits one cell.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PushedUpdate {
+    /// It applies to any directory with at least this timestamp.
+    pub since: Timestamp,
+    /// The version that it leads to.
+    pub version: u64,
+    /// At most [`MAX_CHUNK_LENGTH`] bytes.
+    pub bytes: Bytes,
 }
 
 impl Cell {
@@ -294,6 +312,15 @@ impl Cell {
         };
         packet.advance(packet.len() - rest.len());
         Ok(cell)
+    }
+
+    /// Returns whether `frame` encodes a request for the directory or the log, which waits briefly for a circuit's.
+    pub(crate) fn is_deferrable_request(frame: &[u8]) -> bool {
+        frame.len() <= 16
+            && matches!(
+                Self::decode(frame),
+                Ok(Self::DirectoryRequest { .. } | Self::DirectorySubscription { .. } | Self::SegmentRequest { .. })
+            )
     }
 
     /// Returns whether `frame` encodes a [`Cell::FromMiddle`].

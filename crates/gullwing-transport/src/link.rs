@@ -129,17 +129,28 @@ pub struct LossStatus {
 
 /// Tells a delay on a link from one behind it.
 #[derive(Clone, Default)]
-pub struct LossMonitor(Arc<Mutex<LossStatus>>);
+pub struct LossMonitor(Arc<Mutex<(LossStatus, Option<Duration>)>>);
 
 impl LossMonitor {
     /// Called by the link when its status changes.
     pub fn set_status(&self, status: LossStatus) {
-        *self.0.lock() = status;
+        self.0.lock().0 = status;
+    }
+
+    /// Limits for how long the guard keeps the acknowledgement of the next frames for their responses. If they are lost,
+    /// [`Self::has_loss_since`] shows that a round trip and `wait` after their transmission.
+    pub fn limit_response_wait(&self, wait: Duration) {
+        let (_, limit) = &mut *self.0.lock();
+        *limit = Some(limit.map_or(wait, |limit| limit.min(wait)));
+    }
+
+    pub(crate) fn take_response_wait(&self) -> Option<Duration> {
+        self.0.lock().1.take()
     }
 
     /// Returns whether the link has repaired a loss since `time`, or lacks an acknowledgement that is due by `now`.
     pub fn has_loss_since(&self, time: Instant, now: Instant) -> bool {
-        let status = self.0.lock();
+        let (status, _) = &*self.0.lock();
         status.last_loss_time > Some(time) || status.overdue_time.is_some_and(|overdue_time| overdue_time <= now)
     }
 }

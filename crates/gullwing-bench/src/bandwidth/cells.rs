@@ -31,6 +31,8 @@ impl CellBytes {
             Ok(
                 Cell::DirectoryRequest { .. }
                 | Cell::DirectoryChunk { .. }
+                | Cell::DirectorySubscription { .. }
+                | Cell::DirectoryPush(_)
                 | Cell::PageRequest { .. }
                 | Cell::PageChunk { .. },
             ) => "directory".to_owned(),

@@ -33,6 +33,7 @@ const REPLACEMENT_PROBABILITY: f64 = 0.04;
 pub(crate) struct Population {
     pub keys: WorldKeys,
     pub replaced_relays: BTreeSet<RelayIndex>,
+    pub has_churn: bool,
     pub revocations: Option<RevocationSource>,
     pub rng: StdRng,
 }
@@ -70,7 +71,9 @@ impl Population {
         while directory.timestamp + interval <= time {
             directory.version += 1;
             directory.timestamp = directory.timestamp + interval;
-            self.apply_churn(&mut directory, interval.as_secs_f64() / 3600.0);
+            if self.has_churn {
+                self.apply_churn(&mut directory, interval.as_secs_f64() / 3600.0);
+            }
             directory.revocations = self.revocations.as_mut().map(|source| source.append_entries(interval));
         }
         (directory.version > current.version()).then_some(directory)

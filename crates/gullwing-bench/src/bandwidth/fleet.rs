@@ -113,6 +113,7 @@ impl Fleet {
             population: Mutex::new(Population {
                 keys,
                 replaced_relays: BTreeSet::new(),
+                has_churn: true,
                 revocations: None,
                 rng: StdRng::from_rng(&mut rng),
             }),
@@ -147,6 +148,16 @@ impl Fleet {
     pub(crate) fn start_revocation_log(&self, entries_per_year: u32, seed: u64) {
         self.population.lock().revocations =
             (entries_per_year > 0).then(|| RevocationSource::new(entries_per_year, seed));
+    }
+
+    /// Starts every relay, and ends the churn.
+    #[cfg(test)]
+    pub(super) async fn start_all_relays(&self) {
+        self.population.lock().has_churn = false;
+        for relay in &self.genesis.directory.relays {
+            self.start_relay(relay.index).await;
+        }
+        sleep(STARTUP_TIME).await;
     }
 
     pub(crate) fn fork_rng(&self) -> StdRng {

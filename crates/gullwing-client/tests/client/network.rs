@@ -285,6 +285,7 @@ impl TestNetwork {
         }
         tokio::spawn(async move {
             let (downlink, mut status_time) = (Arc::new(tokio::sync::Mutex::new(())), Instant::now());
+            let mut pushed_timestamp = None;
             while let Some(frame) = requests.next().await {
                 network.lock().uplink_length += frame.len();
                 network.transfer_frame(&frame).await;
@@ -297,7 +298,18 @@ impl TestNetwork {
                     status_time = Instant::now();
                     network.lock().probe_count += 1;
                 }
-                responses.extend(network.exchange_cell(guard, cell));
+                if let Cell::DirectorySubscription { since } = cell {
+                    pushed_timestamp = Some(since);
+                }
+                let is_subscription = matches!(cell, Cell::DirectorySubscription { .. });
+                if is_subscription || !responses.is_empty() || matches!(cell, Cell::StatusRequest) {
+                    let NetworkState { faults, nodes, .. } = &mut *network.lock();
+                    let push = pushed_timestamp.as_mut().and_then(|since| nodes.build_push(guard, since, faults));
+                    responses.splice(..0, push.map(|push| (Duration::ZERO, push)));
+                }
+                if !is_subscription {
+                    responses.extend(network.exchange_cell(guard, cell));
+                }
                 for (delay, cell) in responses {
                     let (network, response_sender, downlink) =
                         (network.clone(), response_sender.clone(), downlink.clone());

@@ -12,7 +12,9 @@ use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{BlindedToken, TokenId};
 use gullwing_protocol::voucher::Voucher;
-use gullwing_transport::cell::{Cell, Destination, Forward, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry};
+use gullwing_transport::cell::{
+    Cell, Destination, Forward, ForwardFailure, MAX_CHUNK_LENGTH, PushedUpdate, ResponseEntry,
+};
 use gullwing_transport::onion::{
     ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, ServerChannel,
 };
@@ -120,6 +122,25 @@ impl Nodes {
         }
     }
 
+    fn serve_update(&mut self, guard: RelayIndex, since: Timestamp, faults: &Faults) -> Vec<u8> {
+        self.last_directory_request = Some((guard, since));
+        self.directory_request_guards.push(guard);
+        let mut update = self.directory.encode_update(since).unwrap();
+        *update.last_mut().unwrap() ^= u8::from(faults.forging_guard == Some(guard));
+        update
+    }
+
+    /// Returns the push of `guard` to a subscriber that has the changes up to `since`, and advances that.
+    pub fn build_push(&mut self, guard: RelayIndex, since: &mut Timestamp, faults: &Faults) -> Option<Cell> {
+        if faults.stale_directories.contains_key(&guard) || *since >= self.directory.timestamp() {
+            return None;
+        }
+        let (since, version) = (std::mem::replace(since, self.directory.timestamp()), self.directory.version());
+        let is_short = self.directory.encode_update(since).unwrap().len() <= self.chunk_length;
+        let build_update = || PushedUpdate { since, version, bytes: self.serve_update(guard, since, faults).into() };
+        Some(Cell::DirectoryPush(is_short.then(build_update).map(Box::new)))
+    }
+
     /// Returns the responses of `guard` to `cell`, each with the time that relays add.
     pub fn handle_cell(
         &mut self,
@@ -145,10 +166,7 @@ impl Nodes {
                 build_page_chunks(request_id, 1, &encode_value(&segment), MAX_CHUNK_LENGTH, first_chunk_index)
             }
             Cell::DirectoryRequest { since, first_chunk_index } => {
-                self.last_directory_request = Some((guard, since));
-                self.directory_request_guards.push(guard);
-                let mut update = self.directory.encode_update(since).unwrap();
-                *update.last_mut().unwrap() ^= u8::from(faults.forging_guard == Some(guard));
+                let update = self.serve_update(guard, since, faults);
                 let (version, chunk_count) =
                     (self.directory.version(), update.len().div_ceil(self.chunk_length) as u16);
                 let chunks = (0..).zip(update.chunks(self.chunk_length).map(Bytes::copy_from_slice));

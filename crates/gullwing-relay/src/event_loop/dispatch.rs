@@ -12,7 +12,7 @@ use super::EventLoop;
 use crate::chain::{forward_chain, is_chain_admissible, send_to_middle};
 use crate::context::RelayContext;
 use crate::cpu_priority::CpuPriority;
-use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks};
+use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks, send_chunks};
 use crate::links::{LinkEvent, LinkId};
 use crate::metrics::Metrics;
 use crate::request_queue::{Role, SealedRequest};
@@ -70,8 +70,13 @@ impl EventLoop {
             }
             (Ok(Cell::DirectoryRequest { since, first_chunk_index }), _) => {
                 if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
-                    let chunks = self.directory_server.build_chunks(directory, since, first_chunk_index);
-                    chunks.for_each(|cell| links.send_on_link(link, cell));
+                    let chunks = self.guard.directory_server.build_chunks(directory, since, first_chunk_index);
+                    send_chunks(links, link, chunks);
+                }
+            }
+            (Ok(Cell::DirectorySubscription { since }), _) => {
+                if links.admit_client_request(link, 1, length, *now) {
+                    self.guard.directory_server.add_subscriber(&mut self.context, link, since);
                 }
             }
             (Ok(Cell::PageRequest { request_id, query, length: page_length, first_chunk_index }), _) => {
@@ -85,8 +90,7 @@ impl EventLoop {
                 if links.admit_client_request(link, MAX_CHUNKS_PER_REQUEST, length, *now) {
                     // A segment is the same in every directory version.
                     let page = encode_value(&revocations.get_segment(query));
-                    build_page_chunks(request_id, 1, page, first_chunk_index)
-                        .for_each(|cell| links.send_on_link(link, cell));
+                    send_chunks(links, link, build_page_chunks(request_id, 1, page, first_chunk_index));
                 }
             }
             (Ok(Cell::SuffixRequest), _) => {
@@ -136,6 +140,7 @@ impl EventLoop {
     fn send_status(&mut self, link: LinkId, peer: Option<NodeId>) {
         let now = self.context.now;
         if self.context.links.admit_client_cells(link, 1, now) {
+            self.guard.directory_server.push_new_version(&mut self.context, link);
             let status = self.build_status(peer);
             self.context.links.send_status(link, status, peer.is_some(), now);
             self.guard.record_status(&self.context, link);

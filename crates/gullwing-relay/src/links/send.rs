@@ -82,20 +82,25 @@ impl Links {
 
     /// Sends `cell` on link `id`, or drops it.
     pub(crate) fn send_on_link(&mut self, id: LinkId, cell: Cell) {
-        let frame = self.encode_for_link(id, &cell);
-        let length = frame.len();
-        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.client_bandwidth.spend_tokens(length));
-        match self.enqueue_frame(id, frame) {
-            Ok(()) => self.record_sent_bytes(length),
-            Err(_) => _ = self.metrics.dropped_cells.inc(),
-        }
+        self.send_cell(id, &cell, false);
     }
 
-    /// Like [`Self::send_on_link`], but in a session `cell` waits for the next cell or acknowledgement.
+    /// Like [`Self::send_on_link`], but in a session `cell` waits for the response to a request, or for its acknowledgement.
     pub(crate) fn send_with_response(&mut self, id: LinkId, cell: Cell) {
-        self.send_on_link(id, cell);
-        if let Some((endpoint, session)) = self.datagrams.as_mut().zip(id.to_session()) {
-            endpoint.cork_client(session);
+        self.send_cell(id, &cell, true);
+    }
+
+    fn send_cell(&mut self, id: LinkId, cell: &Cell, is_corked: bool) {
+        let frame = self.encode_for_link(id, cell);
+        let length = frame.len();
+        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.client_bandwidth.spend_tokens(length));
+        let result = match self.datagrams.as_mut().zip(id.to_session()).filter(|_| is_corked) {
+            Some((endpoint, session)) => endpoint.try_send_corked(session, &frame).then_some(()),
+            None => self.enqueue_frame(id, frame).ok(),
+        };
+        match result {
+            Some(()) => self.record_sent_bytes(length),
+            None => _ = self.metrics.dropped_cells.inc(),
         }
     }
 

@@ -1,19 +1,21 @@
 //! The download of a directory update from a guard, and from its spares if that is late.
 
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::maybe_done;
 use futures::{Stream, StreamExt as _, stream};
-use gullwing_protocol::directory::DirectoryView;
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::directory_download::{download_page, download_update};
 use rand::RngExt as _;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::shared::Shared;
+use crate::context::Context;
 use crate::error::RoutingError;
 use crate::guard_link::{GuardStatus, LinkId};
 use crate::page_log::PageLog;
@@ -24,10 +26,6 @@ const CHUNK_QUEUE_CAPACITY: usize = 128;
 /// The timeout grows by the age of the client's directory divided by this. A week of changes can take 20 minutes on a
 /// slow link.
 const DOWNLOAD_AGE_DIVISOR: u32 = 256;
-/// A request's `since` is rounded down to a multiple of this many directory intervals, because the exact timestamp
-/// would identify the connection that served it. Only the guard of that connection gets the exact one, in the same
-/// epoch.
-const ROUNDING_INTERVAL_COUNT: u64 = 16;
 /// The spare guards that are asked when a download is late.
 const HEDGE_COUNT: usize = 2;
 /// The length of a connection's first page, which fits one cell.
@@ -83,43 +81,65 @@ impl Shared {
     }
 
     async fn download_from_guard(&self, status: GuardStatus) -> Result<(), RoutingError> {
+        let link_id = status.link_id;
+        if let Some(deadline) = self.read_context(|context| context.get_push_deadline(link_id)) {
+            timeout_at(deadline, self.wait_until(|context| context.get_push_deadline(link_id).is_none())).await.ok();
+        }
         let base = self.get_directory();
         if status.directory_version <= base.version() {
             return Ok(());
         }
-        let source =
-            self.read_context(|context| context.links.get_link(status.link_id).map(|link| (link.guard, link.epoch)));
-        let source @ (_, epoch) = source.ok_or(RoutingError::Timeout)?;
-        let mut receiver = self.register_download(status.link_id);
-        let served_timestamp = self.update_state(|state| {
-            state.served_timestamps.retain(|&(_, other_epoch), _| other_epoch >= epoch);
-            state.served_timestamps.remove(&source)
+        let (source, pushed_update) = self.update_context(|context| {
+            let source = context.links.get_link(link_id).map(|link| (link.guard, link.epoch));
+            (source, context.take_pushed_update(&status, &base))
         });
-        let mut log = PageLog::load(&*self.store, source, &base, self.round_base_time(&base))?;
-        let since = self.round_base_time(&base).max(served_timestamp.unwrap_or_default().min(base.timestamp()));
+        let source = source.ok_or(RoutingError::Timeout)?;
+        let (directory, update) = match pushed_update {
+            Some(update) => {
+                let result = self.directory_cache.apply_update(&base, update.version, &update.bytes);
+                (result.map_err(|error| self.reject_guard(link_id, error.into()))?, Some(update.bytes.into()))
+            }
+            None => Box::pin(self.request_update(link_id, source, &base)).await?,
+        };
+        self.update_context(|context| context.served_versions.set_timestamp(source, Some(directory.timestamp())));
+        self.install_directory(directory, update)?;
+        self.update_context(|context| context.confirm_log_by_directory(link_id));
+        Ok(())
+    }
+
+    /// Returns the guard's directory, and the update from `base` to it unless pages were needed.
+    async fn request_update(
+        &self,
+        link_id: LinkId,
+        source: (RelayIndex, Epoch),
+        base: &DirectoryView,
+    ) -> Result<(Arc<DirectoryView>, Option<Vec<u8>>), RoutingError> {
+        let mut receiver = self.register_download(link_id);
+        let (rounded_since, since) = self.update_context(|Context { served_versions, .. }| {
+            let times = (served_versions.round_base_time(base), served_versions.select_base_time(source, base));
+            served_versions.set_timestamp(source, None);
+            times
+        });
+        let mut log = PageLog::load(&*self.store, source, base, rounded_since)?;
         let download = async {
-            self.download_pages(status.link_id, &mut log, &mut receiver).await?;
+            self.download_pages(link_id, &mut log, &mut receiver).await?;
             let has_pages = log.partial.get_pass_count() > 0;
             let since = if has_pages { log.partial.get_query().since } else { since };
-            let (version, update) = self.download_whole_update(status.link_id, since, &log, &mut receiver).await?;
+            let (version, update) = self.download_whole_update(link_id, since, &log, &mut receiver).await?;
             Ok(match has_pages {
                 true => (base.apply_update_after_pages(&log.partial, &update)?, None),
-                false => (self.directory_cache.apply_update(&base, version, &update)?, Some(update)),
+                false => (self.directory_cache.apply_update(base, version, &update)?, Some(update)),
             })
         };
-        let result = timeout(get_download_timeout(&base, self.clock.now()), download).await;
-        self.unregister_download(status.link_id);
-        let (directory, update) = match result.map_err(|_| self.reject_guard(status.link_id, RoutingError::Timeout))? {
+        let result = timeout(get_download_timeout(base, self.clock.now()), download).await;
+        self.unregister_download(link_id);
+        match result.map_err(|_| self.reject_guard(link_id, RoutingError::Timeout))? {
             Err(error @ RoutingError::Directory(_)) => {
                 log.clear_pages()?;
-                return Err(self.reject_guard(status.link_id, error));
+                Err(self.reject_guard(link_id, error))
             }
-            result => result?,
-        };
-        self.update_state(|state| state.served_timestamps.insert(source, directory.timestamp()));
-        self.install_directory(directory, update)?;
-        self.update_context(|context| context.confirm_log_by_directory(status.link_id));
-        Ok(())
+            result => result,
+        }
     }
 
     /// Returns the receiver of the chunks that arrive on link `link_id`, until it is dropped.
@@ -217,12 +237,6 @@ impl Shared {
             context.has_changed = true;
         });
         error
-    }
-
-    /// Returns the `since` of a request for the changes after `base`.
-    pub fn round_base_time(&self, base: &DirectoryView) -> Timestamp {
-        let period_ms = base.parameters().directory_interval_ms * ROUNDING_INTERVAL_COUNT;
-        Timestamp(base.timestamp().0 / period_ms * period_ms).max(self.directory_cache.genesis().directory.timestamp)
     }
 }
 

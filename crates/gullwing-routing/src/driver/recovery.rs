@@ -139,7 +139,7 @@ impl Shared {
     /// Installs the directory of `source`, if it is newer.
     async fn update_from_source(&self, source: &DirectorySource, link: Link) -> io::Result<()> {
         let base = self.get_directory();
-        let since = self.round_base_time(&base);
+        let since = self.read_context(|context| context.served_versions.round_base_time(&base));
         let download = async {
             match source.relay {
                 Some(_) => download_from_relay(link, base.version(), since).await,

@@ -187,7 +187,7 @@ impl ClientListener {
             stream.write_frame(&greeting).ok()?;
         }
         self.tickets.insert_secret(TicketSecret::from_handshake(&cipher), now);
-        Some(self.sessions.insert_session(GuardSession::new(SealedStream::new(id, cipher, stream), source), now))
+        Some(self.sessions.insert_session(GuardSession::new(SealedStream::new(id, cipher, stream), source, now)))
     }
 
     /// Spends the ticket if `body` is that of a data packet under it. Opens the session, or returns the refusal.
@@ -216,7 +216,7 @@ impl ClientListener {
         stream.write_corked_frame(&greeting).map_err(|_| ControlMessage::Reset)?;
         let mut sealed = SealedStream::new(id, cipher, stream);
         sealed.guard_nonce = Some(guard_nonce);
-        Ok(self.sessions.insert_session(GuardSession::new(sealed, source), now))
+        Ok(self.sessions.insert_session(GuardSession::new(sealed, source, now)))
     }
 
     fn has_handshake_of_age(&self, age: Duration, now: Instant) -> bool {

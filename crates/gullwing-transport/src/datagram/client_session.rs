@@ -8,19 +8,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt as _, Sink, Stream, StreamExt as _};
 use gullwing_protocol::signature::NodeId;
-use tokio::time::{Instant, Sleep};
+use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::packet::{ControlMessage, Packet};
 use super::sealed_stream::SealedStream;
 use super::ticket::{Ticket, TicketSlot};
+use crate::cell::Cell;
 use crate::link::{DatagramLink, Link, LossMonitor};
 use crate::socket::DatagramChannel;
 
 /// The queued bytes above which the sink sends without waiting for a flush, and accepts no frame.
 const MAX_UNSENT_LENGTH: usize = 16 << 10;
-/// A resumed session that has not repeated the guard's nonce ends after this long, without a packet. A poll thus takes
-/// one datagram each way.
-pub(super) const UNVALIDATED_SESSION_LIFETIME: Duration = Duration::from_secs(4);
+/// A client ends its session after this long without sending, and the guard a little later. Neither sends a packet for
+/// that. The guard has the client's address until then, and the next session is resumed in no further datagram.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// It has no task: acknowledgements and timeouts are handled while the link's stream is polled.
 pub(super) struct ClientSession {
@@ -31,11 +32,10 @@ pub(super) struct ClientSession {
     /// The ticket that opened the session, until the guard's nonce arrives.
     spent_ticket: Option<Ticket>,
     next_ticket: TicketSlot,
-    /// Set in a resumed session until it repeats the guard's nonce.
-    unvalidated_until: Option<Instant>,
+    expires_at: Instant,
     loss_monitor: LossMonitor,
     channel: Box<dyn DatagramChannel>,
-    timer: Option<Pin<Box<Sleep>>>,
+    timer: Pin<Box<Sleep>>,
     reader: Waker,
     blocked_writer: Option<Waker>,
 }
@@ -57,10 +57,10 @@ impl ClientSession {
             sealed,
             spent_ticket: Some(ticket),
             next_ticket: TicketSlot::default(),
-            unvalidated_until: is_resumed.then(|| Instant::now() + UNVALIDATED_SESSION_LIFETIME),
+            expires_at: Instant::now() + IDLE_TIMEOUT,
             loss_monitor: LossMonitor::default(),
             channel,
-            timer: None,
+            timer: Box::pin(sleep_until(Instant::now() + IDLE_TIMEOUT)),
             reader: Waker::noop().clone(),
             blocked_writer: None,
         };
@@ -102,25 +102,19 @@ impl ClientSession {
         }
     }
 
-    /// An unanswered session ends only by the stream's timeout.
-    fn get_expiry_time(&self) -> Option<Instant> {
-        self.unvalidated_until.filter(|_| self.spent_ticket.is_none())
-    }
-
     /// Sends the packets that are due, and has the reader woken for the next.
     fn send_due_packets(&mut self) -> io::Result<()> {
         let now = Instant::now();
         while let Some(datagram) = self.sealed.poll_datagram(&self.opening_prefix, now)? {
-            self.unvalidated_until.take_if(|_| self.sealed.guard_nonce.is_some());
+            self.expires_at = now + IDLE_TIMEOUT;
             self.channel.send(&datagram)?;
         }
         self.loss_monitor.set_status(self.sealed.stream.get_loss_status());
-        let deadline = self.sealed.stream.get_deadline(now).or(self.get_expiry_time());
-        if deadline != self.timer.as_ref().map(|timer| timer.deadline()) {
-            self.timer = deadline.map(|deadline| Box::pin(tokio::time::sleep_until(deadline)));
+        let deadline = self.sealed.stream.get_deadline(now).unwrap_or(self.expires_at);
+        if deadline != self.timer.deadline() {
+            self.timer.as_mut().reset(deadline);
         }
-        if self.timer.as_mut().is_some_and(|timer| timer.poll_unpin(&mut Context::from_waker(&self.reader)).is_ready())
-        {
+        if self.timer.poll_unpin(&mut Context::from_waker(&self.reader)).is_ready() {
             self.reader.wake_by_ref();
         }
         Ok(())
@@ -154,9 +148,7 @@ impl Stream for ClientSession {
             self.handle_datagram(&mut datagram)?;
         }
         self.send_due_packets()?;
-        let now = Instant::now();
-        let is_expired = self.get_expiry_time().is_some_and(|time| time <= now);
-        if is_expired && self.sealed.stream.get_deadline(now).is_none() { Poll::Ready(None) } else { Poll::Pending }
+        if self.expires_at <= Instant::now() { Poll::Ready(None) } else { Poll::Pending }
     }
 }
 
@@ -168,7 +160,9 @@ impl Sink<Bytes> for ClientSession {
     }
 
     fn start_send(mut self: Pin<&mut Self>, frame: Bytes) -> io::Result<()> {
-        self.sealed.stream.write_frame(&frame)
+        let Self { sealed: SealedStream { stream, .. }, loss_monitor, .. } = &mut *self;
+        loss_monitor.take_response_wait().into_iter().for_each(|wait| stream.set_response_wait(wait));
+        if Cell::is_deferrable_request(&frame) { stream.write_corked_frame(&frame) } else { stream.write_frame(&frame) }
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -182,7 +176,8 @@ impl Sink<Bytes> for ClientSession {
 
 impl Drop for ClientSession {
     fn drop(&mut self) {
-        if self.unvalidated_until.is_none()
+        if self.spent_ticket.is_none()
+            && self.sealed.stream.has_open_transfer()
             && let Some(datagram) = self.sealed.build_close_datagram(&self.opening_prefix)
         {
             let _ = self.channel.send(&datagram);

@@ -19,12 +19,13 @@ impl DatagramEndpoint {
 
     /// Queues `frame` for the next [`Self::flush`]. Returns false if the session has ended or its queue is full.
     pub fn try_send_to_client(&mut self, id: ClientId, frame: &[u8]) -> bool {
-        self.clients.as_mut().is_some_and(|clients| clients.sessions.try_write_frame(id, frame))
+        self.clients.as_mut().is_some_and(|clients| clients.sessions.try_write_frame(id, frame, false))
     }
 
-    /// Makes the one queued frame of session `id` wait for the next frame or acknowledgement.
-    pub fn cork_client(&mut self, id: ClientId) {
-        self.clients.iter_mut().for_each(|clients| clients.sessions.cork_session(id));
+    /// Like [`Self::try_send_to_client`], but `frame` waits for a frame that does not, while the acknowledgement of a
+    /// request may wait.
+    pub fn try_send_corked(&mut self, id: ClientId, frame: &[u8]) -> bool {
+        self.clients.as_mut().is_some_and(|clients| clients.sessions.try_write_frame(id, frame, true))
     }
 
     /// Makes the client of session `id` acknowledge the further responses to its last request.

@@ -22,8 +22,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use self::congestion::INITIAL_WINDOW_LENGTH;
-use self::packet::{Acknowledgement, AcknowledgementMode, MAX_SHARED_BITMAP_LENGTH, PacketKind};
-pub use self::packet::{MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
+use self::packet::{ACKNOWLEDGEMENT_DELAY, Acknowledgement, AcknowledgementMode, MAX_SHARED_BITMAP_LENGTH, PacketKind};
+pub use self::packet::{DEFAULT_RESPONSE_WAIT, MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
 pub use self::parity::REDUNDANCY_DELAY;
 use self::receiver::{MAX_UNACKNOWLEDGED_COUNT, REPETITION_INTERVAL, Receiver};
 use self::sender::Sender;
@@ -33,9 +33,6 @@ use crate::link::LossStatus;
 const MAX_WINDOW_LENGTH: usize = 1024;
 /// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
 const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
-/// For how long after a poll's request the client waits for responses, and so notices their loss. It ends before
-/// the client repeats its acknowledgement.
-const RESPONSE_PERIOD: Duration = MAX_RESPONSE_WAIT.saturating_add(REPETITION_INTERVAL);
 
 /// Limits the segments that all the streams of one guard buffer beyond an initial window each way.
 #[derive(Clone)]
@@ -67,10 +64,10 @@ pub struct PathSummary {
 pub struct ReliableStream {
     sender: Sender,
     receiver: Receiver,
-    is_guard: bool,
-    /// Whether the unsent bytes wait for another frame, or for an acknowledgement to be due.
+    /// Whether all unsent frames may wait for another frame, or for an acknowledgement to be due.
     is_corked: bool,
-    has_one_unsent_frame: bool,
+    /// The mode of a client's requests.
+    request_mode: AcknowledgementMode,
     /// Until when a guard's frames count as responses to a poll, and the index of their first segment.
     response_flight: Option<(Instant, u16)>,
     /// Whether a client's last segment is a poll's request, and is unacknowledged.
@@ -88,49 +85,43 @@ impl ReliableStream {
         sender.recovery.path.is_bandwidth_limited = path.is_bandwidth_limited;
         let mut receiver = Receiver::new(budget);
         receiver.schedule_acknowledgement(AcknowledgementMode::Delayed, now);
+        Self::new(sender, receiver)
+    }
+
+    /// Returns a guard's end.
+    pub fn for_guard(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
+        let mut sender = Sender::new(round_trip_time, budget.clone(), now);
+        sender.is_guard = true;
+        Self::new(sender, Receiver::new(budget))
+    }
+
+    fn new(sender: Sender, receiver: Receiver) -> Self {
         Self {
             sender,
             receiver,
-            is_guard: false,
             is_corked: false,
-            has_one_unsent_frame: false,
+            request_mode: AcknowledgementMode::from_response_wait(DEFAULT_RESPONSE_WAIT),
             response_flight: None,
             has_pending_request: false,
             is_closed: false,
         }
     }
 
-    /// Returns a guard's end.
-    pub fn for_guard(round_trip_time: Duration, budget: SegmentBudget, now: Instant) -> Self {
-        let sender = Sender::new(round_trip_time, budget.clone(), now);
-        let receiver = Receiver::new(budget);
-        Self {
-            sender,
-            receiver,
-            is_guard: true,
-            is_corked: false,
-            has_one_unsent_frame: false,
-            response_flight: None,
-            has_pending_request: false,
-            is_closed: false,
-        }
+    /// Sets for how long the guard may delay the acknowledgement of a client's next requests.
+    pub fn set_response_wait(&mut self, wait: Duration) {
+        self.request_mode = AcknowledgementMode::from_response_wait(wait);
     }
 
     /// Queues `frame`, which is at most as long as a cell. The other end discards an empty one.
     pub fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         self.is_corked = false;
-        self.has_one_unsent_frame = self.get_unsent_length() == 0;
         self.sender.write_frame(frame)
     }
 
-    /// Keeps the last frame for the packet of the next frame or acknowledgement, unless earlier ones are queued or in flight.
-    pub(super) fn cork_last_frame(&mut self) {
-        self.is_corked = self.has_one_unsent_frame && self.sender.recovery.count_unacknowledged() == 0;
-    }
-
-    /// Queues a stream's first `frame` for the packet of the next frame or acknowledgement.
-    pub(super) fn write_corked_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.is_corked = true;
+    /// Queues `frame` for the packet of the next uncorked frame or of a delayed acknowledgement. It waits only if no
+    /// other frame is delayed by that.
+    pub fn write_corked_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.is_corked |= self.get_unsent_length() == 0;
         self.sender.write_frame(frame)
     }
 
@@ -160,6 +151,8 @@ impl ReliableStream {
         self.sender.handle_acknowledgement(&acknowledgement, now);
         let is_request_acknowledged = self.has_pending_request && self.sender.recovery.count_unacknowledged() == 0;
         self.has_pending_request &= !is_request_acknowledged;
+        let is_parity = matches!(kind, PacketKind::Parity { .. });
+        let is_request = matches!(kind, PacketKind::Segment { header, .. } if header.mode.is_request());
         match kind {
             // The request is no longer repeated, so the loss of an implicit response would go unnoticed.
             PacketKind::Acknowledgement if is_request_acknowledged => self.receiver.expect_segment(now),
@@ -169,13 +162,14 @@ impl ReliableStream {
                     // The acknowledgement waits in the link's queue anyway, and the next segment can carry it.
                     header.mode = AcknowledgementMode::Delayed;
                 }
-                let is_poll = header.mode == AcknowledgementMode::WithResponse;
-                self.response_flight = is_poll.then_some((now + RESPONSE_PERIOD, self.sender.next_index));
+                // The client waits for responses, and so notices their loss, until it repeats its acknowledgement.
+                let wait = header.mode.get_delay().filter(|_| header.mode.is_request());
+                self.response_flight = wait.map(|wait| (now + wait + REPETITION_INTERVAL, self.sender.next_index));
                 self.receiver.record_transmission(transmission_id);
                 self.receiver.handle_segment(header, content, now);
-                if self.is_guard && header.group_offset.is_some() {
+                if self.sender.is_guard && header.group_offset.is_some() {
                     self.sender.max_protected_length = MAX_REPEATED_RESPONSE_LENGTH;
-                } else if self.is_guard && header.mode == AcknowledgementMode::WithSuccessor {
+                } else if self.sender.is_guard && header.mode == AcknowledgementMode::WithSuccessor {
                     self.sender.max_protected_length = 0;
                 }
             }
@@ -187,11 +181,16 @@ impl ReliableStream {
                 self.receiver.record_transmission(transmission_id);
                 self.receiver.schedule_acknowledgement(AcknowledgementMode::Immediate, now);
                 // The client sends a probe in place of parity, or after a timeout.
-                if self.is_guard {
+                if self.sender.is_guard {
                     self.sender.max_protected_length = 0;
                 }
             }
             PacketKind::Close => self.is_closed = true,
+        }
+        // An implicit segment that this packet does not acknowledge may just have crossed it. If it is lost, the response to
+        // a request shows the gap, and parity that has repaired nothing leaves the client's timer running.
+        if !is_request && (!is_parity || self.receiver.acknowledgement_time.is_some()) {
+            self.sender.recovery.expect_acknowledgement();
         }
         Ok(())
     }
@@ -201,22 +200,29 @@ impl ReliableStream {
     pub fn poll_packet(&mut self, max_segment_length: usize, now: Instant) -> io::Result<Option<StreamPacket>> {
         self.receiver.poll_repetition(now);
         let is_acknowledgement_delayed = self.receiver.acknowledgement_time > Some(now);
-        if self.is_corked && is_acknowledgement_delayed {
+        let max_cork_duration = if self.sender.is_guard { MAX_RESPONSE_WAIT } else { ACKNOWLEDGEMENT_DELAY };
+        if self.is_corked
+            && is_acknowledgement_delayed
+            && self.receiver.acknowledgement_time <= Some(now + max_cork_duration)
+            && self.sender.recovery.count_unacknowledged() == 0
+        {
             return Ok(None);
         }
         let is_short_flight = self.response_flight.is_some_and(|(end_time, first_index)| {
             now < end_time && usize::from(self.sender.next_index - first_index) < MAX_UNACKNOWLEDGED_COUNT
         });
-        let single_segment_mode = match (self.is_guard, std::mem::take(&mut self.is_corked)) {
-            (true, _) if is_acknowledgement_delayed || is_short_flight => AcknowledgementMode::Implicit,
+        let single_segment_mode = match (self.sender.is_guard, std::mem::take(&mut self.is_corked)) {
+            (true, _) if self.receiver.acknowledgement_time.is_some() || is_short_flight => {
+                AcknowledgementMode::Implicit
+            }
             (true, _) => AcknowledgementMode::Delayed,
-            (false, false) if self.sender.max_protected_length == 0 => AcknowledgementMode::WithResponse,
+            (false, false) if self.sender.max_protected_length == 0 => self.request_mode,
             (false, _) => AcknowledgementMode::Immediate,
         };
         let is_acknowledgement_due = self.receiver.acknowledgement_time.is_some_and(|time| time <= now);
         let content = self.sender.poll_packet(max_segment_length, single_segment_mode, now)?;
         if let Some((PacketKind::Segment { header, .. }, _)) = &content {
-            self.has_pending_request = header.mode == AcknowledgementMode::WithResponse;
+            (self.has_pending_request, self.receiver.flight_length) = (header.mode.is_request(), 0);
         }
         let content = content.or(is_acknowledgement_due.then_some((PacketKind::Acknowledgement, Bytes::new())));
         Ok(content.map(|(kind, payload)| self.build_packet(kind, payload)))
@@ -231,6 +237,13 @@ impl ReliableStream {
     pub(super) fn build_challenge_packet(&mut self) -> StreamPacket {
         self.sender.recovery.expect_acknowledgement();
         self.build_packet(PacketKind::Probe { transmission_id: 0 }, Bytes::new())
+    }
+
+    /// Returns whether the other end may go on sending unless the stream is closed.
+    pub(super) fn has_open_transfer(&self) -> bool {
+        self.sender.recovery.count_unacknowledged() > 0
+            || self.receiver.get_deadline().is_some()
+            || self.receiver.flight_length >= MAX_UNACKNOWLEDGED_COUNT
     }
 
     /// Returns the packet that ends the stream. It is sent once.

@@ -13,7 +13,7 @@ use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_transport::cell::{Cell, Congestion, MAX_CELL_LENGTH, MAX_GREETING_LENGTH, RelaySet};
 use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
-use gullwing_transport::datagram::stream::{MAX_RESPONSE_WAIT, PathSummary, ReliableStream, SegmentBudget};
+use gullwing_transport::datagram::stream::{DEFAULT_RESPONSE_WAIT, PathSummary, ReliableStream, SegmentBudget};
 use gullwing_transport::link::{DatagramLink, Greeting, Link, SessionOptions};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -50,7 +50,7 @@ pub async fn start_idle_session() -> (Path, JoinSet<()>, DatagramLink) {
     let (path, guard) = Path::start(build_greeting(20)).await;
     let mut session = open_session(&path).await;
     check_echo(&mut session.link, 1, 9).await.unwrap();
-    assert!(timeout(Duration::from_secs(300), session.link.stream.next()).await.is_err());
+    assert!(timeout(Duration::from_secs(20), session.link.stream.next()).await.is_err());
     (path, guard, session)
 }
 
@@ -82,7 +82,7 @@ fn list_datagram_lengths(path: &Path) -> Vec<usize> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn responds_to_a_request_in_two_round_trips_and_five_datagrams() {
+async fn responds_to_a_request_in_two_round_trips_and_four_datagrams() {
     let ((path, _guard), start) = (Path::start(build_greeting(20)).await, Instant::now());
     let mut session = open_session(&path).await;
     check_echo(&mut session.link, 1, 1000).await.unwrap();
@@ -90,8 +90,53 @@ async fn responds_to_a_request_in_two_round_trips_and_five_datagrams() {
     assert!(!session.loss.has_loss_since(start, Instant::now()));
     assert!(timeout(Duration::from_secs(60), session.link.stream.next()).await.is_err());
     drop(session);
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(list_datagram_lengths(&path).len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_session_ends_without_a_packet_at_the_client_and_then_at_the_guard() {
+    let (path, _guard, mut session) = start_idle_session().await;
+    let start = Instant::now();
+    check_echo(&mut session.link, 1, 9).await.unwrap();
+    let request = path.take_datagrams()[0].pop().unwrap();
+    assert!(session.link.stream.next().await.is_none());
+    assert_eq!(start.elapsed().as_secs(), 90);
+    drop(session);
+    // A guard ignores a replay, and resets a session that it does not have.
+    for (delay_s, expected_count) in [(8, 0), (8, 1)] {
+        sleep(Duration::from_secs(delay_s)).await;
+        let client_address = path.0.lock().client_address;
+        path.send_from(client_address, request.clone());
+        sleep(ROUND_TRIP_TIME).await;
+        assert_eq!(path.take_datagrams().map(|datagrams| datagrams.len()), [0, expected_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_leaves_during_a_download_stops_it() {
+    let (path, _guard, mut session) = start_idle_session().await;
+    assert!(timeout(ROUND_TRIP_TIME * 5 / 2, download_frames(&mut session.link, 500)).await.is_err());
+    drop(session);
+    sleep(ROUND_TRIP_TIME).await;
+    path.take_datagrams();
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(list_datagram_lengths(&path).len(), 5);
+    assert_eq!(path.take_datagrams().map(|datagrams| datagrams.len()), [0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_acknowledges_an_unanswered_request_after_the_wait_that_its_client_has_chosen() {
+    for (wait_ms, expected_ms) in [(100, 100), (450, 450), (5000, 600)] {
+        let (path, _guard, mut session) = start_idle_session().await;
+        path.take_datagrams();
+        session.loss.limit_response_wait(Duration::from_millis(wait_ms));
+        // The guard discards an empty frame.
+        session.link.sink.send(Bytes::new()).await.unwrap();
+        for (duration_ms, expected_counts) in [(74 + expected_ms, [1, 0]), (200, [0, 1])] {
+            assert!(timeout(Duration::from_millis(duration_ms), session.link.stream.next()).await.is_err());
+            assert_eq!(path.take_datagrams().map(|datagrams| datagrams.len()), expected_counts, "wait_ms={wait_ms}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -150,8 +195,9 @@ fn repairs_the_loss_of_a_response_that_follows_the_acknowledgement_of_its_reques
 }
 
 #[test]
-fn acknowledges_up_to_two_requests_with_their_first_response() {
-    for (request_count, expected_delay) in [(1, MAX_RESPONSE_WAIT), (2, MAX_RESPONSE_WAIT), (3, Duration::ZERO)] {
+fn acknowledges_up_to_three_requests_with_their_first_response() {
+    for (request_count, expected_delay) in [(1, DEFAULT_RESPONSE_WAIT), (3, DEFAULT_RESPONSE_WAIT), (4, Duration::ZERO)]
+    {
         let (path, now) =
             (PathSummary { round_trip_time: ROUND_TRIP_TIME, is_bandwidth_limited: false }, Instant::now());
         let mut client = ReliableStream::for_client(path, false, now);

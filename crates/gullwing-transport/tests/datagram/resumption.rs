@@ -61,10 +61,11 @@ async fn a_replayed_request_opens_no_session_and_a_refusal_is_reported() {
     let mut session = resume_session(&path, open_session(&path).await).await;
     exchange_request(&mut session).await.unwrap();
     let (request, client_address) = (path.take_datagrams()[0].remove(0), path.0.lock().client_address);
-    for source in [OTHER_ADDRESS.into(), client_address] {
+    // The response is a reset of 9 bytes, or none while the session lasts.
+    for (source, expected_length) in [(client_address, 0), (OTHER_ADDRESS.into(), 9), (client_address, 9)] {
         path.send_from(source, request.clone());
         sleep(Duration::from_secs(60)).await;
-        assert_eq!(path.take_datagrams()[1].concat().len(), 9, "the response is a reset");
+        assert_eq!(path.take_datagrams()[1].concat().len(), expected_length);
     }
     assert_eq!(greeting_count.load(Ordering::Relaxed), 2);
     let error = exchange_request(&mut resume_session(&path, session).await).await.unwrap_err();

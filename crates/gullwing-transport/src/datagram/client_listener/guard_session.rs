@@ -2,20 +2,26 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::AMPLIFICATION_FACTOR;
+use crate::datagram::client_session::IDLE_TIMEOUT;
 use crate::datagram::sealed_stream::SealedStream;
 use crate::socket::DatagramSocket;
 
 /// The part of the allowance that is kept for three challenges.
 const CHALLENGE_RESERVE_LENGTH: usize = 150;
+/// A guard keeps an idle session 10 s longer than its client, for packets in flight.
+pub(super) const GUARD_IDLE_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_add(Duration::from_secs(10));
 
 pub(super) struct GuardSession {
     /// While it has a nonce, the client has not shown that it receives at `address`.
     pub sealed: SealedStream,
     pub address: SocketAddr,
+    /// When the session ends, unless an authentic packet arrives.
+    pub expires_at: Instant,
     /// The bytes that an unvalidated address may still be sent.
     allowance: usize,
     /// What exceeded `allowance`: an initial window, and a few retransmissions.
@@ -26,11 +32,11 @@ impl GuardSession {
     /// Further withheld datagrams are dropped, like lost ones.
     const MAX_WITHHELD_COUNT: usize = 16;
 
-    pub(super) fn new(sealed: SealedStream, address: SocketAddr) -> Self {
-        Self { sealed, address, allowance: 0, withheld_datagrams: Vec::new() }
+    pub(super) fn new(sealed: SealedStream, address: SocketAddr, now: Instant) -> Self {
+        Self { sealed, address, expires_at: now + GUARD_IDLE_TIMEOUT, allowance: 0, withheld_datagrams: Vec::new() }
     }
 
-    pub(super) fn is_validated(&self) -> bool {
+    fn is_validated(&self) -> bool {
         self.sealed.guard_nonce.is_none()
     }
 
@@ -45,7 +51,7 @@ impl GuardSession {
         let body = datagram.get_mut(body_offset..).unwrap_or_default();
         let Some(packet) = self.sealed.open_packet(body, now)? else { return Ok(()) };
         if packet.is_newest {
-            self.address = source;
+            (self.address, self.expires_at) = (source, now + GUARD_IDLE_TIMEOUT);
         }
         self.sealed.guard_nonce.take_if(|nonce| Some(*nonce) == packet.guard_nonce);
         self.allowance = self.allowance.saturating_add(AMPLIFICATION_FACTOR * datagram.len());

@@ -1,16 +1,16 @@
 //! A guard's client sessions, with their timers and the bound on their queued bytes.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, HashMap};
 use std::io;
 use std::net::IpAddr;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::guard_session::GuardSession;
-use crate::datagram::client_session::UNVALIDATED_SESSION_LIFETIME;
 use crate::datagram::packet::SessionId;
+use crate::datagram::stream::ReliableStream;
 use crate::socket::DatagramSocket;
 
 /// The unsent bytes that a session can queue whatever the others hold, and the most that it can queue.
@@ -18,8 +18,6 @@ const RESERVED_UNSENT_LENGTH: usize = 12 << 10;
 const MAX_UNSENT_LENGTH: usize = 5 << 20;
 /// The unsent bytes of all sessions above which each is limited to its reserve.
 const SHARED_UNSENT_LENGTH: usize = 40 << 20;
-/// For how much longer than its client a guard keeps an unvalidated session, for packets in flight.
-const EXPIRY_MARGIN: Duration = Duration::from_secs(8);
 
 /// A NAT may change a client's port. Only the start of a session validates an IP address, so it never moves to another.
 pub(super) type SessionKey = (IpAddr, SessionId);
@@ -53,8 +51,8 @@ pub(crate) struct SessionTable {
     deadlines: BTreeSet<(Instant, ClientId)>,
     /// The first of `deadlines` at the last flush.
     first_deadline: Option<Instant>,
-    /// The resumed sessions, with the times at which they end unless they are validated.
-    validation_deadlines: VecDeque<(Instant, ClientId)>,
+    /// One time for each session, at or before its expiry. That of a closed session remains until it is due.
+    expiry_checks: BinaryHeap<Reverse<(Instant, ClientId)>>,
     unflushed_ids: Vec<ClientId>,
     unsent_length: usize,
     opened_count: u64,
@@ -65,12 +63,10 @@ impl SessionTable {
         self.ids.get(key).copied()
     }
 
-    pub(super) fn insert_session(&mut self, session: GuardSession, now: Instant) -> ClientId {
+    pub(super) fn insert_session(&mut self, session: GuardSession) -> ClientId {
         let id = ClientId(self.opened_count);
         self.opened_count += 1;
-        if !session.is_validated() {
-            self.validation_deadlines.push_back((now + UNVALIDATED_SESSION_LIFETIME + EXPIRY_MARGIN, id));
-        }
+        self.expiry_checks.push(Reverse((session.expires_at, id)));
         self.ids.insert((session.address.ip(), session.sealed.id), id);
         self.unsent_length += session.sealed.stream.get_unsent_length();
         self.entries.insert(id, Box::new(Entry { session, deadline: None, needs_flush: false }));
@@ -116,20 +112,17 @@ impl SessionTable {
         }
     }
 
-    pub(crate) fn try_write_frame(&mut self, id: ClientId, frame: &[u8]) -> bool {
+    pub(crate) fn try_write_frame(&mut self, id: ClientId, frame: &[u8], is_corked: bool) -> bool {
         let Some(entry) = self.entries.get_mut(&id) else { return false };
         let stream = &mut entry.session.sealed.stream;
         let max_length =
             if self.unsent_length < SHARED_UNSENT_LENGTH { MAX_UNSENT_LENGTH } else { RESERVED_UNSENT_LENGTH };
         let previous_length = stream.get_unsent_length();
-        let is_queued = previous_length < max_length && stream.write_frame(frame).is_ok();
+        let write_frame = if is_corked { ReliableStream::write_corked_frame } else { ReliableStream::write_frame };
+        let is_queued = previous_length < max_length && write_frame(stream, frame).is_ok();
         self.unsent_length += stream.get_unsent_length() - previous_length;
         self.unflushed_ids.extend((!std::mem::replace(&mut entry.needs_flush, true)).then_some(id));
         is_queued
-    }
-
-    pub(crate) fn cork_session(&mut self, id: ClientId) {
-        self.entries.get_mut(&id).into_iter().for_each(|entry| entry.session.sealed.stream.cork_last_frame());
     }
 
     pub(crate) fn end_response_flight(&mut self, id: ClientId) {
@@ -170,13 +163,18 @@ impl SessionTable {
         result
     }
 
-    /// Ends the unvalidated sessions that their clients have ended. If the shared budget is nearly spent, also ends the
+    /// Ends the idle sessions, which their clients have ended. If the shared budget is nearly spent, also ends the
     /// session with the longest queue: clients that request pages and never read them would otherwise keep it.
     pub(super) fn remove_expired(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
-        while let Some((_, id)) = self.validation_deadlines.pop_front_if(|(time, _)| *time <= now) {
-            if self.entries.get(&id).is_some_and(|entry| !entry.session.is_validated()) {
-                self.remove_entry(id);
-                self.events.push((id, ClientEvent::Closed));
+        while let Some(&Reverse((_, id))) = self.expiry_checks.peek().filter(|Reverse((time, _))| *time <= now) {
+            self.expiry_checks.pop();
+            match self.entries.get(&id).map(|entry| entry.session.expires_at) {
+                Some(time) if time > now => self.expiry_checks.push(Reverse((time, id))),
+                Some(_) => {
+                    self.remove_entry(id);
+                    self.events.push((id, ClientEvent::Closed));
+                }
+                None => {}
             }
         }
         let queues = self.entries.iter().map(|(&id, entry)| (entry.session.sealed.stream.get_unsent_length(), id));

@@ -9,12 +9,15 @@ use bytes::Bytes;
 /// The longest bitmap in a packet with a payload.
 pub(super) const MAX_SHARED_BITMAP_LENGTH: usize = 8;
 /// The most bytes that a packet has beside one segment: an [`Acknowledgement`] and a [`PacketKind`].
-pub const MAX_HEADER_LENGTH: usize = (2 + 2 + 1 + 1 + MAX_SHARED_BITMAP_LENGTH) + (1 + 2 + 2 + 1 + 2);
+pub const MAX_HEADER_LENGTH: usize = (2 + 2 + 1 + 1 + MAX_SHARED_BITMAP_LENGTH) + (1 + 2 + 2 + 2 + 2);
 /// The delay of [`AcknowledgementMode::Delayed`].
 pub(super) const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
-/// For how long a guard delays the acknowledgement of a single segment, and with it a resumed session's greeting. The
-/// response usually carries both. It is shorter than the least time that a client allows the relays behind the guard.
-pub const MAX_RESPONSE_WAIT: Duration = Duration::from_millis(220);
+/// For how long a guard delays the acknowledgement of a request, and with it the corked frames, unless the client has
+/// chosen another time. The response usually carries both.
+pub const DEFAULT_RESPONSE_WAIT: Duration = Duration::from_millis(220);
+/// The longest time that a client chooses.
+pub const MAX_RESPONSE_WAIT: Duration = Duration::from_millis(600);
+const RESPONSE_WAIT_UNIT: Duration = Duration::from_millis(10);
 /// The transfer of three segments at 32 kbit/s.
 const MAX_SUCCESSOR_WAIT: Duration = Duration::from_secs(1);
 
@@ -62,8 +65,8 @@ pub(super) enum AcknowledgementMode {
     /// With the next request. The segment ends a short flight of responses. The client notices the loss of a part of
     /// the flight by the other segments, and that of all of it by its request's timeout. The guard then repeats it.
     Implicit,
-    /// Within [`MAX_RESPONSE_WAIT`]. The segment is one of at most two that a client has in flight.
-    WithResponse,
+    /// Within this multiple of [`RESPONSE_WAIT_UNIT`]. The segment is part of a client's short flight of requests.
+    WithResponse(u8),
     /// Within [`MAX_SUCCESSOR_WAIT`]. A later segment on a slow link will request the acknowledgement.
     WithSuccessor,
     /// Like `Delayed`, unless the `Implicit` segment that follows it arrives first.
@@ -71,12 +74,20 @@ pub(super) enum AcknowledgementMode {
 }
 
 impl AcknowledgementMode {
+    pub(super) fn from_response_wait(wait: Duration) -> Self {
+        Self::WithResponse(wait.min(MAX_RESPONSE_WAIT).div_duration_f32(RESPONSE_WAIT_UNIT).round() as u8)
+    }
+
+    pub(super) fn is_request(self) -> bool {
+        matches!(self, Self::WithResponse(_))
+    }
+
     pub(super) fn get_delay(self) -> Option<Duration> {
         match self {
             Self::Immediate => Some(Duration::ZERO),
             Self::Delayed | Self::BeforeImplicit => Some(ACKNOWLEDGEMENT_DELAY),
             Self::Implicit => None,
-            Self::WithResponse => Some(MAX_RESPONSE_WAIT),
+            Self::WithResponse(unit_count) => Some(MAX_RESPONSE_WAIT.min(RESPONSE_WAIT_UNIT * unit_count.into())),
             Self::WithSuccessor => Some(MAX_SUCCESSOR_WAIT),
         }
     }

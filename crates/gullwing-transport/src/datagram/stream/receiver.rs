@@ -34,6 +34,8 @@ pub(super) struct Receiver {
     repetition: Option<(Instant, u32)>,
     latest_transmission_id: u16,
     unacknowledged_count: usize,
+    /// The segments since this end last sent one.
+    pub flight_length: usize,
     recovered_count: u8,
     first_missing_index: u16,
     later_segments: BTreeMap<u16, (Vec<u8>, OwnedSemaphorePermit)>,
@@ -52,6 +54,7 @@ impl Receiver {
             repetition: None,
             latest_transmission_id: 0,
             unacknowledged_count: 0,
+            flight_length: 0,
             recovered_count: 0,
             first_missing_index: 0,
             later_segments: BTreeMap::new(),
@@ -79,6 +82,7 @@ impl Receiver {
     pub(super) fn handle_segment(&mut self, header: SegmentHeader, segment: &[u8], now: Instant) {
         let is_in_order = header.index == self.first_missing_index && self.later_segments.is_empty();
         self.unacknowledged_count += 1;
+        self.flight_length += 1;
         let can_wait = is_in_order && self.unacknowledged_count < MAX_UNACKNOWLEDGED_COUNT;
         if header.mode == AcknowledgementMode::Implicit {
             // The flight is complete, so the delayed acknowledgement of its earlier segments is not needed.

@@ -167,7 +167,6 @@ impl Recovery {
             self.recovered_count = acknowledgement.recovered_count;
             self.window.record_loss(delivered_number, last_number);
         }
-        self.expect_acknowledgement();
     }
 
     fn record_delivery(&mut self, number: u64, now: Instant) {
@@ -196,6 +195,15 @@ impl Recovery {
         {
             self.window.record_loss(transmission.number, self.last_transmission.number);
             self.lost.push_back(segment);
+        }
+    }
+
+    /// Has the only segment in flight repeated if it is a request whose acknowledgement is overdue. The next segment would
+    /// restart its timeout.
+    pub(super) fn mark_overdue_request_lost(&mut self, now: Instant) {
+        if self.in_flight.len() == 1 && self.get_overdue_time().is_some_and(|time| time <= now) {
+            let request = self.in_flight.pop_front_if(|(_, segment)| segment.header.mode.is_request());
+            self.lost.extend(request.map(|(_, segment)| segment));
         }
     }
 

@@ -21,11 +21,14 @@ const TAIL_PROBE_DELAY: Duration = Duration::from_millis(40);
 /// On a busy link that bandwidth limits, one segment in this many requests an acknowledgement. Segments arrive further
 /// apart there than the acknowledgement delay, so each would get its own.
 const SLOW_LINK_ACKNOWLEDGEMENT_PERIOD: u16 = 4;
+/// The most segments of a poll's requests that only a response acknowledges. They hold two envelopes' receipts.
+const MAX_REQUEST_SEGMENT_COUNT: usize = 3;
 
 pub(super) struct Sender {
     pub recovery: Recovery,
     /// A flight of at most this many bytes is followed by its parity.
     pub max_protected_length: usize,
+    pub is_guard: bool,
     unsent_bytes: BytesMut,
     first_unacknowledged_index: u16,
     pub next_index: u16,
@@ -40,6 +43,7 @@ impl Sender {
         Self {
             recovery: Recovery::new(round_trip_time, now),
             max_protected_length: 0,
+            is_guard: false,
             unsent_bytes: BytesMut::new(),
             first_unacknowledged_index: 0,
             next_index: 0,
@@ -99,6 +103,9 @@ impl Sender {
             return Err(io::Error::other("the session has used every segment index"));
         }
         self.recovery.detect_losses(now);
+        if !self.unsent_bytes.is_empty() {
+            self.recovery.mark_overdue_request_lost(now);
+        }
         if self.recovery.count_free_segments() > 0 && self.recovery.window.release_time <= Some(now) {
             if let Some(packet) = self.recovery.retransmit_lost_segment(now) {
                 return Ok(Some(packet));
@@ -162,13 +169,15 @@ impl Sender {
                     AcknowledgementMode::BeforeImplicit
                 }
             }
-            // For an hour after each rollover, a poll has one segment for each of two addresses.
-            _ if single_segment_mode == AcknowledgementMode::WithResponse
-                && span_length + unsent_count <= 2
+            _ if single_segment_mode.is_request()
+                && span_length + unsent_count <= MAX_REQUEST_SEGMENT_COUNT
+                && unsent_count <= free_count
                 && !self.recovery.needs_round_trip_sample() =>
             {
                 single_segment_mode
             }
+            // The last responses of a poll usually cause a request, which then carries the acknowledgement.
+            1 if self.is_guard && self.max_protected_length == 0 && free_count > 1 => AcknowledgementMode::Delayed,
             1 => AcknowledgementMode::Immediate,
             _ => AcknowledgementMode::Delayed,
         };
