@@ -12,7 +12,7 @@ use crate::contacts::find_contact;
 use crate::messaging::drafts::Draft;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
-use crate::messaging::submission::{QueuedMessage, queue_message, requeue_message, submit_message};
+use crate::messaging::submission::{QueuedMessage, has_submission, queue_message, requeue_message, submit_message};
 use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts, synchronize_groups};
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
@@ -128,6 +128,12 @@ impl Client {
         let get_rank =
             |result: &Result<SendReport, _>| result.as_ref().ok().map(|report| report.status == SendStatus::Saved);
         results.into_iter().min_by_key(get_rank).expect("at least one message is queued")
+    }
+
+    /// Returns whether a send with `idempotency_key` has committed its message, although it may still be running.
+    pub fn has_submission(&self, idempotency_key: &str) -> Result<bool, ClientError> {
+        let options = SendOptions { idempotency_key: Some(idempotency_key.to_owned()), ..SendOptions::default() };
+        Ok(self.store().read(|transaction| has_submission(transaction, &options))?)
     }
 
     /// Makes the running sends return as if their timeouts had passed.

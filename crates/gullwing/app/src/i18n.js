@@ -118,3 +118,38 @@ export function formatRecentTime(timestampMs) {
   if (dayCount > 0 && dayCount < 7) return weekdayFormat.format(date);
   return (date.getFullYear() === new Date().getFullYear() ? shortDateFormat : dateFormat).format(date);
 }
+
+/**
+ * @param {number} value
+ * @param {string} unit
+ * @param {"short" | "long"} unitDisplay
+ */
+function formatUnit(value, unit, unitDisplay) {
+  return new Intl.NumberFormat(locale, {
+    style: "unit",
+    unit,
+    unitDisplay,
+    maximumFractionDigits: value < 10 ? 1 : 0,
+  }).format(value);
+}
+
+/** @param {number} length */
+export function formatFileSize(length) {
+  if (length < 1000) return formatUnit(length, "byte", "long");
+  return length < 1e6 ? formatUnit(length / 1000, "kilobyte", "short") : formatUnit(length / 1e6, "megabyte", "short");
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  const units = Object.entries({ week: 604_800, day: 86_400, hour: 3600, minute: 60 });
+  const [unit, unitSeconds] = units.find(([, unitSeconds]) => seconds % unitSeconds === 0) ?? ["second", 1];
+  return formatUnit(seconds / unitSeconds, unit, "long");
+}
+
+/**
+ * Returns `seconds` as a stopwatch shows them.
+ * @param {number} seconds
+ */
+export function formatMinutes(seconds) {
+  return createDateFormat({ minute: "2-digit", second: "2-digit", timeZone: "UTC" }).format(seconds * 1000);
+}

@@ -9,6 +9,8 @@ import { callMethod } from "./rpc.js";
  * @typedef {{kind: "none" | "settings" | "tip-lines"} | {kind: "conversation", name: string, messageId?: string}} Route
  */
 
+const MAX_CLOCK_ERROR_MS = 3_600_000;
+
 export const store = {
   /** @type {AppState} */
   app: { state: "locked", error: null, version: "", fixed_proxy: null },
@@ -18,6 +20,8 @@ export const store = {
   loadedAtMs: 0,
   /** @type {Conversation[]} */
   conversations: [],
+  /** @type {Map<string, Conversation>} */
+  conversationsByName: new Map(),
   /** @type {Warning[]} */
   warnings: [],
   /** @type {Mailbox[]} */
@@ -51,16 +55,32 @@ export function coalesceCalls(operation) {
   return () => (queued ??= running = running.then(start, start));
 }
 
+/**
+ * A sender chooses the timestamp, and one in the future must not keep its conversation at the top.
+ * @param {Conversation} conversation
+ */
+function getSortTime({ last_message, unread_count }) {
+  const timeMs = last_message?.timestamp_ms ?? 0;
+  return timeMs < Date.now() + MAX_CLOCK_ERROR_MS || unread_count > 0 ? timeMs : 0;
+}
+
+/**
+ * @param {Conversation} first
+ * @param {Conversation} second
+ */
+function compareConversations(first, second) {
+  return getSortTime(second) - getSortTime(first);
+}
+
 const loadStore = coalesceCalls(async () => {
   const methods = ["status", "conversation.list", "warning.list", "mailbox.list", "proxy.show"];
   const [status, conversations, warnings, mailboxes, proxy] = await Promise.all(
     methods.map((method) => callMethod(method)),
   );
-  const getTime = (/** @type {Conversation} */ conversation) => conversation.last_message?.timestamp_ms ?? 0;
-  conversations
-    .reverse()
-    .sort((/** @type {Conversation} */ a, /** @type {Conversation} */ b) => getTime(b) - getTime(a));
+  conversations.reverse().sort(compareConversations);
+  store.conversationsByName = new Map(conversations.map((/** @type {Conversation} */ row) => [row.name, row]));
   Object.assign(store, { status, conversations, warnings, mailboxes, proxy: proxy.address });
+  scheduleExpiry(store.conversations.flatMap(({ last_message }) => last_message ?? []));
   storeEvents.dispatchEvent(new Event("change"));
 });
 
@@ -90,7 +110,7 @@ export function navigate(route) {
 
 /** @param {string} name */
 export function findConversation(name) {
-  return store.conversations.find((conversation) => conversation.name === name);
+  return store.conversationsByName.get(name);
 }
 
 /** @param {Message} message */
@@ -149,4 +169,26 @@ export function listShownConversations() {
   return store.conversations.filter(
     (row) => !row.is_stranger || row.last_message || row.is_blocked || isOpen(row) || needsAttention(row),
   );
+}
+
+/** A timer of the browser is limited to 24 days, and the periodic refresh schedules a later expiry in time. */
+const MAX_EXPIRY_DELAY_MS = 3_600_000;
+/** The device's clock can be ahead of the network's, by which the program erases. */
+const MIN_EXPIRY_DELAY_MS = 500;
+let nextExpiry = { timeMs: Infinity, timer: 0 };
+
+/**
+ * Refreshes the page when the first of the shown `messages` disappears. That has no notification.
+ * @param {Message[]} messages
+ */
+export function scheduleExpiry(messages) {
+  const timeMs = Math.min(...messages.map((message) => message.expires_at_ms ?? Infinity));
+  if (timeMs >= Math.min(nextExpiry.timeMs, Date.now() + MAX_EXPIRY_DELAY_MS)) return;
+  const expire = () => {
+    nextExpiry.timeMs = Infinity;
+    storeEvents.dispatchEvent(new Event("deletion"));
+    return refreshStore();
+  };
+  clearTimeout(nextExpiry.timer);
+  nextExpiry = { timeMs, timer: setTimeout(expire, Math.max(MIN_EXPIRY_DELAY_MS, timeMs - Date.now())) };
 }

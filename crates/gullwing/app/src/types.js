@@ -18,6 +18,9 @@
  * @property {string} mailbox
  * @property {number} timestamp_ms
  * @property {string} [text]
+ * @property {FileInfo} [file]
+ * @property {{saved_length: number, total_length: number}} [progress]
+ * @property {number} [expires_at_ms]
  * @property {string} [group]
  * @property {Pick<Message, "status" | "delivery" | "to">[]} [recipients] The copies of a message to a group.
  * @property {HistoryNotice} [notice]
@@ -25,9 +28,12 @@
  * @property {string} [revoked_contact]
  */
 
+/** @typedef {{name: string, media_type: string, length: number}} FileInfo */
+
 /**
  * @typedef {object} HistoryNotice
  * @property {string} type
+ * @property {number | null} [seconds]
  * @property {string[]} [added]
  * @property {string[]} [removed]
  */
@@ -48,6 +54,7 @@
  * @typedef {object} Conversation
  * @property {string} name
  * @property {Group} [group]
+ * @property {number | null} timer_seconds
  * @property {boolean} confirms_immediately
  * @property {string | null} link
  * @property {string} mailbox

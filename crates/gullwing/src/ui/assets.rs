@@ -23,12 +23,14 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "locales/en.js",
     "logo.svg",
     "main.js",
+    "photos.js",
     "rpc.js",
     "store.js",
     "styles/base.css",
     "styles/controls.css",
     "styles/conversation.css",
     "styles/layout.css",
+    "views/attachment.js",
     "views/composer.js",
     "views/contacts.js",
     "views/conversation.js",
@@ -40,6 +42,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "views/recovery.js",
     "views/search.js",
     "views/secrets.js",
+    "views/send_file.js",
     "views/settings.js",
     "views/setup.js",
     "views/shell.js",
@@ -49,6 +52,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "views/tokens.js",
     "views/unlock.js",
     "views/warnings.js",
+    "views/wipe.js",
 ];
 
 /// Returns the media type and the content of the file at the URL path `path`.

@@ -1,5 +1,6 @@
 //! The WebSocket of one page, which carries the daemon's JSON-RPC with one value per message.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,16 +84,17 @@ async fn respond_to_request(app: &App, request: &str, output_sender: &OutputSend
             return call_setup_method(app, method, parameters).await;
         }
         let session = app.get_session().ok_or(RpcError::Locked)?;
-        let idempotency_key = parameters.get("idempotency_key").cloned();
+        let mut unreported_key = parameters.get("idempotency_key").and_then(Value::as_str).map(str::to_owned);
         let mut call = pin!(call_session_method(&session.client, &app.data_directory, method, parameters));
-        if let Some(key) = idempotency_key {
-            // A send commits its message before it first waits. The page can then show it, and submit the next.
-            if let std::task::Poll::Ready(result) = futures::poll!(&mut call) {
-                return result;
+        let reporting_call = poll_fn(|context| {
+            let poll = call.as_mut().poll(context);
+            // Once the history has the message of a send, the page can show it, and submit the next.
+            if let Some(key) = unreported_key.take_if(|key| session.client.has_submission(key).unwrap_or(false)) {
+                _ = output_sender.send(build_notification("submitted", json!({"idempotency_key": key})));
             }
-            _ = output_sender.send(build_notification("submitted", json!({"idempotency_key": key})));
-        }
-        session.cancellation.run_until_cancelled(call).await.unwrap_or(Err(RpcError::Locked))
+            poll
+        });
+        session.cancellation.run_until_cancelled(reporting_call).await.unwrap_or(Err(RpcError::Locked))
     };
     if let Some(response) = handle_line(request, dispatch_method).await {
         _ = output_sender.send(response);

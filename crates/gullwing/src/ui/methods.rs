@@ -46,6 +46,9 @@ pub(super) async fn call_session_method(
     method: String,
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
+    if parameters.contains_key("path") || parameters.get("file").is_some_and(|file| file.get("path").is_some()) {
+        return Err(RpcError::from_parameter_error("a page cannot name a path: expected base64"));
+    }
     parameters.insert("method".into(), method.clone().into());
     let network_id = &client.network_id();
     Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
@@ -79,7 +82,7 @@ fn list_conversations(client: &Client) -> Result<Value, ClientError> {
     let groups = client.list_group_conversations()?.into_iter().map(|summary| {
         let group = build_group_record(&summary.group);
         let record =
-            json!({"name": group["name"], "confirms_immediately": group["confirms_immediately"], "group": group});
+            json!({"name": group["name"], "confirms_immediately": group["confirms_immediately"], "timer_seconds": group["timer_seconds"], "group": group});
         add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
     });
     let contacts = client.list_conversations()?.into_iter().map(|summary| {

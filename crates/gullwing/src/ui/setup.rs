@@ -41,6 +41,8 @@ enum Call {
     Unlock { passphrase: String },
     #[serde(rename = "app.lock")]
     Lock {},
+    #[serde(rename = "app.wipe")]
+    Wipe {},
     #[serde(rename = "app.quit")]
     Quit {},
     #[serde(rename = "app.encode_qr")]
@@ -158,6 +160,12 @@ pub(super) async fn call_setup_method(
             app.open_session(Client::open(directory, &passphrase, app.options.clone())).await?
         }
         Call::Lock {} => app.lock(),
+        Call::Wipe {} => {
+            // The lock comes last, so that the pages learn that the identity is absent.
+            let result = Client::wipe(directory);
+            app.lock();
+            result?;
+        }
         Call::Quit {} => app.shutdown.cancel(),
         Call::EncodeQr { text } => return encode_qr_code(&text),
         Call::DecodeQr { width, base64 } => {

@@ -4,6 +4,7 @@ import { createElement, setChildren } from "../dom.js";
 import { InputError } from "../errors.js";
 import { encodeBase64 } from "../files.js";
 import { translate } from "../i18n.js";
+import { drawImage } from "../photos.js";
 import { callMethod } from "../rpc.js";
 import { createButton } from "./buttons.js";
 import { createErrorNotice, createNotice } from "./feedback.js";
@@ -36,16 +37,8 @@ export function createScannableField(label, hint) {
  * @returns {Promise<string | null>}
  */
 async function decodeImage(source) {
-  const bitmap = await createImageBitmap(source);
-  const scale = Math.min(1, MAX_FRAME_SIZE_PX / Math.max(bitmap.width, bitmap.height));
-  const [width, height] = [Math.ceil(bitmap.width * scale), Math.ceil(bitmap.height * scale)];
-  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (
-    new OffscreenCanvas(width, height).getContext("2d")
-  );
-  context.fillStyle = "white";
-  context.fillRect(0, 0, width, height);
-  context.drawImage(bitmap, 0, 0, width, height);
-  bitmap.close();
+  const context = await drawImage(source, MAX_FRAME_SIZE_PX);
+  const { width, height } = context.canvas;
   const { data } = context.getImageData(0, 0, width, height);
   const greenChannel = new Uint8Array(width * height).map((_, index) => data[4 * index + 1]);
   return (await callMethod("app.decode_qr", { width, base64: await encodeBase64(new Blob([greenChannel])) })).text;

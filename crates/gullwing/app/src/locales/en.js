@@ -396,6 +396,10 @@ export const ENGLISH = {
   "notice.added": "Joined: {names}.",
   "notice.removed": "Left or removed: {names}.",
   "notice.removedFromGroup": "{name} has removed you, or closed the group.",
+  "notice.fileRefused":
+    "A file was discarded, because files from unknown senders have filled their share of the disk. Add the sender, and ask for it again.",
+  "notice.timerSet": "{name} has set messages to disappear after {duration}.",
+  "notice.timerCleared": "{name} has turned off disappearing messages.",
   "notice.joined": "Your invitation was used.",
   "notice.invitationRefused":
     "This sender tried an invitation that is used or has expired. If you invited them, someone else may have joined in their place.",
@@ -467,4 +471,49 @@ export const ENGLISH = {
   "confirmations.immediate": "At once",
   "confirmations.immediateHint":
     "For urgent alerts. The sender sees when you are online, and a relay can relate the two messages.",
+
+  "file.attach": "Send a photo or file",
+  "file.title": "Send to {name}",
+  "file.preparing": "Preparing…",
+  "file.photo": "Photo",
+  "file.voiceNote": "Voice note",
+  "file.quality": "Quality",
+  "file.standard": "Standard",
+  "file.small": "Small",
+  "file.original": "Original file",
+  "file.stripped": "The photo’s name, location, time and camera details are removed.",
+  "file.keepsMetadata":
+    "The file is sent as it is. Its name and hidden details can reveal who made it, where and when.",
+  "file.cost": {
+    one: "This costs {count} token. You have {available}.",
+    other: "This costs {count} tokens. You have {available}.",
+  },
+  "file.tooLarge": "This file is larger than the limit of 10 MB.",
+  "file.tooFewTokens": "You have too few tokens for this file. Nothing was spent.",
+  "file.save": "Save file",
+  "file.saved": "The file is in your downloads, unencrypted. Opening it can reveal you to its sender.",
+  "file.play": "Play",
+  "file.show": "Show photo",
+  "file.progress": "Upload progress",
+
+  "voice.record": "Record a voice note",
+  "voice.waiting": "Waiting for the microphone…",
+  "voice.noMicrophone": "No microphone is available, or Gullwing may not use it.",
+  "voice.recording": "Recording",
+  "voice.stop": "Stop recording",
+
+  "timer.title": "Disappearing messages",
+  "timer.text":
+    "New messages are erased on every device, counted from their delivery, even if nobody has read them. A recipient can still copy them first.",
+  "timer.legend": "Erase after",
+  "timer.off": "Never",
+  "timer.active": "Messages disappear after {duration}",
+  "timer.expiry": "Disappears",
+
+  "wipe.open": "Erase everything",
+  "wipe.settingsText": "Removes your identity, contacts and messages from this device at once.",
+  "wipe.title": "Erase everything on this device?",
+  "wipe.text": "Your identity, contacts and messages are destroyed. Only a backup can bring them back.",
+  "wipe.remains": "Backups, files that you have saved, and your contacts’ copies remain.",
+  "wipe.submit": "Erase now",
 };

@@ -5,8 +5,9 @@ import { createErrorNotice, showErrorToast } from "../controls/feedback.js";
 import { createElement, setChildren } from "../dom.js";
 import { InputError } from "../errors.js";
 import { translate } from "../i18n.js";
-import { addNotificationListener, RpcError } from "../rpc.js";
+import { addNotificationListener, ErrorCode, hasErrorCode, RpcError } from "../rpc.js";
 import { applyChange, findConversation, getDisplayName, store } from "../store.js";
+import { offerFiles, recordVoiceNote } from "./send_file.js";
 
 const MAX_MESSAGE_LENGTH = 65_536;
 
@@ -17,18 +18,21 @@ let lastSubmission = Promise.resolve();
  * @param {object} parameters Those of `send`.
  * @returns {Promise<void>}
  */
-export function submitMessage(parameters) {
+function submitMessage(parameters) {
   const submit = () => {
     const key = crypto.randomUUID();
     /** @type {PromiseWithResolvers<void>} */
     const { promise, resolve, reject } = Promise.withResolvers();
+    let isSubmitted = false;
     const removeListener = addNotificationListener((method, { idempotency_key }) => {
-      if (method === "submitted" && idempotency_key === key) resolve();
+      isSubmitted ||= method === "submitted" && idempotency_key === key;
+      if (isSubmitted) resolve();
     });
     const handleFailure = (/** @type {unknown} */ error) => {
-      if (!(error instanceof RpcError && error.messageId)) return reject(error);
+      if (!isSubmitted && !(error instanceof RpcError && error.messageId)) return reject(error);
       resolve();
-      showErrorToast(error);
+      // The user may have deleted the message, or locked the identity.
+      if (!hasErrorCode(error, ErrorCode.NOT_FOUND, ErrorCode.LOCKED, ErrorCode.DISCONNECTED)) showErrorToast(error);
     };
     applyChange("send", { ...parameters, idempotency_key: key }).then(resolve, handleFailure);
     return promise.finally(removeListener);
@@ -53,10 +57,19 @@ export function createComposer(name, onSubmit) {
   const setText = (/** @type {string} */ text) => {
     if (input.value !== text) input.value = text;
     store.drafts.set(name, text);
-    sendButton.disabled = !text.trim();
+    [sendButton.hidden, recordButton.hidden] = [!text.trim(), !!text.trim()];
     input.style.height = "auto";
     if (text) input.style.height = `${input.scrollHeight}px`;
   };
+  const send = async (/** @type {object} */ content) => {
+    const conversation = findConversation(name);
+    if (conversation?.group?.members.length === 0) throw new InputError(translate("group.noMembers"));
+    // A stranger's device sends no confirmation.
+    await submitMessage({ name, ...content, confirm: !conversation?.is_stranger });
+    onSubmit();
+  };
+  const sendFiles = (/** @type {FileList | null | undefined} */ files) =>
+    offerFiles({ name, send }, [...(files ?? [])]);
   const sendText = async () => {
     const text = input.value.trim();
     if (!text) return;
@@ -65,11 +78,7 @@ export function createComposer(name, onSubmit) {
     try {
       const excessLength = new Blob([text]).size - MAX_MESSAGE_LENGTH;
       if (excessLength > 0) throw new InputError(translate("composer.tooLong", { count: excessLength }));
-      const conversation = findConversation(name);
-      if (conversation?.group?.members.length === 0) throw new InputError(translate("group.noMembers"));
-      // A stranger's device sends no confirmation.
-      await submitMessage({ name, text, confirm: !conversation?.is_stranger });
-      onSubmit();
+      await send({ text });
     } catch (error) {
       setText([text, store.drafts.get(name)].filter(Boolean).join("\n"));
       if (element.isConnected) setChildren(errorRegion, createErrorNotice(error));
@@ -78,6 +87,17 @@ export function createComposer(name, onSubmit) {
   };
   const sendButton = createIconButton("send", translate("composer.send"), sendText);
   sendButton.classList.add("send-button");
+  const recordButton = createIconButton("microphone", translate("voice.record"), () => recordVoiceNote({ name, send }));
+  const fileInput = createElement("input", { type: "file", multiple: true, hidden: true });
+  const attachButton = createIconButton("attach", translate("file.attach"), () => fileInput.click());
+  fileInput.addEventListener("change", () => {
+    void sendFiles(fileInput.files);
+    fileInput.value = "";
+  });
+  input.addEventListener("paste", (event) => {
+    // A word processor copies a picture of the text along with it.
+    if (!event.clipboardData?.types.includes("text/plain")) void sendFiles(event.clipboardData?.files);
+  });
   input.addEventListener("input", () => {
     setText(input.value);
     setChildren(errorRegion);
@@ -91,9 +111,9 @@ export function createComposer(name, onSubmit) {
     "div",
     { class: "composer" },
     errorRegion,
-    createElement("div", { class: "composer-row" }, input, sendButton),
+    createElement("div", { class: "composer-row" }, attachButton, fileInput, input, recordButton, sendButton),
   );
   // The height of a draft is known once the field is in the document.
   queueMicrotask(() => setText(store.drafts.get(name) ?? ""));
-  return { element, focus: () => input.focus() };
+  return { element, sendFiles, focus: () => input.focus() };
 }

@@ -4,7 +4,7 @@ import { createIconButton, createMenuButton } from "../controls/buttons.js";
 import { convertNotices } from "../controls/feedback.js";
 import { createAvatar } from "../controls/identity.js";
 import { createElement, createIcon, renderList } from "../dom.js";
-import { translate } from "../i18n.js";
+import { formatDuration, translate } from "../i18n.js";
 import { applyChange, findConversation, findTipLine, getDisplayName } from "../store.js";
 import { createComposer } from "./composer.js";
 import {
@@ -15,7 +15,7 @@ import {
   openReplaceLinkDialog,
   openVerificationDialog,
 } from "./contacts.js";
-import { openConfirmationsDialog } from "./conversation_settings.js";
+import { openConfirmationsDialog, openTimerDialog } from "./conversation_settings.js";
 import { describeGroup, listGroupActions, openMembersDialog } from "./groups.js";
 import { createTimeline } from "./timeline.js";
 import { listBlockingNotices, listConversationNotices } from "./warnings.js";
@@ -43,7 +43,10 @@ export function createConversationView(name, messageId, backButton) {
   );
   const element = createElement(
     "div",
-    { class: "conversation" },
+    {
+      class: "conversation",
+      ondrop: (event) => composer.element.hidden || composer.sendFiles(event.dataTransfer.files),
+    },
     createElement("div", { class: "bar" }, backButton, title, verifyButton, membersButton, menuButton),
     identityNotices,
     timeline.element,
@@ -54,7 +57,14 @@ export function createConversationView(name, messageId, backButton) {
     const conversation = findConversation(name);
     if (!conversation) return;
     const { is_verified, is_blocked, revoked_contact, group } = conversation;
-    const state = [is_verified, is_blocked, revoked_contact, group, findTipLine(conversation)];
+    const state = [
+      is_verified,
+      is_blocked,
+      revoked_contact,
+      group,
+      conversation.timer_seconds,
+      findTipLine(conversation),
+    ];
     renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
     renderList(notices, convertNotices(listConversationNotices(conversation)));
     renderList(identityNotices, convertNotices(listBlockingNotices()));
@@ -75,6 +85,15 @@ function isWritable({ is_blocked, revoked_contact, group }) {
 
 /** @param {Conversation} conversation */ function createTitle(conversation) {
   const tipLine = findTipLine(conversation);
+  const duration = conversation.timer_seconds ? formatDuration(conversation.timer_seconds) : undefined;
+  const timer =
+    duration &&
+    createElement(
+      "span",
+      { role: "img", "aria-label": translate("timer.active", { duration }) },
+      createIcon("timer"),
+      duration,
+    );
   const verification = conversation.is_verified
     ? createElement("span", { class: "verified" }, createIcon("shieldCheck"), translate("verification.verified"))
     : createElement(
@@ -94,6 +113,7 @@ function isWritable({ is_blocked, revoked_contact, group }) {
         "p",
         {},
         verification,
+        timer,
         tipLine && createElement("span", {}, createIcon("inbox"), translate("tipLines.via", { name: tipLine })),
       ),
     ),
@@ -110,6 +130,12 @@ function listActions(conversation) {
   const canWrite = isWritable(conversation);
   /** @type {(Action | false)[]} */
   const commonActions = [
+    canWrite &&
+      !group?.administrator && {
+        label: translate("timer.title"),
+        icon: "timer",
+        run: () => openTimerDialog(conversation),
+      },
     canWrite &&
       !is_stranger && {
         label: translate("confirmations.title"),

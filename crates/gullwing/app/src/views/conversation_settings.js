@@ -3,10 +3,13 @@
 import { createFieldset, createOption } from "../controls/forms.js";
 import { openFormDialog } from "../controls/surfaces.js";
 import { generateId } from "../dom.js";
-import { translate } from "../i18n.js";
+import { formatDuration, translate } from "../i18n.js";
 import { applyChange } from "../store.js";
+import { applySharedChange } from "./groups.js";
 
 /** @import {Conversation} from "../types.js" */
+
+const TIMER_CHOICES_S = [300, 3600, 8 * 3600, 86_400, 7 * 86_400, 28 * 86_400];
 
 /** @param {Conversation} conversation */
 export function openConfirmationsDialog({ name, confirms_immediately }) {
@@ -26,5 +29,32 @@ export function openConfirmationsDialog({ name, confirms_immediately }) {
     content: [createFieldset(translate("confirmations.legend"), delayed.element, immediate.element)],
     submitLabel: translate("common.save"),
     submit: () => applyChange("confirmations.set", { name, is_immediate: immediate.input.checked }),
+  });
+}
+
+/** @param {Conversation} conversation */
+export function openTimerDialog({ name, timer_seconds }) {
+  const [choices, groupName] = [[...new Set([null, ...TIMER_CHOICES_S, timer_seconds])], generateId()];
+  const options = choices.map((seconds) =>
+    createOption(seconds ? formatDuration(seconds) : translate("timer.off"), {
+      type: "radio",
+      name: groupName,
+      isChecked: seconds === timer_seconds,
+    }),
+  );
+  openFormDialog({
+    title: translate("timer.title"),
+    text: translate("timer.text"),
+    content: [
+      createFieldset(
+        translate("timer.legend"),
+        options.map((option) => option.element),
+      ),
+    ],
+    submitLabel: translate("common.save"),
+    submit: () => {
+      const seconds = choices[options.findIndex((option) => option.input.checked)];
+      return seconds ? applySharedChange("timer.set", { name, seconds }) : applySharedChange("timer.clear", { name });
+    },
   });
 }

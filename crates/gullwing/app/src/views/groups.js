@@ -25,7 +25,7 @@ import { createNameField, openNameDialog } from "./contacts.js";
 /** @import {Conversation, Group} from "../types.js" */
 
 /** After this, the program tells the others in the background. */
-export const CHANGE_TIMEOUT_S = 10;
+const CHANGE_TIMEOUT_S = 10;
 const MAX_NAMED_MEMBER_COUNT = 3;
 
 /**

@@ -7,6 +7,7 @@ import { openDialog, openFormDialog } from "../controls/surfaces.js";
 import { createElement, createIcon, generateId, setChildren } from "../dom.js";
 import { formatDateTime, formatTime, translate } from "../i18n.js";
 import { applyChange, applyDeletion, getDisplayName, refreshStore, store } from "../store.js";
+import { describeFile, getAttachment, saveAttachment } from "./attachment.js";
 import { formatNames } from "./groups.js";
 import { createNoticeLine, describeNotice } from "./notices.js";
 
@@ -64,6 +65,7 @@ const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
 /** @param {Message} message */
 export function describeContent(message) {
   if (message.notice) return describeNotice(message, message.notice);
+  if (message.file) return describeFile(message.file);
   return message.text ?? translate("message.unsupported");
 }
 
@@ -94,12 +96,28 @@ function createMessage(message, { hasPrevious, hasNext, isLast, isHighlighted })
     createSender(message, hasPrevious),
     isUnverified &&
       createElement("p", { class: "bubble-warning" }, createIcon("alert"), translate("message.unverified")),
-    createText(message),
     createElement(
-      "span",
-      { class: "bubble-meta" },
-      createElement("time", {}, formatTime(message.timestamp_ms)),
-      createStateIcon(message),
+      "div",
+      { class: "bubble-content" },
+      message.file ? getAttachment(message, message.file) : createText(message),
+      message.progress &&
+        createElement("progress", {
+          value: message.progress.saved_length,
+          max: message.progress.total_length,
+          "aria-label": translate("file.progress"),
+        }),
+      createElement(
+        "span",
+        { class: "bubble-meta" },
+        createElement("time", {}, formatTime(message.timestamp_ms)),
+        !!message.expires_at_ms &&
+          createElement(
+            "span",
+            { class: "state-icon", role: "img", "aria-label": translate("timer.expiry") },
+            createIcon("timer"),
+          ),
+        createStateIcon(message),
+      ),
     ),
   );
   const menuButton = createMenuButton("more", translate("message.menu"), () => listActions(message));
@@ -217,8 +235,9 @@ function resendMessage({ id }) {
  * @returns {(Action | false)[]}
  */
 function listActions(message) {
-  const { text } = message;
+  const { id, text, file } = message;
   return [
+    !!file && { label: translate("file.save"), icon: "download", run: () => saveAttachment(id, file) },
     !!text && { label: translate("message.copy"), icon: "copy", run: () => copyText(text) },
     { label: translate("message.details"), icon: "info", run: () => openDetailsDialog(message) },
     { label: translate("common.delete"), icon: "trash", style: "danger", run: () => openDeleteDialog(message) },
@@ -274,6 +293,7 @@ function openDetailsDialog(message) {
       { class: "facts" },
       createFact(translate(state ? "message.to" : "message.from"), parameters.name),
       createFact(translate("message.written"), formatDateTime(message.timestamp_ms)),
+      message.expires_at_ms ? createFact(translate("timer.expiry"), formatDateTime(message.expires_at_ms)) : [],
       createFact(translate("message.mailbox"), message.mailbox),
     ),
     state &&

@@ -1,7 +1,7 @@
 // What a contact's device has done, as a line among the messages.
 
 import { createElement, createIcon } from "../dom.js";
-import { formatList, translate } from "../i18n.js";
+import { formatDuration, formatList, translate } from "../i18n.js";
 import { getDisplayName } from "../store.js";
 
 /** @import {HistoryNotice, Message} from "../types.js" */
@@ -25,6 +25,12 @@ export function describeNotice(message, notice) {
       return [...describeChange("added"), ...describeChange("removed")].join(" ");
     }
 
+    case "file_refused":
+      return translate("notice.fileRefused");
+    case "timer_changed":
+      return notice.seconds
+        ? translate("notice.timerSet", { name, duration: formatDuration(notice.seconds) })
+        : translate("notice.timerCleared", { name });
     case "joined":
       return translate("notice.joined");
     case "invitation_refused":
@@ -39,9 +45,10 @@ export function describeNotice(message, notice) {
  * @param {HistoryNotice} notice
  */
 export function createNoticeLine(message, notice) {
-  const isWarning = notice.type === "invitation_refused";
+  const isWarning = notice.type.endsWith("_refused");
+  const icon = isWarning ? "alert" : notice.type === "timer_changed" ? "timer" : "info";
   const attributes = { class: isWarning ? "notice-line warning" : "notice-line", "data-id": message.id };
-  return createElement("li", attributes, createIcon(isWarning ? "alert" : "info"), describeNotice(message, notice));
+  return createElement("li", attributes, createIcon(icon), describeNotice(message, notice));
 }
 
 /** @param {string} name A stranger's name can be followed by its suggested one, in parentheses. */

@@ -5,7 +5,7 @@ import { announce, createEmptyState, createErrorNotice, createProgress } from ".
 import { createElement, createIcon } from "../dom.js";
 import { translate } from "../i18n.js";
 import { callMethod } from "../rpc.js";
-import { coalesceCalls, storeEvents } from "../store.js";
+import { coalesceCalls, scheduleExpiry, storeEvents } from "../store.js";
 
 /** @import {Child, ListItem} from "../dom.js" */
 /** @import {Message} from "../types.js" */
@@ -35,6 +35,7 @@ export function createSearch(onChange) {
     try {
       const messages = text ? await callMethod("history", { search: text, limit: requestedCount }) : [];
       if (text && text !== result.text) announce(translate("search.count", { count: messages.length }));
+      scheduleExpiry(messages);
       result = { text, messages: messages.reverse(), hasMore: messages.length >= requestedCount };
     } catch (error) {
       result = { text, messages: [], hasMore: false, error };

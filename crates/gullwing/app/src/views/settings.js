@@ -14,6 +14,7 @@ import { openOwnLinkDialog } from "./contacts.js";
 import { openRecoveryCodeDialog, openRecoveryDialog } from "./recovery.js";
 import { createConnectionFields, createNewPassphraseFields } from "./secrets.js";
 import { openVoucherDialog } from "./tokens.js";
+import { openWipeDialog } from "./wipe.js";
 
 /** @import {StringKey} from "../i18n.js" */
 
@@ -81,6 +82,12 @@ export function createSettingsView(backButton) {
           title: translate("settings.lockout"),
           text: translate("settings.lockoutText"),
           actions: [{ label: translate("recovery.open"), run: openRecoveryDialog }],
+        },
+        {
+          icon: "trash",
+          title: translate("wipe.open"),
+          text: translate("wipe.settingsText"),
+          actions: [{ label: translate("wipe.open"), style: "danger", run: openWipeDialog }],
         },
       ]),
       createSectionItem(translate("settings.about"), [

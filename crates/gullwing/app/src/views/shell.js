@@ -7,6 +7,7 @@ import { createElement, setChildren } from "../dom.js";
 import { translate } from "../i18n.js";
 import { addNotificationListener, callMethod } from "../rpc.js";
 import {
+  coalesceCalls,
   findConversation,
   getConversationName,
   getDisplayName,
@@ -71,15 +72,27 @@ function showShell() {
   update();
   storeEvents.addEventListener("change", update);
   followIdentity(shell);
+  // Closing the window stops the program, and with it a message that has not left yet.
+  addEventListener("beforeunload", (event) => {
+    const isSending = store.conversations.some(({ last_message }) => last_message?.status === "pending");
+    if (isSending && shell.isConnected && store.app.state === "unlocked") event.preventDefault();
+  });
   addEventListener("keydown", (event) => handleShortcut(event, sidebar.focusSearch));
 }
 
 /** @param {HTMLElement} shell The updates end when it leaves the document. */
 function followIdentity(shell) {
   let lastAnnouncementMs = 0;
+  // During a backlog or a transfer, the page takes at most a third of the store's time.
+  const refreshWithPause = coalesceCalls(async () => {
+    const startMs = performance.now();
+    await refreshStore();
+    await new Promise((resolve) => setTimeout(resolve, 2 * (performance.now() - startMs)));
+  });
   addNotificationListener((method, parameters) => {
     if (method === "state") return;
-    void refreshStore();
+    void refreshWithPause();
+    if (method !== "saved") storeEvents.dispatchEvent(new Event("stale"));
     if (method !== "receive" || !["delivered", "notice"].includes(parameters.status)) return;
     if (Date.now() - lastAnnouncementMs > MIN_ANNOUNCEMENT_INTERVAL_MS) announceMessage(parameters);
     lastAnnouncementMs = Date.now();

@@ -5,7 +5,8 @@ import { createEmptyState, createErrorNotice, createProgress } from "../controls
 import { createElement, enableArrowNavigation, renderList } from "../dom.js";
 import { countDaysSince, formatDay, translate } from "../i18n.js";
 import { callMethod, ErrorCode, hasErrorCode } from "../rpc.js";
-import { applyChange, coalesceCalls, findConversation, getDisplayName, storeEvents } from "../store.js";
+import { applyChange, coalesceCalls, findConversation, getDisplayName, scheduleExpiry, storeEvents } from "../store.js";
+
 import { createMessageItem } from "./message.js";
 
 /** @import {Child, ListItem} from "../dom.js" */
@@ -15,6 +16,7 @@ import { createMessageItem } from "./message.js";
 const HALF_WINDOW_LENGTH = 50;
 /** The window moves when the view is this near to its edge. */
 const EDGE_DISTANCE_PX = 500;
+const PROGRESS_INTERVAL_MS = 500;
 const BOTTOM_TOLERANCE_PX = 24;
 /** Successive messages of one sender form a run of joined bubbles if they are this close. */
 const MAX_RUN_GAP_MS = 180_000;
@@ -103,6 +105,8 @@ export function createTimeline(name, highlightedId) {
   let targetId = highlightedId ?? firstUnreadId ?? undefined;
   let [isAtNewest, hasOlder, hasNewer, markedKey] = [!targetId, false, false, ""];
 
+  let progressTimer = 0;
+
   const listVisibleMessages = () => {
     const { top, bottom } = scroller.getBoundingClientRect();
     const isVisible = (/** @type {DOMRect} */ bounds) => bounds.bottom > top && bounds.top < bottom;
@@ -163,6 +167,10 @@ export function createTimeline(name, highlightedId) {
       const items = listItems(result.messages, { firstUnreadId, highlightedId });
       renderItems(items.length ? items : [createItem("empty", "timeline-state", null, buildEmptyState)]);
       updatePosition();
+
+      clearTimeout(progressTimer);
+      if (result.messages.some((message) => message.progress)) progressTimer = setTimeout(reload, PROGRESS_INTERVAL_MS);
+      scheduleExpiry(result.messages);
     } catch (error) {
       const buildError = () => [
         createErrorNotice(error),

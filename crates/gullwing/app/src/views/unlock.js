@@ -1,5 +1,6 @@
 // The screens of an identity that cannot be used at the moment.
 
+import { createButton } from "../controls/buttons.js";
 import { createNotice } from "../controls/feedback.js";
 import { createForm, createPassphraseField } from "../controls/forms.js";
 import { showScreen } from "../controls/surfaces.js";
@@ -7,6 +8,7 @@ import { explainIncorrectPassphrase } from "../errors.js";
 import { translate } from "../i18n.js";
 import { callMethod } from "../rpc.js";
 import { store } from "../store.js";
+import { openWipeDialog } from "./wipe.js";
 
 export function showUnlock() {
   const passphrase = createPassphraseField(translate("passphrase.label"));
@@ -26,7 +28,11 @@ export function showUnlock() {
     title: translate("unlock.title"),
     text: translate("unlock.text"),
     hasLogo: true,
-    content: [notice, form],
+    content: [
+      notice,
+      form,
+      createButton({ label: translate("wipe.open"), icon: "trash", style: "quiet", run: openWipeDialog }),
+    ],
   });
 }
 
