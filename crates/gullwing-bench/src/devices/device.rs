@@ -8,6 +8,8 @@ use gullwing_client::store::{MemoryStore, Store};
 use gullwing_client::{Client, Environment, Event, PollMode, SendStatus};
 use gullwing_protocol::token::SpendableToken;
 use gullwing_transport::host::Host;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::trace::DeviceTrace;
@@ -37,6 +39,9 @@ pub(super) struct Device {
     undelivered_count: Arc<AtomicI64>,
     /// Whether a poll of each [`PollKind`] waits for its admission.
     has_waiting_poll: [AtomicBool; 2],
+    /// When the library wants a poll before the next scheduled one. `early_poll_change` reports each new value.
+    early_poll_time: Mutex<Option<Time>>,
+    pub(super) early_poll_change: Notify,
     /// Ends the running sends and polls, as the death of the app's process would.
     termination: CancellationToken,
 }
@@ -89,6 +94,8 @@ impl Device {
             trace,
             undelivered_count,
             has_waiting_poll: Default::default(),
+            early_poll_time: Mutex::default(),
+            early_poll_change: Notify::new(),
             termination: CancellationToken::new(),
         }))
     }
@@ -129,8 +136,23 @@ impl Device {
             }
             PollKind::Drain => "explicit_poll",
         };
+        *self.early_poll_time.lock() = None;
         self.spawn_request(name, time, Arc::clone(self).poll_mailbox(kind, time));
         true
+    }
+
+    /// Returns when `draw_poll_delay` has asked for a retry or a deferred fetch, unless a poll has started since.
+    pub(super) fn get_early_poll_time(&self) -> Option<Time> {
+        *self.early_poll_time.lock()
+    }
+
+    /// The workload's schedule replaces the exponential part of the delay.
+    fn schedule_early_poll(&self) {
+        let time = self.emulator().clock.now() + self.client.draw_poll_delay(Duration::MAX);
+        let time = Some(time).filter(|&time| time < self.emulator().plan.workload.get_drain_end());
+        if std::mem::replace(&mut *self.early_poll_time.lock(), time) != time {
+            self.early_poll_change.notify_one();
+        }
     }
 
     /// Returns whether the device may repeat a delivery, which makes `undelivered_count` too low.
@@ -202,6 +224,7 @@ impl Device {
         }
         let clock = &self.emulator().clock;
         let (start, report) = (clock.now(), self.client.poll(mode, SUSPENSION_DELAY).await?);
+        self.schedule_early_poll();
         let has_delivery = !report.delivered.is_empty();
         let outcomes = [
             (Milestone::PollEnded, true),

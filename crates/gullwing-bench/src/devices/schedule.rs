@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 
 use super::device::{Device, SUSPENSION_DELAY};
 use crate::emulation::Emulator;
-use crate::schedule::{PollSchedule, ScheduledMessage, draw_polls};
+use crate::schedule::{PollKind, PollSchedule, ScheduledMessage, draw_polls};
 use crate::time::Time;
 use crate::timeline::Endpoint;
 
@@ -75,21 +75,32 @@ async fn run_operations(current: CurrentDevice, operations: Vec<(Time, Operation
     }
 }
 
-/// Also suspends the app after its last poll or send.
+/// Also makes the early polls that the library asks for, and suspends the app after its last poll or send.
 async fn run_polls(current: CurrentDevice, schedule: PollSchedule, send_times: Vec<Time>) {
     let emulator = Arc::clone(current.lock().emulator());
-    let Emulator { clock, calendar_speed, .. } = &*emulator;
+    let Emulator { clock, calendar_speed, timeline, .. } = &*emulator;
     let sends = send_times.into_iter().filter(|_| schedule.is_suspended_app).map(|time| (time, None));
+    let mut operations = sends.merge(schedule.polls.into_iter().map(|poll| (poll.time, Some(poll.kind)))).peekable();
     let mut suspension_time = None;
-    for (time, poll_kind) in sends.merge(schedule.polls.into_iter().map(|poll| (poll.time, Some(poll.kind)))) {
-        if let Some(suspension_time) = suspension_time.take_if(|suspension_time| *suspension_time <= time) {
-            clock.wait_until(suspension_time).await;
+    while let Some(&scheduled_operation) = operations.peek() {
+        let device = Arc::clone(&current.lock());
+        let early_time = device
+            .get_early_poll_time()
+            .filter(|&time| time < scheduled_operation.0 && timeline.is_online(device.index, &time.to_interval()));
+        let (time, poll_kind) = early_time.map_or(scheduled_operation, |time| (time, Some(PollKind::Routine)));
+        tokio::select! {
+            biased;
+            () = device.early_poll_change.notified() => continue,
+            () = clock.wait_until(suspension_time.map_or(time, |suspension_time| time.min(suspension_time))) => {}
+        }
+        if suspension_time.take_if(|suspension_time| *suspension_time <= time).is_some() {
             // A late suspension must not end a send that the other thread has started.
             if poll_kind.is_some() || clock.now() < time {
                 current.lock().suspend();
             }
+            continue;
         }
-        clock.wait_until(time).await;
+        operations.next_if(|_| early_time.is_none());
         if poll_kind.is_none_or(|kind| current.lock().start_poll(kind, time)) && schedule.is_suspended_app {
             let calendar_end = calendar_speed.find_time(calendar_speed.compute_elapsed(time) + SUSPENSION_DELAY);
             suspension_time = Some(calendar_end.max(time + MIN_SUSPENSION_DELAY));
