@@ -12,6 +12,4 @@ Models found each of these. None has a fix, so none has a cost.
   overtook its change of address, so one validator probed the old address, where it still listened. A vote outlasts a change of address until probes fail. In the test the relay now leaves the old address too.
   Another model found that slightly weaker, so the relay then returns to the old address, and must still get no vote.
 - Seed 7213 had `unsaved` with "no guard relay is reachable" on a build before the last fixes of version 0.4.0. It passes at 66b103de, and was not traced.
-- At 49ee6569, with `--scale 0.125` and one run each, `relay-outage.toml` had a send p99 of 7.2 s and `rollover-lossy.toml` a poll p99 of 2.1 s. Neither lost a message. No older build ran at that scale.
 - Two tests of `recovery` once got exit code 3 for an overdue directory, while four test suites and a build shared the machine. The guess is that the validators stalled for 46 s.
-- In one of four runs that counted receipts exactly, seven interrupted `receive` commands erased 3,000 fragments and left 2,999 receipts. The build had proofs of possession. The guess is a proof that arrived after the tombstone.

@@ -9,7 +9,8 @@
 //! | The same for a chained request, of which the middle sends a notice | The chain | At once, without a chain. `Late` if another relay has responded |
 //! | The path is silent, or the guard reported a failure | The middle, and the guard as [`GuardSuspicion`] says | At once |
 //!
-//! Each attempt takes the best path that the request has used least, and waits for the window.
+//! Each attempt takes the best path that the request has used least, and waits for the window. A silent middle counts as
+//! used.
 
 use std::time::Duration;
 
@@ -32,9 +33,10 @@ use crate::timers::Timers;
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// The number of attempts without backoff: the first, and one failover.
 const IMMEDIATE_ATTEMPT_COUNT: usize = 2;
-/// The number of middles that report a destination as overloaded before a background request fails. Any other request
-/// tries the whole sample, because several middles may be unable to reach a destination that another one reaches.
-const MAX_OVERLOAD_REPORT_COUNT: usize = 2;
+/// The number of middles that report a destination's failure before a background request fails, which its poll repeats
+/// if it needs the response. Any other request tries the whole sample, because several middles may be unable to reach a
+/// destination that another one reaches.
+const MAX_BACKGROUND_REPORT_COUNT: usize = 2;
 /// The number of failed paths through one guard after which the circuit uses the next guard.
 const MAX_PATH_FAILURE_COUNT: usize = 3;
 /// The multiple of its timeout up to which a loss extends an attempt, and after which a probe checks that arriving
@@ -219,9 +221,7 @@ impl RequestState {
             return SuspectedHop::None;
         }
         self.start_deadline(circuit, link.get_request_timeout(), now);
-        let lacks_response =
-            |attempt: &Attempt| attempt.id.path_id.guard == link.guard && !attempt.has_path_responded(circuit);
-        if suspicion != GuardSuspicion::None && self.count_attempts(lacks_response) >= MAX_PATH_FAILURE_COUNT {
+        if suspicion != GuardSuspicion::None && self.count_silent_paths(circuit, link, now) >= MAX_PATH_FAILURE_COUNT {
             circuit.failure_times.insert(Hop::Guard(link.guard), now);
         }
         let attempt_index = self.attempts.len() - 1;
@@ -253,6 +253,20 @@ impl RequestState {
             }
         }
         suspect
+    }
+
+    /// Counts its unanswered attempts through the guard of `link`, and the silent paths through that guard which only
+    /// other requests have taken. Stalled requests take turns, so each has tried few.
+    fn count_silent_paths(&self, circuit: &Circuit, link: &GuardLink, now: Instant) -> usize {
+        let other_paths = circuit.paths.iter().filter(|path| {
+            path.id.guard == link.guard
+                && circuit.get_failure_time(Hop::Middle(path.id.middle), now) >= Some(self.attempts[0].position.sent_at)
+                && self.attempts.iter().all(|attempt| attempt.id.path_id != path.id)
+        });
+        other_paths.count()
+            + self.count_attempts(|attempt| {
+                attempt.id.path_id.guard == link.guard && !attempt.has_path_responded(circuit)
+            })
     }
 
     /// Starts the period after which the request fails, unless it is running.
@@ -311,10 +325,10 @@ impl RequestState {
             circuit.failure_times.insert(Hop::LastLink(attempt.id.path_id.middle, self.destination), now);
         }
         circuit.failure_times.insert(Hop::Destination(self.destination), now);
-        let is_optional = failure == ForwardFailure::Overloaded && priority == Priority::Background;
         let failure_count = self.count_attempts(|attempt| attempt.state == AttemptState::DestinationFailed);
         attempt_index + 1 == MAX_ATTEMPT_COUNT
-            || failure_count >= if is_optional { MAX_OVERLOAD_REPORT_COUNT } else { SAMPLE_LENGTH }
+            || failure_count
+                >= if priority == Priority::Background { MAX_BACKGROUND_REPORT_COUNT } else { SAMPLE_LENGTH }
     }
 
     /// Ends the backoff and the deadline that silent paths have caused, once a path has responded.

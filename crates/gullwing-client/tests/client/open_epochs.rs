@@ -51,6 +51,58 @@ async fn routine_polls_repeat_no_final_fetch_within_a_minute_if_they_cannot_beco
     assert!(started_at.elapsed() < Duration::from_secs(45), "the polls took {:?}", started_at.elapsed());
 }
 
+/// Returns the fetches that active relays get in a routine poll 11 s later, which is too late to omit a first choice.
+async fn count_fetches(network: &TestNetwork, recipient: &User) -> usize {
+    sleep(Duration::from_secs(11)).await;
+    network.lock().nodes.storage.fetch_count = 0;
+    timeout(Duration::from_secs(3), recipient.run_poll(Routine)).await.ok();
+    network.lock().nodes.storage.fetch_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_polls_repeat_an_incomplete_listing_only_after_a_newer_hint_or_once_it_can_become_complete() {
+    let (network, _alice, bob) = create_conversation();
+    let add_hint = || {
+        let time = network.get_time();
+        network.lock().nodes.storage.hint_time = Some(time);
+    };
+    bob.run_poll(Full).await;
+    network.set_silent_relays(&get_placement(&network, &bob).preference_list[7..]);
+    network.lock().faults.is_silence_detected = true;
+    let mut fetch_counts = Vec::new();
+    for _ in 0..2 {
+        add_hint();
+        fetch_counts.extend([count_fetches(&network, &bob).await, count_fetches(&network, &bob).await]);
+    }
+    network.set_silent_relays(&[]);
+    fetch_counts.extend([count_fetches(&network, &bob).await, count_fetches(&network, &bob).await]);
+    assert_eq!(fetch_counts, [7, 5, 7, 5, 10, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_the_middles_cannot_reach_do_not_block_the_next_routine_polls() {
+    let (network, alice, bob) = create_conversation();
+    bob.run_poll(Full).await;
+    sleep(Duration::from_secs(20)).await;
+    network.set_silent_relays(&get_placement(&network, &bob).preference_list[7..]);
+    network.lock().faults.is_silence_detected = true;
+    let time = network.get_time();
+    network.lock().nodes.storage.hint_time = Some(time);
+    let receive_text = async {
+        alice.save_text("bob", "hello").await;
+        timeout(Duration::from_millis(2500), bob.run_poll(Routine)).await.ok();
+        assert_eq!(bob.list_received_texts(), ["hello"]);
+    };
+    let poll_after = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        bob.run_poll(Routine).await
+    };
+    tokio::join!(poll_after(0), poll_after(10), async {
+        sleep(Duration::from_millis(1500)).await;
+        receive_text.await
+    });
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_old_epoch_that_was_just_listed_leaves_its_relays_to_the_current_one() {
     let (network, alice, bob) = create_conversation();

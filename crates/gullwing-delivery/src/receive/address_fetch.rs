@@ -10,6 +10,7 @@ mod failure;
 mod interrupted_searches;
 mod paging;
 mod proofs;
+mod repeated_listings;
 mod revocations;
 mod rotation;
 mod selection;
@@ -164,6 +165,7 @@ impl<'a> AddressFetch<'a> {
         self.cursor = cursor.unwrap_or(TokenPrefix::MIN);
         self.sources = list_sources(&self.exchange, &self.plan, self.cursor);
         self.omit_recent_sources();
+        self.postpone_listed_sources();
         self.assign_cover()?;
         let entries = mem::take(&mut self.plan.acknowledgements);
         self.queue_stored_acknowledgements(entries);

@@ -107,14 +107,11 @@ pub(super) fn load_plans(
     for plan in &mut plans {
         let is_deferral_due =
             plan.deferral.as_ref().is_some_and(|deferral| deferral.get_remaining_delay(receiver).is_zero());
-        let mut full_poll_interval = rng.random_range(FULL_POLL_INTERVAL);
         // A poll cannot rely on hints until a full one has followed the due time of each search.
         let is_unsearched =
             |&(id, deadline): &(_, _)| id == plan.address.mailbox_id && plan.progress.last_full_poll < Some(deadline);
-        if matches!(purpose, Purpose::Poll(_)) && searches.iter().any(is_unsearched) {
-            full_poll_interval = 0.0;
-        }
-        plan.select_requests(purpose, full_poll_interval, is_deferral_due);
+        plan.has_due_search = matches!(purpose, Purpose::Poll(_)) && searches.iter().any(is_unsearched);
+        plan.select_requests(purpose, rng.random_range(FULL_POLL_INTERVAL), is_deferral_due);
     }
     Ok(plans)
 }
@@ -147,6 +144,8 @@ pub(crate) struct Plan {
     pub is_renewal: bool,
     /// Whether the caller requested a full poll.
     pub is_explicit: bool,
+    /// Whether no full poll has followed the due time of a search for a gap.
+    has_due_search: bool,
     /// Whether the guards of a reply are deferred, so that it needs no others.
     pub avoids_reply_guards: bool,
     /// The relays that this fetch must not ask.
@@ -167,7 +166,7 @@ impl Plan {
         self.is_exhaustive = self.needs_retry() && is_retry_due;
         let repeats_all = self.is_explicit || self.failure_period.is_some();
         self.acknowledgements.retain(|entry| repeats_all || entry.retry.is_due(self.now));
-        self.is_paused &= !(self.is_explicit || full_poll_interval == 0.0 || self.has_unfinished_listing());
+        self.is_paused &= !(self.is_explicit || self.has_due_search || self.has_unfinished_listing());
         self.scope = self.select_scope(full_poll_interval);
         if is_deferral_due && !self.is_idle() {
             self.end_deferral();
@@ -213,16 +212,28 @@ impl Plan {
         self.is_postponed(relay) || self.was_queried_within(relay, LOW_PRIORITY_DURATION)
     }
 
-    /// Ignores earlier queries if an envelope is pending or the epoch is about to expire.
+    /// Returns when the active `relay` has last listed the address in an incomplete fetch, if that spares a request
+    /// before the cutoff.
+    pub(super) fn find_recent_listing_time(&self, relay: RelayIndex) -> Option<Timestamp> {
+        let query = self.find_query(relay, MIN_QUERY_INTERVAL).filter(|query| query.result != QueryResult::Departed)?;
+        (!(self.is_explicit || self.has_due_search || self.is_past_cutoff())).then_some(query.time)
+    }
+
+    /// Ignores a listing before the cutoff.
     fn was_queried_within(&self, relay: RelayIndex, duration: Duration) -> bool {
-        let is_recent = |query: &Query| {
+        self.find_query(relay, duration)
+            .is_some_and(|query| query.result == QueryResult::Departed || query.time >= self.get_put_cutoff())
+    }
+
+    /// Returns the query of `relay` within `duration`, unless an envelope is pending or the epoch is about to expire.
+    fn find_query(&self, relay: RelayIndex, duration: Duration) -> Option<&Query> {
+        let is_recent = |query: &&Query| {
             query.time <= self.now
                 && self.now.saturating_duration_since(query.time) < duration
                 && (query.result != QueryResult::Departed) == is_relay_active(&self.directory, relay)
         };
-        self.progress.last_queries.get(&relay).is_some_and(is_recent)
-            && self.progress.pending.is_empty()
-            && !self.is_near_expiry()
+        let query = self.progress.last_queries.get(&relay).filter(is_recent);
+        query.filter(|_| self.progress.pending.is_empty() && !self.is_near_expiry())
     }
 
     /// Returns the relays that are no longer members because they have handed their fragments over. It may repeat one.
@@ -336,6 +347,7 @@ impl Plan {
             push_duration: None,
             is_renewal: false,
             is_explicit: false,
+            has_due_search: false,
             ended_deferral: None,
             avoids_reply_guards: false,
             scope: Scope::Top(0),
@@ -386,6 +398,7 @@ impl Plan {
             if is_open && self.list_relays().into_iter().any(is_due) { Scope::All } else { Scope::Top(0) }
         } else if self.is_explicit
             || self.is_exhaustive
+            || self.has_due_search
             || self.is_full_poll_due(full_poll_interval)
             || self.has_unlisted_holders()
         {

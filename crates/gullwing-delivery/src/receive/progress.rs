@@ -85,7 +85,7 @@ pub(crate) struct Query {
 /// A result that a prompt repetition of the query would probably have too.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum QueryResult {
-    /// An active relay listed its fragments after the cutoff. One that has lost its disk is never final.
+    /// An active relay listed its fragments, in a fetch that asked all members. One that has lost its disk is never final.
     Listed { is_final: bool },
     /// An inactive relay did not respond.
     Departed,

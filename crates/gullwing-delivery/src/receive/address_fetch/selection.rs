@@ -47,7 +47,9 @@ impl AddressFetch<'_> {
     fn may_have_displaced_fragments(&mut self) -> bool {
         let first_choices = self.sources.iter_mut().filter(|source| source.is_first_choice);
         let hint_age = first_choices.filter_map(|source| source.hint_age.take()).min();
-        self.has_new_hint |= hint_age.is_some_and(|age| self.plan.is_hint_new(self.receiver.router().now() - age));
+        let hint_time = hint_age.map(|age| self.receiver.router().now() - age);
+        self.has_new_hint |= hint_time.is_some_and(|time| self.plan.is_hint_new(time));
+        self.resume_listed_sources(hint_time);
         let coding = self.plan.coding();
         let has_substitute = self.sources.iter().any(|source| !source.is_first_choice && source.has_responded);
         let usable_count = self.count_sources(|source| source.is_first_choice && source.is_usable());

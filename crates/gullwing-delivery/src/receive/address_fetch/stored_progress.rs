@@ -65,6 +65,7 @@ impl AddressFetch<'_> {
             // The clock may have been set back since the plan, and a time in the future would hide newer hints.
             let start_time = plan.now.min(self.receiver.router().now() - self.opened_at.elapsed());
             progress.last_full_poll = Some(if is_listing_final { plan.now } else { start_time });
+            progress.last_queries.retain(|_, query| query.result == QueryResult::Departed);
             progress.listed_relays =
                 self.sources.iter().filter(|source| source.is_finished()).map(|source| source.relay).collect();
         }
@@ -111,7 +112,7 @@ impl AddressFetch<'_> {
         for source in &self.sources {
             let result = match source.state {
                 SourceState::Unqueried | SourceState::Deferred => None,
-                _ if source.is_candidate => (self.plan.is_past_cutoff() && source.is_finished())
+                _ if source.is_candidate => (self.plan.scope == Scope::All && source.is_finished())
                     .then(|| QueryResult::Listed { is_final: source.has_final_response() }),
                 // Without any response, the device may be offline.
                 _ => (!source.has_responded && self.has_response()).then_some(QueryResult::Departed),
