@@ -172,6 +172,8 @@ impl Context {
         if delay < Timers::LONG_QUEUEING_DELAY {
             self.links.budget.refill();
             self.links.timely_status_at = Some(self.now);
+        } else {
+            self.compare_delay_with_spare(set, guard);
         }
     }
 

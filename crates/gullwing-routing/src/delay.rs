@@ -2,8 +2,9 @@
 //!
 //! A response that is late because it is queued must cause no copy, which would lengthen the queue. A guard *reports* a
 //! delay in its status, or by the lateness of that status. It may be lying, so its report extends only the timeouts of
-//! its own link, and only up to a bound. The reports of two guards *confirm* a delay. No middle or storage relay makes
-//! a report, and none is stored.
+//! its own link, and only up to a bound. The reports of two guards *confirm* a delay. A short delay at another send guard
+//! *isolates* a report: sends then leave that guard instead of waiting for it. No middle or storage relay makes a report,
+//! and none is stored.
 
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ struct DelayReport {
     direction: Direction,
     delay: Duration,
     reported_at: Instant,
+    /// Whether another send guard has since reported less than half of it, and no long delay.
+    is_isolated: bool,
 }
 
 impl DelayReport {
@@ -63,6 +66,11 @@ impl DelayEstimate {
                 .filter(|report| report.direction == direction && now >= report.reported_at + STATUS_LIFETIME)
                 .for_each(|report| report.delay /= 2);
         }
+        if direction == Direction::Send && delay < Timers::LONG_QUEUEING_DELAY {
+            for report in self.reports.iter_mut().filter(|report| report.direction == direction) {
+                report.is_isolated = report.guard != guard && (report.is_isolated || 2 * delay < report.get_delay(now));
+            }
+        }
         self.reports.retain(|report| report.get_delay(now) >= Duration::from_millis(1));
         if delay >= Timers::LONG_QUEUEING_DELAY && self.get_reported_delay(guard, now) <= Some(delay) {
             self.reports.retain(|report| report.guard != guard);
@@ -71,6 +79,7 @@ impl DelayEstimate {
                 direction,
                 delay: delay.min(Timers::MAX_QUEUEING_DELAY),
                 reported_at: now,
+                is_isolated: false,
             });
         }
     }
@@ -90,6 +99,12 @@ impl DelayEstimate {
         self.reports.iter().find(|report| report.guard == guard).map(|report| report.get_delay(now))
     }
 
+    /// Returns whether `guard` has a long delay that another send guard does not have.
+    pub fn has_isolated_delay(&self, guard: RelayIndex, now: Instant) -> bool {
+        let is_long = |report: &DelayReport| report.get_delay(now) >= Timers::LONG_QUEUEING_DELAY;
+        self.reports.iter().any(|report| report.guard == guard && report.is_isolated && is_long(report))
+    }
+
     /// Returns the delay that two guards have reported.
     pub fn get_confirmed_delay(&self, now: Instant) -> Duration {
         get_second_delay(self.reports.iter(), now)
@@ -104,7 +119,10 @@ impl DelayEstimate {
     pub fn get_link_delay(&self, link: &GuardLink, now: Instant) -> Duration {
         let peers = self.reports.iter().filter(|report| report.direction == link.set.class.direction);
         let own_delay = link.latest_delay.max(self.get_reported_delay(link.guard, now).unwrap_or_default());
-        let max_delay = self.get_confirmed_delay(now).max(Timers::MAX_UNCONFIRMED_DELAY);
+        let max_delay = match self.has_isolated_delay(link.guard, now) {
+            true => Duration::ZERO,
+            false => self.get_confirmed_delay(now).max(Timers::MAX_UNCONFIRMED_DELAY),
+        };
         own_delay.min(max_delay).max(get_second_delay(peers, now))
     }
 }

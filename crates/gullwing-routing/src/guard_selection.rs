@@ -1,6 +1,6 @@
 //! The choice of the first working guard of a sample, with hedged connections.
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_transport::cell::Congestion;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -54,21 +54,56 @@ impl Context {
     }
 
     /// Returns the guards that circuit `id` avoids. A silent path does not show which of its relays has failed, so its
-    /// hedge replaces both. One middle can thus move a circuit from the first guard to the second, but no further, and
-    /// not to the opposite half.
+    /// hedge replaces both. One middle can thus move a circuit past one working guard, but no further, and not to the
+    /// opposite half. A guard's isolated delay has the same effect.
     pub fn list_excluded_guards(&mut self, id: CircuitId) -> Vec<RelayIndex> {
-        let circuit = &self.circuits[id];
-        let mut guards = circuit.list_silent_guards(self.now);
+        let (circuit, now) = (&self.circuits[id], self.now);
+        let mut guards = circuit.list_silent_guards(now);
         if guards.is_empty()
-            && circuit.failure_times.keys().any(|hop| matches!(hop, Hop::SuspectedGuard(_)))
-            && let [first, second, ..] = self.samples.get_guards(&self.directory, id.guard_set)[..]
-            && circuit.is_silent(Hop::SuspectedGuard(first), self.now)
-            && id.guard_set.contains(&self.directory, second)
-            && !self.links.has_recent_failure(second, self.now)
+            && (id.direction() == Direction::Send
+                || circuit.failure_times.keys().any(|hop| matches!(hop, Hop::SuspectedGuard(_))))
         {
-            guards.push(first);
+            let mut sample = self.samples.get_guards(&self.directory, id.guard_set).into_iter();
+            let suspect = sample.find(|&guard| {
+                circuit.is_silent(Hop::SuspectedGuard(guard), now) || self.links.delay.has_isolated_delay(guard, now)
+            });
+            guards.extend(suspect.filter(|&guard| self.find_spare_guard(id.guard_set, guard).is_some()));
         }
         guards
+    }
+
+    /// Returns the first guard after `guard` in the half of `set` that has not failed and is not late. Without one, a
+    /// suspected guard is better than none.
+    fn find_spare_guard(&mut self, set: GuardSet, guard: RelayIndex) -> Option<RelayIndex> {
+        let (guards, now) = (self.samples.get_guards(&self.directory, set), self.now);
+        let is_late = |link: &GuardLink| {
+            let step_time = link.handshake_started_at.unwrap_or(link.started_at) + link.get_scheduling_allowance(now);
+            !link.is_responsive(now) && now >= step_time + self.links.get_step_timeout(now)
+        };
+        guards.into_iter().skip_while(|&other| other != guard).skip(1).find(|&spare| {
+            set.contains(&self.directory, spare)
+                && !self.links.has_recent_failure(spare, now)
+                && !self.links.find_link(spare).is_some_and(is_late)
+        })
+    }
+
+    /// Asks the next send guard for its delay after `guard` has reported a long one. The response either
+    /// isolates that delay or confirms it. A poll does not ask, because all polls together would add much load.
+    pub fn compare_delay_with_spare(&mut self, set: GuardSet, guard: RelayIndex) {
+        if set.class.direction != Direction::Send || self.links.delay.has_isolated_delay(guard, self.now) {
+            return;
+        }
+        let Some(spare) = self.find_spare_guard(set, guard) else { return };
+        let (now, priority) = (self.now, Priority::for_direction(Direction::Send));
+        if self.links.find_link(spare).is_some() {
+            let links = self.links.iter_mut().filter(|link| link.guard == spare && link.opened_at.is_some());
+            links.for_each(|link| link.send_probe(now));
+        } else if !self.links.delay.is_congested(now) && self.get_retry_time(priority).is_none() {
+            self.start_link(
+                spare,
+                &LinkQuery { set, priority, started_at: now, parallel_count: 1, excluded_guards: &[] },
+            );
+        }
     }
 
     /// Returns the link to the most preferred responsive guard, or starts the connections that are due. Fails if no
@@ -217,7 +252,7 @@ impl Context {
         let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
         let (epoch, ticket_epoch) = (self.get_epoch(), self.calendar().get_newest_open_epoch(self.get_time()));
         let plan = LinkPlan { id, guard, set, epoch, ticket_epoch, transport, follows_refusal, has_backoff };
-        let ticket = self.links.take_ticket(&plan).map(Box::new);
+        let ticket = self.links.take_ticket(&plan, self.now).map(Box::new);
         // No spare guard is dialed beside a link whose handshake has started. A resumed link needs one only if the
         // directory is too old to show that its guard still works.
         let needs_spare = ticket.is_none() || self.get_time() >= self.directory.timestamp() + Timers::FAILURE_MEMORY;

@@ -264,14 +264,19 @@ impl LinkTable {
     }
 
     /// Removes the ticket for the link of `plan` and those of other epochs. Returns it if the link may use it.
-    pub fn take_ticket(&mut self, plan: &LinkPlan) -> Option<Ticket> {
+    pub fn take_ticket(&mut self, plan: &LinkPlan, now: Instant) -> Option<Ticket> {
         for history in self.histories.values_mut() {
             history.ticket.take_if(|(_, epoch, _)| *epoch != plan.ticket_epoch);
         }
         let (.., slot) = self.histories.get_mut(&plan.guard)?.ticket.take_if(|(set, ..)| *set == plan.set)?;
         // After one guard has failed, only a handshake shows whether datagrams arrive at all.
-        let is_first_attempt = !plan.follows_refusal && self.iter().all(|link| link.set != plan.set);
-        slot.take_ticket().filter(|_| is_first_attempt && plan.transport == Transport::Datagrams)
+        let has_recent_datagram = |link: &GuardLink| {
+            link.transport == Transport::Datagrams
+                && link.status.is_some_and(|status| now < status.received_at.instant + Timers::SEND_LIVENESS)
+        };
+        let is_resumable =
+            !plan.follows_refusal && self.iter().all(|link| link.set != plan.set || has_recent_datagram(link));
+        slot.take_ticket().filter(|_| is_resumable && plan.transport == Transport::Datagrams)
     }
 
     /// Keeps the ticket that the session of `plan` has or will get.

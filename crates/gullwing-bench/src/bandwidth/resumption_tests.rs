@@ -124,3 +124,20 @@ fn a_resumed_send_updates_its_directory_although_the_spare_guard_responds_first(
         assert!(fixture.phone.export_directory() == fixture.fleet.get_directory().encode_file());
     });
 }
+
+#[test]
+fn the_hedge_of_a_send_resumes_with_the_spare_guard() {
+    run_with_fixture(async |fixture| {
+        let mut resumed_guard = None;
+        fixture.fleet.datagram_network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { length: 1000.., .. }) {
+                resumed_guard.get_or_insert(route.destination);
+            }
+            if resumed_guard == Some(route.source) && route.destination != Machine::Client(0) {
+                transit.copy_count = 0;
+            }
+        });
+        let (duration, resumption_count) = fixture.measure_send().await;
+        assert!(duration < Duration::from_millis(850) && resumption_count == 2, "{duration:?}, {resumption_count}");
+    });
+}

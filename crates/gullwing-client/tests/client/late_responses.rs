@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_client::{Event, PollMode};
-use tokio::time::{Instant, sleep};
+use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::device::{Device, find_route};
 use crate::network::{DatagramDelivery, TestNetwork};
@@ -34,6 +36,17 @@ async fn a_guard_or_middle_that_forwards_nothing_costs_a_send_one_hedge() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_send_returns_to_its_first_guard_after_three_silent_paths_through_the_second() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    network.set_silent_relays(&[route.middle]);
+    let other_relays = network.genesis.directory.relays.iter().map(|relay| relay.index);
+    network.lock().faults.dropping_guards.extend(other_relays.filter(|&relay| relay != route.guard));
+    let duration = Device::new(&network, 1).save_message(0).await;
+    assert!(duration < Duration::from_secs(4), "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_guard_that_forwards_nothing_costs_a_poll_one_hedge() {
     let (network, alice, bob) = create_conversation();
     network.lock().faults.datagrams = DatagramDelivery::Complete;
@@ -42,6 +55,45 @@ async fn a_guard_that_forwards_nothing_costs_a_poll_one_hedge() {
     alice.save_text("bob", "text").await;
     network.lock().faults.dropping_guards.insert(guard);
     assert_eq!(bob.poll(PollMode::Routine, Duration::from_millis(1200)).await.unwrap().delivered.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_forwards_nothing_behind_a_dead_one_costs_one_hedge_and_no_middle_moves_a_circuit_further() {
+    for dropping_count in [1, 2] {
+        let (network, alice, bob) = create_conversation();
+        network.lock().faults.datagrams = DatagramDelivery::Complete;
+        // Each of these polls reveals the next guard of the sample.
+        let mut guards = Vec::new();
+        for _ in 0..3 {
+            network.set_silent_relays(&guards);
+            network.lock().hellos.clear();
+            timeout(Duration::from_millis(700), bob.copy_identity(1).run_poll(PollMode::Routine)).await.ok();
+            guards.push(*network.lock().hellos.iter().find(|guard| !guards.contains(guard)).unwrap());
+        }
+        alice.save_text("bob", "text").await;
+        network.set_silent_relays(&guards[..1]);
+        network.lock().faults.dropping_guards = guards[1..=dropping_count].iter().copied().collect();
+        let report = bob.poll(PollMode::Routine, Duration::from_millis(1700)).await.unwrap();
+        assert_eq!(report.delivered.len(), usize::from(dropping_count == 1), "dropping_count={dropping_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_retries_to_a_dead_holder_use_no_middle_that_the_guard_has_reported() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "text").await;
+    network.set_silent_relays(&holders[..3]);
+    network.lock().faults.is_silence_detected = true;
+    network.lock().nodes.observations.clear();
+    bob.copy_identity(1).run_poll(PollMode::Full).await;
+    let cells = std::mem::take(&mut network.lock().nodes.observations);
+    let cells = cells.iter().filter(|cell| cell.destinations.contains(&Destination::Relay(holders[0])));
+    let middles = Vec::from_iter(cells.map(|cell| cell.middle).unique().skip(1).take(2));
+    assert_eq!(middles.len(), 2);
+    network.lock().faults.reported_relays = middles.clone();
+    bob.run_poll(PollMode::Routine).await;
+    let cells = network.lock().nodes.observations.clone();
+    assert!(cells.iter().all(|cell| !middles.contains(&cell.middle)));
 }
 
 #[tokio::test(start_paused = true)]

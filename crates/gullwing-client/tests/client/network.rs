@@ -97,6 +97,8 @@ pub struct Faults {
     /// Added to every response that a guard forwards.
     pub queueing_delay: Duration,
     pub reported_queueing_delay_ms: u16,
+    /// The delay that single guards report, and add to each direction of what they forward.
+    pub guard_delays: BTreeMap<RelayIndex, Duration>,
     /// Guards that refuse connections before the handshake.
     pub guards_refusing_connections: BTreeSet<RelayIndex>,
     /// Guards that refuse every session.
@@ -244,6 +246,9 @@ impl TestNetwork {
             return Vec::new();
         }
         let mut responses = nodes.handle_cell(guard, cell, faults, self.get_time());
+        for (delay, _) in responses.iter_mut().filter(|(_, cell)| matches!(cell, Cell::FromGuard { .. })) {
+            *delay += 2 * faults.guard_delays.get(&guard).copied().unwrap_or_default();
+        }
         responses.retain(|_| !rng.random_bool(faults.loss_probability));
         let repeats: Vec<_> = responses.iter().filter(|_| rng.random_bool(faults.loss_probability)).cloned().collect();
         responses.extend(repeats.into_iter().map(|(delay, cell)| (delay + Duration::from_millis(20), cell)));

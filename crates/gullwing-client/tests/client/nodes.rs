@@ -113,10 +113,11 @@ impl Nodes {
 
     pub fn build_status(&self, guard: RelayIndex, faults: &Faults, time: Timestamp, is_greeting: bool) -> Cell {
         let time = time + faults.clock_advances.get(&guard).copied().unwrap_or_default();
+        let guard_delay_ms = faults.guard_delays.get(&guard).map(|delay| delay.as_millis() as u16);
         Cell::Status {
             time,
             directory_version: faults.stale_directories.get(&guard).unwrap_or(&self.directory).version(),
-            queueing_delay_ms: faults.reported_queueing_delay_ms,
+            queueing_delay_ms: guard_delay_ms.unwrap_or(faults.reported_queueing_delay_ms),
             silent_relays: faults.reported_relays.iter().copied().collect(),
             revocations: self.log.build_suffix(guard).filter(|_| is_greeting),
         }

@@ -54,6 +54,36 @@ async fn a_reported_queueing_delay_prevents_hedges() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_overloaded_guard_costs_a_send_one_hedge_and_the_next_send_none() {
+    let route = find_route().await;
+    for is_connected in [false, true] {
+        let network = TestNetwork::new();
+        network.lock().faults.datagrams = DatagramDelivery::Complete;
+        let device = Device::new(&network, 3);
+        if is_connected {
+            device.save_message(0).await;
+            sleep(Duration::from_secs(5)).await;
+        }
+        network.lock().faults.guard_delays.insert(route.guard, Duration::from_secs(1));
+        let durations_ms = [device.save_message(1).await, device.save_message(2).await].map(|time| time.as_millis());
+        assert!(durations_ms[0] <= 900 && durations_ms[1] <= 250, "is_connected={is_connected}: {durations_ms:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_repeats_no_put_if_the_spare_guard_is_overloaded_too() {
+    let network = TestNetwork::new();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    let device = Device::new(&network, 2);
+    device.save_message(0).await;
+    sleep(Duration::from_secs(5)).await;
+    let delays = list_all_relays(&network).into_iter().map(|relay| (relay, Duration::from_secs(1)));
+    network.lock().faults.guard_delays = delays.collect();
+    device.save_message(1).await;
+    assert_eq!(network.lock().nodes.observations.len(), 2 * 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_commit_does_not_repeat_acknowledgements() {
     let (network, alice, bob) = create_conversation();
     alice.save_text("bob", "text").await;

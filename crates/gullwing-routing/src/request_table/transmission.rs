@@ -18,6 +18,10 @@ use crate::path::{AttemptId, PathId};
 use crate::request::{Attempt, AttemptState, Page, RequestId, RequestKind, SHORT_RESPONSE_LENGTH};
 use crate::timers::Timers;
 
+/// The attempts that a silent middle counts as. The retries to a dead destination would otherwise try every dead middle,
+/// and three such failures replace a working guard.
+const SILENT_MIDDLE_USE_COUNT: usize = 2;
+
 /// The attempts that leave together on one path.
 struct Batch {
     path_id: PathId,
@@ -184,8 +188,10 @@ impl RequestTable {
                 let failure_time = circuit.failure_times.get(&Hop::LastLink(path_id.middle, request.destination));
                 let use_count =
                     request.count_attempts(|attempt| attempt.id.path_id == path_id && !attempt.is_chained());
+                let is_silent =
+                    circuit.is_silent(Hop::Middle(path_id.middle), now) || link.silent_relays.contains(&path_id.middle);
                 (
-                    use_count / request.kind.get_attempts_per_path(),
+                    use_count / request.kind.get_attempts_per_path() + SILENT_MIDDLE_USE_COUNT * usize::from(is_silent),
                     failure_time.filter(|_| !request.attempts.is_empty()),
                 )
             };
