@@ -218,6 +218,10 @@ impl RequestTable {
         let leader = batch.forwards.iter().rfind(|(_, other)| !other.is_abbreviated());
         let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
         request.transmit_time = None;
+        // The period was for the timeouts of the former guard.
+        request
+            .deadline
+            .take_if(|_| request.attempts.last().is_some_and(|last| last.id.path_id.guard != path_id.guard));
         let ignores_report = request.is_report_known(link, id);
         request.attempts.reserve_exact(1);
         request.attempts.push(Attempt {
