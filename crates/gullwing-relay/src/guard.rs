@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_transport::cell::{Cell, CircuitTag, Congestion, ForwardFailure, MAX_CELL_LENGTH, SESSION_IDLE_TIMEOUT};
+use gullwing_transport::datagram::MAX_CLIENT_DATAGRAM_LENGTH;
 use gullwing_transport::datagram::stream::MAX_RESPONSE_WAIT;
 use hashbrown::HashMap;
 use rand::Rng;
@@ -178,7 +179,10 @@ impl Guard {
                 entry.awaited_until.take_if(|_| entry.tag == tag);
                 is_other_awaited |= entry.awaited_until > Some(context.now);
             }
-            let send_cell = if is_short && is_other_awaited { Links::send_with_response } else { Links::send_on_link };
+            // A full cell needs two datagrams, and the end of its page follows it.
+            let is_full = layer.as_ref().is_ok_and(|layer| layer.len() > MAX_CLIENT_DATAGRAM_LENGTH);
+            let send_cell =
+                if is_full || (is_short && is_other_awaited) { Links::send_with_response } else { Links::send_on_link };
             send_cell(&mut context.links, *link, Cell::FromGuard { tag: circuit.tag, layer });
         }
     }

@@ -30,7 +30,7 @@ pub const MAX_CELL_LENGTH: usize = 1374;
 pub const MAX_CHUNK_LENGTH: usize = 1344;
 
 /// The longest greeting that arrives with a datagram handshake. Any [`Cell::Status`] without revocation entries fits.
-pub const MAX_GREETING_LENGTH: usize = 581;
+pub const MAX_GREETING_LENGTH: usize = 582;
 
 /// The most entries of the revocation log in a [`Cell::Status`] or [`Cell::Suffix`].
 pub const MAX_SUFFIX_ENTRY_COUNT: usize = 20;

@@ -40,10 +40,10 @@ pub(crate) async fn connect_to_guard(
     let (initiator, first_flight) = Initiator::start(None, id, peer).ok_or_else(build_error)?;
     let (flight, round_trip_time) = exchange_hellos(&mut *channel, id, &first_flight, options).await?;
     let (cipher, payload) = initiator.finish(&flight).ok_or_else(build_error)?;
-    let greeting: Option<Bytes> = borsh::from_slice(&payload)?;
+    let (address_proof, greeting): (_, Option<Bytes>) = borsh::from_slice(&payload)?;
 
     let path = PathSummary { round_trip_time, is_bandwidth_limited: false };
-    let ticket = Ticket { secret: TicketSecret::from_handshake(&cipher), address, path };
+    let ticket = Ticket { secret: TicketSecret::from_handshake(&cipher), address_proof, address, path };
     let mut stream = ReliableStream::for_client(path, options.is_redundant, Instant::now());
     if greeting.is_none() {
         // A long greeting follows the handshake, whose end must therefore be retransmitted.
@@ -71,7 +71,7 @@ pub(crate) async fn resume_session(
     stream.write_corked_frame(&[])?;
     let sealed = SealedStream::new(id, ticket.secret.derive_cipher(Side::Initiator, id, &nonce), stream);
     let (ticket_id, round_trip_ms) = (ticket.secret.derive_id(), get_round_trip_ms(ticket.path));
-    let opening = ControlMessage::ClientResume { ticket_id, nonce, round_trip_ms };
+    let opening = ControlMessage::ClientResume { ticket_id, nonce, address_proof: ticket.address_proof, round_trip_ms };
     Ok(ClientSession::open_link(peer.id, channel, sealed, &opening, ticket))
 }
 

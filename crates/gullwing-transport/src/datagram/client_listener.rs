@@ -17,13 +17,13 @@ use self::cookie::CookieKey;
 use self::guard_session::GuardSession;
 pub use self::session_table::{ClientEvent, ClientId};
 use self::session_table::{SessionKey, SessionTable};
-use self::tickets::TicketTable;
+use self::tickets::{Salt, TicketTable};
 use super::cipher::Side;
 use super::noise::{HandshakeResponse, RESPONSE_OVERHEAD_LENGTH, RelayIdentity};
 use super::packet::{CLIENT_HELLO_LENGTH, ControlMessage, Cookie, MAX_HELLO_COUNT, SessionId};
 use super::sealed_stream::SealedStream;
 use super::stream::{ReliableStream, SegmentBudget};
-use super::ticket::{Nonce, TicketId, TicketSecret};
+use super::ticket::{AddressProof, Nonce, TicketId, TicketSecret, derive_address_proof};
 use crate::link::Greeting;
 use crate::socket::DatagramSocket;
 
@@ -32,7 +32,7 @@ const AMPLIFICATION_FACTOR: usize = 3;
 /// The longest answer to a hello.
 const MAX_ACCEPT_LENGTH: usize = AMPLIFICATION_FACTOR * CLIENT_HELLO_LENGTH;
 /// The bytes of that response around its flight, and of the flight's payload around the greeting.
-const ACCEPT_FRAMING_LENGTH: usize = 14 + 5;
+const ACCEPT_FRAMING_LENGTH: usize = 14 + 13;
 /// The longest greeting that fits that response. A longer one follows the handshake, which costs a round trip.
 const MAX_EARLY_GREETING_LENGTH: usize = MAX_ACCEPT_LENGTH - ACCEPT_FRAMING_LENGTH - RESPONSE_OVERHEAD_LENGTH;
 const _: () = assert!(MAX_EARLY_GREETING_LENGTH == crate::cell::MAX_GREETING_LENGTH);
@@ -50,6 +50,7 @@ struct PendingHandshake {
     response: Option<HandshakeResponse>,
     response_count: u8,
     late_greeting: Option<Bytes>,
+    ticket_salt: Salt,
     started_at: Instant,
 }
 
@@ -114,8 +115,8 @@ impl ClientListener {
                 let is_known = self.finish_handshake(origin, round_trip_ms, body, now).is_some();
                 (!is_known && !self.handshakes.contains_key(&key)).then_some(ControlMessage::Reset)
             }
-            ControlMessage::ClientResume { ticket_id, nonce, round_trip_ms } => {
-                self.resume_session(origin, (&ticket_id, &nonce), round_trip_ms, body, now).err()
+            ControlMessage::ClientResume { ticket_id, nonce, address_proof, round_trip_ms } => {
+                self.resume_session(origin, (&ticket_id, &nonce, &address_proof), round_trip_ms, body, now).err()
             }
             _ => return,
         };
@@ -148,7 +149,7 @@ impl ClientListener {
             return Some(ControlMessage::Retry(self.cookie_key.issue_cookie(id, source, now)));
         }
         let handshake = match (self.greeting)() {
-            Ok(greeting) => self.start_handshake(id, flight, greeting, now)?,
+            Ok(greeting) => self.start_handshake((id, source), flight, greeting, now)?,
             Err(congestion) => return Some(ControlMessage::Refuse(congestion)),
         };
         if is_full {
@@ -157,13 +158,22 @@ impl ClientListener {
         Some(self.handshakes.entry(key).or_insert(handshake).build_response(attempt_index))
     }
 
-    fn start_handshake(&self, id: SessionId, flight: &[u8], greeting: Bytes, now: Instant) -> Option<PendingHandshake> {
+    fn start_handshake(
+        &self,
+        (id, source): (SessionId, SocketAddr),
+        flight: &[u8],
+        greeting: Bytes,
+        now: Instant,
+    ) -> Option<PendingHandshake> {
         let is_greeting_late = greeting.len() > MAX_EARLY_GREETING_LENGTH;
-        let payload = borsh::to_vec(&(!is_greeting_late).then_some(&greeting)).ok()?;
+        let ticket_salt = rand::random();
+        let address_proof = derive_address_proof(&self.tickets.derive_nonce(source.ip(), ticket_salt));
+        let payload = borsh::to_vec(&(address_proof, (!is_greeting_late).then_some(&greeting))).ok()?;
         Some(PendingHandshake {
             response: self.identity.respond_to_client(id, flight, &payload),
             response_count: 0,
             late_greeting: is_greeting_late.then_some(greeting),
+            ticket_salt,
             started_at: now,
         })
     }
@@ -179,36 +189,37 @@ impl ClientListener {
         let key = (source.ip(), id);
         let HandshakeResponse { cipher, .. } =
             self.handshakes.get_mut(&key)?.response.take_if(|response| response.cipher.is_authentic(body))?;
-        let PendingHandshake { late_greeting, started_at, .. } = self.handshakes.remove(&key)?;
+        let PendingHandshake { late_greeting, ticket_salt, started_at, .. } = self.handshakes.remove(&key)?;
         // The guard's own measurement includes retransmissions, and the client's wait for its first request.
         let round_trip_time = Duration::from_millis(round_trip_ms.into()).min(now - started_at);
         let mut stream = ReliableStream::for_guard(round_trip_time, self.segment_budget.clone(), now);
         if let Some(greeting) = late_greeting {
             stream.write_frame(&greeting).ok()?;
         }
-        self.tickets.insert_secret(TicketSecret::from_handshake(&cipher), now);
-        Some(self.sessions.insert_session(GuardSession::new(SealedStream::new(id, cipher, stream), source, now)))
+        self.tickets.insert_secret(TicketSecret::from_handshake(&cipher), ticket_salt, now);
+        Some(self.sessions.insert_session(GuardSession::new(SealedStream::new(id, cipher, stream), source, true, now)))
     }
 
     /// Spends the ticket if `body` is that of a data packet under it. Opens the session, or returns the refusal.
     fn resume_session(
         &mut self,
         (id, source): (SessionId, SocketAddr),
-        (ticket_id, client_nonce): (&TicketId, &Nonce),
+        (ticket_id, client_nonce, address_proof): (&TicketId, &Nonce, &AddressProof),
         round_trip_ms: u16,
         body: &[u8],
         now: Instant,
     ) -> Result<ClientId, ControlMessage> {
-        let secret = self.tickets.get_secret(ticket_id).ok_or(ControlMessage::Reset)?;
+        let (secret, salt) = self.tickets.get_secret(ticket_id).ok_or(ControlMessage::Reset)?;
         let cipher = secret.derive_cipher(Side::Responder, id, client_nonce);
         if !cipher.is_authentic(body) {
             return Err(ControlMessage::Reset);
         }
-        let guard_nonce = rand::random();
+        let (is_validated, next_salt) = (self.tickets.verify_proof(address_proof, source.ip(), *salt), rand::random());
+        let guard_nonce = self.tickets.derive_nonce(source.ip(), next_salt);
         let next_secret = secret.derive_successor(&guard_nonce);
         self.tickets.erase_secret(ticket_id);
         let greeting = (self.greeting)().map_err(ControlMessage::Refuse)?;
-        self.tickets.insert_secret(next_secret, now);
+        self.tickets.insert_secret(next_secret, next_salt, now);
 
         let round_trip_time = Duration::from_millis(round_trip_ms.into()).min(HANDSHAKE_TIMEOUT);
         let mut stream = ReliableStream::for_guard(round_trip_time, self.segment_budget.clone(), now);
@@ -216,7 +227,7 @@ impl ClientListener {
         stream.write_corked_frame(&greeting).map_err(|_| ControlMessage::Reset)?;
         let mut sealed = SealedStream::new(id, cipher, stream);
         sealed.guard_nonce = Some(guard_nonce);
-        Ok(self.sessions.insert_session(GuardSession::new(sealed, source, now)))
+        Ok(self.sessions.insert_session(GuardSession::new(sealed, source, is_validated, now)))
     }
 
     fn has_handshake_of_age(&self, age: Duration, now: Instant) -> bool {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::packet::{ControlMessage, Packet};
 use super::sealed_stream::SealedStream;
-use super::ticket::{Ticket, TicketSlot};
+use super::ticket::{Ticket, TicketSlot, derive_address_proof};
 use crate::cell::Cell;
 use crate::link::{DatagramLink, Link, LossMonitor};
 use crate::socket::DatagramChannel;
@@ -85,7 +85,8 @@ impl ClientSession {
         }
         let mut next_ticket = self.next_ticket.0.lock();
         if let Some((ticket, nonce)) = self.spent_ticket.take().zip(packet.guard_nonce) {
-            *next_ticket = Some(Ticket { secret: ticket.secret.derive_successor(&nonce), ..ticket });
+            let (secret, address_proof) = (ticket.secret.derive_successor(&nonce), derive_address_proof(&nonce));
+            *next_ticket = Some(Ticket { secret, address_proof, ..ticket });
         }
         next_ticket.iter_mut().for_each(|ticket| ticket.path = self.sealed.stream.get_path_summary());
         self.opening_prefix = Vec::new();

@@ -12,7 +12,7 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::ticket::{Nonce, TicketId};
+use super::ticket::{AddressProof, Nonce, TicketId};
 use crate::cell::{Congestion, MAX_CELL_LENGTH};
 
 /// The session id, packet number and tag.
@@ -23,7 +23,7 @@ pub const MAX_DATAGRAM_LENGTH: usize = SEALING_OVERHEAD_LENGTH + super::session:
 /// a cell needs.
 pub const MAX_CLIENT_DATAGRAM_LENGTH: usize = 1232;
 /// A third of the guard's flight with the longest status.
-pub(super) const CLIENT_HELLO_LENGTH: usize = 216;
+pub(super) const CLIENT_HELLO_LENGTH: usize = 219;
 /// The most hellos that a client sends, and that a guard answers, for one session.
 pub(super) const MAX_HELLO_COUNT: u8 = 8;
 
@@ -62,6 +62,7 @@ pub(super) enum ControlMessage {
     ClientResume {
         ticket_id: TicketId,
         nonce: Nonce,
+        address_proof: AddressProof,
         round_trip_ms: u16,
     },
 }

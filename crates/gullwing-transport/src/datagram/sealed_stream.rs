@@ -11,7 +11,7 @@ use super::stream::{MAX_HEADER_LENGTH, ReliableStream, StreamPacket};
 use super::ticket::Nonce;
 
 /// The longest of a datagram's other contents: a `ClientResume` with an absent nonce.
-const MAX_PREFIX_LENGTH: usize = (4 + 4 + 1 + 16 + 16 + 2) + 1;
+const MAX_PREFIX_LENGTH: usize = (4 + 4 + 1 + 16 + 16 + 8 + 2) + 1;
 const MAX_SEGMENT_LENGTH: usize =
     MAX_CLIENT_DATAGRAM_LENGTH - MAX_PREFIX_LENGTH - SEALING_OVERHEAD_LENGTH - MAX_HEADER_LENGTH;
 

@@ -33,6 +33,8 @@ use crate::link::LossStatus;
 const MAX_WINDOW_LENGTH: usize = 1024;
 /// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
 const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
+/// The unsent bytes from which further frames do not wait, so that a long page starts to flow.
+const MAX_CORKED_LENGTH: usize = 4096;
 
 /// Limits the segments that all the streams of one guard buffer beyond an initial window each way.
 #[derive(Clone)]
@@ -121,7 +123,8 @@ impl ReliableStream {
     /// Queues `frame` for the packet of the next uncorked frame or of a delayed acknowledgement. It waits only if no
     /// other frame is delayed by that.
     pub fn write_corked_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.is_corked |= self.get_unsent_length() == 0;
+        let unsent_length = self.get_unsent_length();
+        self.is_corked = unsent_length == 0 || (self.is_corked && unsent_length < MAX_CORKED_LENGTH);
         self.sender.write_frame(frame)
     }
 

@@ -14,6 +14,12 @@ use super::stream::PathSummary;
 
 pub(super) type TicketId = [u8; 16];
 pub(super) type Nonce = [u8; 16];
+/// Shows that the holder of a ticket has received it at the IP address from which it is spent.
+pub(super) type AddressProof = [u8; 8];
+
+pub(super) fn derive_address_proof(guard_nonce: &Nonce) -> AddressProof {
+    compute_truncated_hash("gullwing/v4/address-proof", guard_nonce)
+}
 
 pub(super) struct TicketSecret(Zeroizing<[u8; 32]>);
 
@@ -45,6 +51,7 @@ impl TicketSecret {
 /// Opens one session with the guard that issued it, which thereby recognizes the client.
 pub struct Ticket {
     pub(super) secret: TicketSecret,
+    pub(super) address_proof: AddressProof,
     /// The resolved address that answered, so that resumption needs no lookup.
     pub(crate) address: String,
     pub(super) path: PathSummary,

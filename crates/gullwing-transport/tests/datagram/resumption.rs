@@ -101,8 +101,9 @@ async fn a_restarted_guard_rejects_a_ticket_in_one_round_trip_and_so_does_any_gu
 }
 
 #[tokio::test(start_paused = true)]
-async fn sends_at_most_three_times_the_received_bytes_until_the_nonce_is_repeated() {
+async fn sends_a_new_address_at_most_three_times_the_received_bytes_until_the_nonce_is_repeated() {
     let (path, _guard, session) = start_idle_session().await;
+    path.0.lock().client_address = OTHER_ADDRESS.into();
     let mut session = resume_session(&path, session).await;
     // Only the client's datagrams start with a control message, so it receives nothing.
     path.0.lock().filter =
@@ -114,9 +115,30 @@ async fn sends_at_most_three_times_the_received_bytes_until_the_nonce_is_repeate
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_response_needs_no_further_round_trip_only_with_the_proof_for_the_same_ip_address() {
+    const PROOF_OFFSET: usize = 41;
+    let (path, _guard, mut session) = start_idle_session().await;
+    let steps = [(1, true, 1), (1, true, 1), (2, true, 2), (2, true, 1), (2, false, 2), (2, true, 1), (1, true, 2)];
+    for (port, (host, is_proof_intact, round_trip_count)) in (1..).zip(steps) {
+        path.0.lock().client_address = ([192, 0, 2, host], port).into();
+        path.0.lock().filter = Box::new(move |datagram| {
+            let mut copy = datagram.to_vec();
+            if !is_proof_intact && datagram[..4] == [0; 4] {
+                copy[PROOF_OFFSET] ^= 1;
+            }
+            vec![(ONE_WAY_DELAY, copy)]
+        });
+        session = resume_session(&path, session).await;
+        let duration = download_frames(&mut session.link, 5).await.unwrap();
+        assert_eq!(duration, ROUND_TRIP_TIME * round_trip_count, "port={port}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_response_survives_the_loss_of_any_two_datagrams_and_keeps_the_session_open() {
     for loss_mask in (0..256_u64).filter(|mask| mask.count_ones() <= 2) {
         let (path, _guard, session) = start_idle_session().await;
+        path.0.lock().client_address = OTHER_ADDRESS.into();
         let mut session = resume_session(&path, session).await;
         path.0.lock().filter = build_loss_filter(loss_mask);
         let duration = download_frames(&mut session.link, 1 + loss_mask as u16 % 5).await.unwrap();

@@ -17,9 +17,10 @@ const CHALLENGE_RESERVE_LENGTH: usize = 150;
 pub(super) const GUARD_IDLE_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_add(Duration::from_secs(10));
 
 pub(super) struct GuardSession {
-    /// While it has a nonce, the client has not shown that it receives at `address`.
     pub sealed: SealedStream,
     pub address: SocketAddr,
+    /// Whether the client has shown that it receives at that IP address.
+    is_validated: bool,
     /// When the session ends, unless an authentic packet arrives.
     pub expires_at: Instant,
     /// The bytes that an unvalidated address may still be sent.
@@ -32,12 +33,15 @@ impl GuardSession {
     /// Further withheld datagrams are dropped, like lost ones.
     const MAX_WITHHELD_COUNT: usize = 16;
 
-    pub(super) fn new(sealed: SealedStream, address: SocketAddr, now: Instant) -> Self {
-        Self { sealed, address, expires_at: now + GUARD_IDLE_TIMEOUT, allowance: 0, withheld_datagrams: Vec::new() }
-    }
-
-    fn is_validated(&self) -> bool {
-        self.sealed.guard_nonce.is_none()
+    pub(super) fn new(sealed: SealedStream, address: SocketAddr, is_validated: bool, now: Instant) -> Self {
+        Self {
+            sealed,
+            address,
+            is_validated,
+            expires_at: now + GUARD_IDLE_TIMEOUT,
+            allowance: 0,
+            withheld_datagrams: Vec::new(),
+        }
     }
 
     /// Handles `datagram`, in which the body of a data packet starts at `body_offset`.
@@ -53,14 +57,14 @@ impl GuardSession {
         if packet.is_newest {
             (self.address, self.expires_at) = (source, now + GUARD_IDLE_TIMEOUT);
         }
-        self.sealed.guard_nonce.take_if(|nonce| Some(*nonce) == packet.guard_nonce);
+        self.is_validated |= self.sealed.guard_nonce.take_if(|nonce| Some(*nonce) == packet.guard_nonce).is_some();
         self.allowance = self.allowance.saturating_add(AMPLIFICATION_FACTOR * datagram.len());
         Ok(())
     }
 
     /// Sends `datagram` if the address is validated, or if `reserve_length` bytes of the allowance remain.
     fn try_send_datagram(&mut self, socket: &mut dyn DatagramSocket, datagram: &[u8], reserve_length: usize) -> bool {
-        let is_allowed = self.is_validated() || datagram.len() + reserve_length <= self.allowance;
+        let is_allowed = self.is_validated || datagram.len() + reserve_length <= self.allowance;
         if is_allowed {
             self.allowance = self.allowance.saturating_sub(datagram.len());
             socket.send_to(datagram, self.address);
@@ -69,7 +73,7 @@ impl GuardSession {
     }
 
     pub(super) fn send_due_packets(&mut self, socket: &mut dyn DatagramSocket, now: Instant) -> io::Result<()> {
-        if self.is_validated() {
+        if self.is_validated {
             std::mem::take(&mut self.withheld_datagrams)
                 .iter()
                 .for_each(|datagram| socket.send_to(datagram, self.address));
