@@ -34,7 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::{Connection, ConnectionState};
 use self::monitor::Monitor;
-use self::next_hops::WarmUp;
+use self::next_hops::{Deactivations, WarmUp};
 use self::peer::Peer;
 use self::peer_table::PeerTable;
 use self::ready_queue::ReadyQueue;
@@ -115,6 +115,7 @@ pub(crate) struct Links {
     unflushed_links: Vec<LinkId>,
     closed_links: Vec<LinkId>,
     warm_up: WarmUp,
+    deactivations: Deactivations,
     monitor: Monitor,
     budget: TrafficBudget,
     /// The cells since the last tick on links that were opened without a delay.
@@ -181,6 +182,7 @@ impl Links {
             unflushed_links: Vec::new(),
             closed_links: Vec::new(),
             warm_up: WarmUp::default(),
+            deactivations: Deactivations::default(),
             own_id,
             direction: Direction::Receive,
             monitor: Monitor::default(),

@@ -290,7 +290,7 @@ impl MailboxService {
 
     /// Sends the responses that a commit has released.
     pub(crate) fn finish_commit(&mut self, context: &mut RelayContext, responses: CommittedResponses) {
-        context.metrics.commits.inc();
+        context.metrics.count_commit(responses.duration);
         self.commit.finish_commit(responses);
         self.send_committed_responses(context);
     }

@@ -8,7 +8,7 @@ mod registration;
 use std::sync::Arc;
 
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
-use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::disk::Disk;
 use gullwing_transport::ledger_client::LedgerClient;
 use tokio::sync::watch;
@@ -37,12 +37,22 @@ pub struct MembershipContext {
     pub retirement: CancellationToken,
 }
 
+/// Returns a fraction that is uniform over relays. All get a directory version at once, and each postpones the work that
+/// can wait by this share of its period, so that the relays of one host or one path do not stall together.
+pub(crate) fn derive_stagger(id: &NodeId) -> f64 {
+    f64::from(id.0[0]) / 256.0
+}
+
 /// Registers, sends heartbeats and follows the directory until the future is dropped.
 pub async fn run_membership(context: MembershipContext) {
     futures::join!(
         context.retirement.run_until_cancelled(context.ledger.send_heartbeats()),
         registration::maintain_registration(&context),
-        directory_sync::cache_directory(&*context.disk, context.directory.subscribe()),
+        directory_sync::cache_directory(
+            &*context.disk,
+            context.directory.subscribe(),
+            derive_stagger(&context.node.id)
+        ),
         directory_sync::follow_directory(&context.ledger, &context.directory),
     );
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Debug};
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_protocol::request::Refusal;
 use gullwing_runtime::define_metrics;
@@ -41,6 +42,7 @@ define_metrics! {
         deletions: Counter = "Deletions ordered by recipients",
         accepted_receipts: Counter = "New receipts",
         commits: Counter = "Group commits",
+        slow_commits: Family<[(&'static str, u64); 1], Counter> = "Group commits that took at least min_ms",
     }
 }
 
@@ -48,6 +50,13 @@ impl Metrics {
     pub(crate) fn count_received_cell(&self, length: usize) {
         self.received_cells.inc();
         self.received_bytes.inc_by(length as u64);
+    }
+
+    pub(crate) fn count_commit(&self, duration: Duration) {
+        self.commits.inc();
+        for min_ms in [25, 100, 400].into_iter().filter(|&min_ms| duration >= Duration::from_millis(min_ms)) {
+            self.slow_commits.get_or_create(&[("min_ms", min_ms)]).inc();
+        }
     }
 
     /// Counts a refusal under the name of the enum variant `reason`.

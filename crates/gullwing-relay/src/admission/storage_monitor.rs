@@ -11,7 +11,6 @@ use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Phase;
 use gullwing_runtime::median_filter::MedianFilter;
 use rand::Rng;
-use rand::seq::IteratorRandom as _;
 use tokio::time::Instant;
 
 const SAMPLE_COUNT: usize = 5;
@@ -22,6 +21,8 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// An unanswered probe yields no sample, because its relay may be down, or a full queue may have dropped it.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The random relays among which one of another operator is sought.
+const CANDIDATE_COUNT: usize = 32;
 
 struct Probe {
     relay: RelayIndex,
@@ -82,12 +83,15 @@ impl StorageMonitor {
             return None;
         }
         let list_relays = |direction| directory.get_active_relays(OperatorClass { phase: storage_phase, direction });
-        let indexes = list_relays(Direction::Send).iter().chain(list_relays(Direction::Receive));
+        let [senders, recipients] = [Direction::Send, Direction::Receive].map(list_relays);
+        let relay_count = senders.len() + recipients.len();
+        let positions = rand::seq::index::sample(rng, relay_count, relay_count.min(CANDIDATE_COUNT)).into_iter();
+        let indexes = positions.filter_map(|position| senders.iter().chain(recipients).nth(position));
         let is_eligible = |relay: &&RelayEntry| {
             !self.sampled_operators.contains(&relay.operator)
                 && self.probes.iter().all(|probe| probe.operator != relay.operator)
         };
-        let relay = indexes.filter_map(|&index| directory.get_relay(index)).filter(is_eligible).choose(rng)?;
+        let relay = indexes.filter_map(|&index| directory.get_relay(index)).find(is_eligible)?;
         self.probes.push(Probe { relay: relay.index, operator: relay.operator, sent_at: now });
         Some(relay.index)
     }

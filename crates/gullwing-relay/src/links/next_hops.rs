@@ -39,6 +39,26 @@ pub(super) struct WarmUp {
     due_probe_count: f32,
 }
 
+/// The relays that have become inactive within [`RECENT_INTERVAL_COUNT`] intervals of a directory version.
+#[derive(Default)]
+pub(super) struct Deactivations {
+    version: Option<u64>,
+    relays: Vec<RelayIndex>,
+}
+
+impl Deactivations {
+    fn list_relays(&mut self, directory: &DirectoryView) -> &[RelayIndex] {
+        if self.version.replace(directory.version()) != Some(directory.version()) {
+            let period_start =
+                directory.timestamp() - directory.parameters().directory_interval() * RECENT_INTERVAL_COUNT;
+            let is_recent =
+                |relay: &&RelayEntry| !relay.is_active() && relay.activity_changes.last() > Some(&period_start);
+            self.relays = directory.directory().relays.iter().filter(is_recent).map(|relay| relay.index).collect();
+        }
+        &self.relays
+    }
+}
+
 /// Returns whether `other` can follow `relay` on a circuit, as its middle or as storage in one of `storage_phases`.
 fn is_next_hop(relay: &RelayEntry, other: &RelayEntry, storage_phases: &[Phase]) -> bool {
     let is_middle = other.class == relay.class && other.operator != relay.operator;
@@ -63,19 +83,15 @@ impl Links {
     /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
     /// inactive recently, itself included, because a client puts its fragments before it has updated its directory.
     pub(crate) fn list_silent_relays(
-        &self,
+        &mut self,
         relay: &RelayEntry,
         directory: &DirectoryView,
         time: Timestamp,
     ) -> impl Iterator<Item = RelayIndex> {
         let storage_phases = list_current_and_next_roles(directory, time).map(|roles| roles.storage);
-        let interval = directory.parameters().directory_interval();
-        let period_start = directory.timestamp() - interval * RECENT_INTERVAL_COUNT;
-        let candidates =
-            if relay.class.direction == Direction::Send { directory.directory().relays.as_slice() } else { &[] };
-        let deactivated = candidates
-            .iter()
-            .filter(move |other| !other.is_active() && other.activity_changes.last() > Some(&period_start));
+        let deactivated =
+            if relay.class.direction == Direction::Send { self.deactivations.list_relays(directory) } else { &[] };
+        let deactivated = deactivated.iter().filter_map(|&index| directory.get_relay(index));
         let silent_relays = self.peers.list_silent_peers().filter_map(|id| directory.find_relay(id));
         let mut listed_relays = BTreeSet::new();
         let next_hops = silent_relays

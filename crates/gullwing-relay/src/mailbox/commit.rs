@@ -41,7 +41,10 @@ struct DeferredResponse {
 }
 
 /// Responses whose commit has ended.
-pub(crate) struct CommittedResponses(Vec<DeferredResponse>);
+pub(crate) struct CommittedResponses {
+    responses: Vec<DeferredResponse>,
+    pub(super) duration: Duration,
+}
 
 struct RunningCommit {
     responses: BoxFuture<'static, CommittedResponses>,
@@ -145,7 +148,7 @@ impl GroupCommit {
 
     /// Passes `responses` on to [`Self::pop_due_response`].
     pub(super) fn finish_commit(&mut self, responses: CommittedResponses) {
-        for deferred in responses.0 {
+        for deferred in responses.responses {
             let position = self.committed.partition_point(|other| other.release_time <= deferred.release_time);
             self.committed.insert(position, deferred);
         }
@@ -159,11 +162,12 @@ impl GroupCommit {
 }
 
 async fn commit_writes(store: Arc<dyn Store>, mut responses: Vec<DeferredResponse>) -> CommittedResponses {
+    let started_at = Instant::now();
     if let Err(error) = store.commit().await {
         tracing::warn!(%error, request_count = responses.len(), "refusing writes after a failed commit");
         responses.iter_mut().for_each(|deferred| deferred.response = Response::Refused(error.to_refusal()));
     }
-    CommittedResponses(responses)
+    CommittedResponses { responses, duration: started_at.elapsed() }
 }
 
 #[cfg(test)]

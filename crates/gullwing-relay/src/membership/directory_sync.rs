@@ -67,19 +67,25 @@ pub(super) async fn follow_directory(ledger: &LedgerClient, directory: &watch::S
     ledger.follow_directory(directory, retry_delay, log_error).await;
 }
 
-pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Receiver<Arc<DirectoryView>>) {
+/// The share `stagger` of a large file's pause precedes its write, and the rest follows it.
+pub(super) async fn cache_directory(disk: &dyn Disk, mut directory: watch::Receiver<Arc<DirectoryView>>, stagger: f64) {
     let mut cached = Arc::clone(&directory.borrow());
     while directory.changed().await.is_ok() {
-        let current = Arc::clone(&directory.borrow_and_update());
-        if is_cache_outdated(&cached, &current) {
-            let content = encode_directory_cache(&current);
-            let pause_s = content.len().saturating_sub(MAX_UNTHROTTLED_FILE_LENGTH) / WRITE_BYTES_PER_SECOND;
-            match replace_file(disk, DIRECTORY_FILE_NAME, &content).await {
+        let announced = Arc::clone(&directory.borrow());
+        if is_cache_outdated(&cached, &announced) {
+            let length = borsh::object_length(announced.directory()).expect("a directory's length fits usize");
+            drop(announced);
+            let pause_s = length.saturating_sub(MAX_UNTHROTTLED_FILE_LENGTH) / WRITE_BYTES_PER_SECOND;
+            let pause = Duration::from_secs(pause_s as u64);
+            if !pause.is_zero() {
+                tokio::time::sleep(pause.mul_f64(stagger)).await;
+            }
+            let current = Arc::clone(&directory.borrow_and_update());
+            match replace_file(disk, DIRECTORY_FILE_NAME, &encode_directory_cache(&current)).await {
                 Ok(_) => cached = current,
                 Err(error) => tracing::warn!(%error, version = current.version(), "cannot cache the directory"),
             }
-            drop(content);
-            tokio::time::sleep(Duration::from_secs(pause_s as u64)).await;
+            tokio::time::sleep(pause.mul_f64(1.0 - stagger)).await;
         }
     }
 }
@@ -103,20 +109,26 @@ mod tests {
     const VERSION_OFFSET: usize = 8;
 
     #[tokio::test(start_paused = true)]
-    async fn delays_the_next_write_of_a_large_directory() {
-        let (base, disk) = (DirectoryView::from_genesis(&build_test_genesis()), MemoryDisk::default());
+    async fn delays_the_next_write_of_a_large_directory_and_staggers_the_first() {
+        let base = DirectoryView::from_genesis(&build_test_genesis());
         let versions = [1, 2].map(|version| {
             let mut directory = base.directory().clone();
             directory.relays.resize(3000 + version, directory.relays[0].clone());
             base.trust_successor(directory, None)
         });
-        let (sender, receiver) = watch::channel(base);
-        let mut task = std::pin::pin!(cache_directory(&disk, receiver));
-        assert!(futures::poll!(&mut task).is_pending());
-        for (published, wait_s, expected) in [(Some(0), 1, 0), (Some(1), 60, 0), (None, 60, 1)] {
-            published.map(|index: usize| sender.send_replace(Arc::clone(&versions[index])));
-            tokio::time::timeout(Duration::from_secs(wait_s), &mut task).await.unwrap_err();
-            assert!(read_file(&disk, DIRECTORY_FILE_NAME).unwrap().starts_with(&versions[expected].encode_file()));
+        for (stagger, steps) in [
+            (0.0, [(Some(0), 1, Some(0)), (Some(1), 60, Some(0)), (None, 60, Some(1))]),
+            (0.5, [(Some(0), 20, None), (Some(1), 1, None), (None, 40, Some(1))]),
+        ] {
+            let (disk, (sender, receiver)) = (MemoryDisk::default(), watch::channel(Arc::clone(&base)));
+            let mut task = std::pin::pin!(cache_directory(&disk, receiver, stagger));
+            assert!(futures::poll!(&mut task).is_pending());
+            for (published, wait_s, expected) in steps {
+                published.map(|index: usize| sender.send_replace(Arc::clone(&versions[index])));
+                tokio::time::timeout(Duration::from_secs(wait_s), &mut task).await.unwrap_err();
+                let content = read_file(&disk, DIRECTORY_FILE_NAME).unwrap();
+                assert_eq!(versions.iter().position(|version| content.starts_with(&version.encode_file())), expected);
+            }
         }
     }
 

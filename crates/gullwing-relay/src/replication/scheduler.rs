@@ -22,6 +22,7 @@ use super::node::Node;
 use super::repair_time::{has_confirmed_departure, needs_confirmation};
 use super::round::{GroupHistory, RoundOutcome, run_round};
 use super::turns::compute_slot;
+use crate::membership::derive_stagger;
 use crate::store::GroupId;
 
 /// The most concurrent rounds. One takes about 10 KB, apart from its defects.
@@ -41,6 +42,8 @@ const BATCH_SPACING_FACTOR: u32 = 4;
 const MAX_BATCH_SPACING: Duration = Duration::from_secs(4);
 /// The unfinished rounds of a group after which it is retried at the round interval.
 const MAX_QUICK_RETRY_COUNT: u32 = 12;
+/// The relays follow a directory version within this time for each placement group, 8 s by default.
+const UPDATE_SPREAD_PER_GROUP: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 struct GroupSchedule {
@@ -97,16 +100,20 @@ impl<'a> Scheduler<'a> {
         // Relays that start together would otherwise have their tombstone rounds in the same minute.
         let mut tick_count = node.rng.lock().random_range(0..UNSKIPPED_ROUND_PERIOD);
         let mut next_slot = Instant::now() + compute_slot(node).1;
+        let mut update_time = None;
         self.update_groups();
         while !self.finish_hand_over() {
-            let deadlines = [self.start_due_rounds(), self.catch_up.poll_completion()];
+            let deadlines = [self.start_due_rounds(), self.catch_up.poll_completion(), update_time];
             tokio::select! {
                 biased;
                 () = node.retirement.cancelled(), if self.hand_over_groups.is_none() => self.start_hand_over(),
-                Ok(()) = directory.changed() => self.update_groups(),
+                Ok(()) = directory.changed() => update_time = update_time.or(Some(Instant::now() + self.get_update_delay())),
                 Some((group, history, outcome)) = self.rounds.next() => self.finish_round(group, history, &outcome),
                 () = sleep_until(deadlines.into_iter().flatten().fold(next_tick.min(next_slot), Instant::min)) => {}
                 () = node.round_requested.notified() => self.schedule_requested_rounds(),
+            }
+            if update_time.take_if(|time| *time <= Instant::now() || self.hand_over_groups.is_some()).is_some() {
+                self.update_groups();
             }
             if next_slot <= Instant::now() {
                 next_slot = self.schedule_turns();
@@ -117,6 +124,13 @@ impl<'a> Scheduler<'a> {
                 self.schedule_periodic_rounds(tick_count);
             }
         }
+    }
+
+    /// Returns how long after a directory version [`Self::update_groups`] runs. A catch-up must not end without its groups.
+    fn get_update_delay(&self) -> Duration {
+        let parameters = &self.node.parameters;
+        let spread = (UPDATE_SPREAD_PER_GROUP * parameters.group_count).min(parameters.directory_interval() / 4);
+        spread.mul_f64(derive_stagger(&self.node.id)) * self.catch_up.is_complete().into()
     }
 
     /// Follows the calendar and the directory, and schedules the groups whose active members have changed.
