@@ -86,9 +86,12 @@ A simulation of 60 relays reproduces it (`links_replace_sessions_within_seconds_
 | None | 20 s, 41 s |
 | Other retries leave the cost of one dial; a refused first dial is repeated at each tick; the first silent peer keeps its timeouts while no packet arrives; a timely link ends a shared silence | 4.2 s, 21 s |
 | A timely dial is refunded twice | 3.9 s, 6.2 s |
+| The same after changes to the client | Two seeds over 10 s |
+| Once a link has shown the block, other peers are dialed after 0.2 s, at a quarter of the cost | 3.5 s, 9.6 s |
+| That link carries the session's unacknowledged requests again | 1.8 s, 2.0 s |
 
-The four changes of the second row were not measured apart. The congestion tests did not change beyond their noise. A full poll still takes a median of 11 s there, because each idle
-middle finds the block by itself.
+The four changes of the second row were not measured apart. The congestion tests did not change beyond their noise. A trace showed the last cause: the first cells to each peer were
+lost, and the client backed off at each new middle. The full poll that follows fell from a median of 11 s to 3.2 s with the last row.
 
 ## What remains
 

@@ -303,6 +303,11 @@ impl AdmissionControl {
         )?)
     }
 
+    /// Returns whether [`Self::start_storage_probe`] must be called at every tick, also without input.
+    pub(crate) fn needs_ticks(&self) -> bool {
+        self.state.lock().storage_monitor.has_delay()
+    }
+
     /// Records the queueing delay in a status from `relay`.
     pub(crate) fn record_peer_delay(&self, relay: RelayIndex, queueing_delay_ms: u16, now: Instant) {
         let AdmissionState { storage_monitor, budget, .. } = &mut *self.state.lock();

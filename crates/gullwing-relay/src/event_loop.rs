@@ -189,7 +189,8 @@ impl EventLoop {
     }
 
     fn get_max_tick_interval(&self) -> Duration {
-        self.context.links.get_tick_interval().unwrap_or(self.idle_tick_interval)
+        let interval = self.context.links.get_tick_interval().unwrap_or(self.idle_tick_interval);
+        if self.context.admission.needs_ticks() { interval.min(TICK_INTERVAL) } else { interval }
     }
 
     fn has_backlog(&self) -> bool {
@@ -247,7 +248,7 @@ impl EventLoop {
             if std::mem::replace(&mut self.priority, priority) != priority {
                 (self.set_priority)(priority);
             }
-            links.set_direction(entry.class.direction);
+            links.set_class(entry.class, &directory.parameters().calendar, clock.now());
             links.warm_up_links(entry, directory, clock.now());
             links.monitor_next_hops(entry, directory, clock.now());
             if let Some(relay) = admission.start_storage_probe(entry, directory, clock.now(), links.get_network_delay())

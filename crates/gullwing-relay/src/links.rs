@@ -12,6 +12,7 @@ mod probing;
 mod ready_queue;
 mod receive;
 mod send;
+mod slow_relays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,8 +21,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, OperatorClass, RelayEntry};
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::{Calendar, Phase, Timestamp};
 use gullwing_runtime::traffic_budget::{Retry, TrafficBudget};
 use gullwing_transport::cell::FrameArena;
 use gullwing_transport::datagram::{ClientId, DatagramEndpoint, Delivery};
@@ -96,6 +98,8 @@ struct LinkEntry {
 pub(crate) struct Links {
     own_id: NodeId,
     direction: Direction,
+    /// The relay's own phase, while that stores the current or the next epoch.
+    storage_phase: Option<Phase>,
     network: Arc<dyn Network>,
     datagrams: Option<DatagramEndpoint>,
     has_unread_datagrams: bool,
@@ -121,7 +125,7 @@ pub(crate) struct Links {
     /// The cells since the last tick on links that were opened without a delay.
     response_count: usize,
     /// When the last of them arrived.
-    timely_link_time: Instant,
+    timely_link_time: Option<Instant>,
     /// By how much the network's queues lengthened a round trip at the last tick.
     network_delay: Duration,
     /// The same with the queues inside relays.
@@ -185,10 +189,11 @@ impl Links {
             deactivations: Deactivations::default(),
             own_id,
             direction: Direction::Receive,
+            storage_phase: None,
             monitor: Monitor::default(),
             budget: TrafficBudget::default(),
             response_count: 0,
-            timely_link_time: Instant::now(),
+            timely_link_time: None,
             network_delay: Duration::ZERO,
             queueing_delay: Duration::ZERO,
             last_tick: (Instant::now(), Duration::ZERO),
@@ -301,9 +306,15 @@ impl Links {
             // As in a slow start, the dials double in each round trip while they show no queue.
             (0..2).for_each(|_| self.budget.refund_retry(retry));
             entry.connection.is_timely = true;
+            // A queue that held them would have delivered some packet during the dial.
+            let is_silent = |endpoint: &&mut DatagramEndpoint| endpoint.get_arrival_time() + silence < now;
+            self.datagrams
+                .iter_mut()
+                .filter(is_silent)
+                .for_each(|endpoint| endpoint.return_unacknowledged_frames(&node));
         }
         if entry.connection.is_timely {
-            (self.response_count, self.timely_link_time) = (self.response_count + 1, now);
+            (self.response_count, self.timely_link_time) = (self.response_count + 1, Some(now));
         }
         Some(node)
     }
@@ -328,15 +339,20 @@ impl Links {
         self.datagrams.as_ref().map_or(Duration::ZERO, DatagramEndpoint::get_round_trip_time)
     }
 
-    /// Sets the relay's own direction. A receive-class relay forwards no sends, so it starts deferrable sessions.
-    pub(crate) fn set_direction(&mut self, direction: Direction) {
-        self.direction = direction;
-        self.datagrams
-            .iter_mut()
-            .for_each(|endpoint| endpoint.set_sessions_deferrable(direction == Direction::Receive));
+    /// Sets the relay's own class, and the role that it has at `time`.
+    pub(crate) fn set_class(&mut self, class: OperatorClass, calendar: &Calendar, time: Timestamp) {
+        let epochs = [calendar.get_epoch(time), calendar.get_newest_open_epoch(time)];
+        self.direction = class.direction;
+        self.storage_phase = epochs.iter().any(|epoch| epoch.phase() == class.phase).then_some(class.phase);
     }
 
-    /// Reads the sessions that receive-class relays started once per `interval`, or as their packets arrive.
+    /// Returns whether a session that this relay starts with `peer` will carry no sends: this one is of the receive class,
+    /// or both are storage relays for longer than the session lasts.
+    fn is_session_deferrable(&self, peer: &RelayEntry) -> bool {
+        self.direction == Direction::Receive || self.storage_phase == Some(peer.class.phase)
+    }
+
+    /// Reads the deferrable sessions once per `interval`, or as their packets arrive.
     pub(crate) fn set_deferral_interval(&mut self, interval: Option<Duration>) {
         self.datagrams.iter_mut().for_each(|endpoint| endpoint.set_deferral_interval(interval));
     }
@@ -399,6 +415,7 @@ impl Links {
 mod tests {
     use futures::StreamExt as _;
     use gullwing_protocol::signature::SigningKey;
+    use gullwing_protocol::time::Epoch;
     use gullwing_runtime::config::NodeAddresses;
     use gullwing_testnet::network::{Machine, SimulatedNetwork};
     use gullwing_transport::cell::Cell;
@@ -460,6 +477,19 @@ mod tests {
         assert!(links.send_request(moved, Cell::StatusRequest).is_ok());
         let endpoint = links.datagrams.as_mut().unwrap();
         assert!(endpoint.try_send(moved, &[], Delivery::BestEffort, false, Instant::now()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_send_class_relay_starts_deferrable_sessions_only_among_the_storage_of_open_epochs() {
+        let ((mut links, _), directory) = (start_links().await, DirectoryView::from_genesis(&build_test_genesis()));
+        let (calendar, relays) = (directory.parameters().calendar, &directory.directory().relays);
+        let class = OperatorClass { phase: Epoch(3).phase(), direction: Direction::Send };
+        for (epoch, expected) in [(3, true), (4, false), (5, false)] {
+            links.set_class(class, &calendar, calendar.get_start(Epoch(epoch)));
+            for peer in relays {
+                assert_eq!(links.is_session_deferrable(peer), expected && peer.class.phase == class.phase);
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

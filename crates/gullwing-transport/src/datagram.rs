@@ -288,7 +288,7 @@ impl DatagramEndpoint {
         self.lookups.push(self.socket.resolve_address(&relay.address).map(move |result| (id, result)).boxed());
     }
 
-    /// Sets whether the packets of the sessions that this endpoint starts are deferrable, in both directions.
+    /// Sets whether the packets of the sessions that this endpoint starts from now on are deferrable, in both directions.
     pub fn set_sessions_deferrable(&mut self, are_deferrable: bool) {
         self.starts_deferrable_sessions = are_deferrable;
     }
@@ -309,6 +309,14 @@ impl DatagramEndpoint {
             self.sessions.entry(id).and_modify(|session| session.suspend(Instant::now()));
         }
         self.peers.entry(*peer).and_modify(Peer::record_failure);
+    }
+
+    /// Adds to [`Self::take_returned_frames`] the requests that `peer` has been sent since its last packet.
+    pub fn return_unacknowledged_frames(&mut self, peer: &NodeId) {
+        for id in self.list_sessions(peer).map(|(id, _)| id).collect::<Vec<_>>() {
+            let frames = self.sessions.get_mut(&id).map(|session| std::mem::take(&mut session.unacknowledged_frames));
+            self.returned_frames.push((*peer, frames.unwrap_or_default()));
+        }
     }
 
     /// Abandons the handshakes with `peer`, and ends its backoff, because its address has changed.
@@ -357,6 +365,11 @@ impl DatagramEndpoint {
     /// Returns by how much queues have lengthened the last round trip to `relay`.
     pub fn get_link_delay(&self, relay: &NodeId, now: Instant) -> Duration {
         self.list_sessions(relay).map(|(_, session)| session.get_queueing_delay(now)).max().unwrap_or_default()
+    }
+
+    /// Returns the same for the faster of its sessions, if a round trip has ended after `time`.
+    pub fn get_link_delay_after(&self, relay: &NodeId, time: Instant) -> Option<Duration> {
+        self.list_sessions(relay).filter_map(|(_, session)| session.get_queueing_delay_after(time)).min()
     }
 
     /// Returns the round-trip time of a session with `relay`, if there is one.

@@ -1,11 +1,14 @@
 //! Relays and the links between them fail.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
+use gullwing_transport::cell::Cell;
 use parking_lot::Mutex;
 use rand::RngExt as _;
+use tokio::time::sleep;
 
 use crate::fixture::{RELAY_COUNT, TIMEOUT, run_all_seeds};
 
@@ -20,7 +23,7 @@ fn saves_in_one_round_trip_per_hop_after_a_suspension() {
     run_all_seeds(async |fixture| {
         fixture.save_text("first", TIMEOUT).await;
         fixture.alice.suspend();
-        tokio::time::sleep(Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(5)).await;
         fixture.save_text("second", Duration::from_millis(300)).await;
         fixture.assert_delivered_once(&["first", "second"]).await;
     });
@@ -64,7 +67,7 @@ fn delivers_after_any_two_holders_are_seized() {
 #[test]
 fn replaces_guards_that_crash_while_they_are_connected() {
     run_all_seeds(async |mut fixture| {
-        let guards = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+        let guards = Arc::new(Mutex::new(BTreeSet::new()));
         let observed_guards = Arc::clone(&guards);
         fixture.world.network.add_tap(move |route: Route, _: Packet<'_>, _: &mut Transit| {
             observed_guards.lock().extend((route.source == Machine::Client(0)).then_some(route.destination));
@@ -77,18 +80,70 @@ fn replaces_guards_that_crash_while_they_are_connected() {
     });
 }
 
+#[derive(Default)]
+struct SlowRelayTap {
+    slow_machines: BTreeSet<Machine>,
+    last_middle: Option<Machine>,
+    /// The relays in the last status that Alice has got.
+    listed_machines: BTreeSet<Machine>,
+}
+
+/// The slow relays are the first holder, the last holder and the middle of an earlier send. A resumed send puts before
+/// it has a status, so it takes a round trip to the guard longer than the usual 255 ms.
+#[test]
+fn sends_avoid_slow_relays_within_seconds_and_guards_notice_their_recovery() {
+    for delay in [150, 400, 2000].map(Duration::from_millis) {
+        run_all_seeds(async |fixture| {
+            let state = Arc::new(Mutex::new(SlowRelayTap::default()));
+            let tap_state = Arc::clone(&state);
+            fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+                let state = &mut *tap_state.lock();
+                for cell in packet.list_frames().iter().flat_map(|frame| Cell::decode(frame)) {
+                    match cell {
+                        Cell::ToGuard { middle, .. } if route.source == Machine::Client(0) => {
+                            state.last_middle = Some(Machine::Relay(middle.0))
+                        }
+                        Cell::Status { silent_relays, .. } | Cell::StatusUpdate { silent_relays, .. }
+                            if route.destination == Machine::Client(0) =>
+                        {
+                            state.listed_machines = silent_relays.iter().map(|relay| Machine::Relay(relay.0)).collect();
+                        }
+                        _ => {}
+                    }
+                }
+                transit.delay += delay * state.slow_machines.contains(&route.source).into();
+            });
+            // A guard can tell a delay from distance only if it has had an earlier round trip.
+            sleep(Duration::from_secs(90)).await;
+            let holders = fixture.save_text("first", TIMEOUT).await.relays;
+            let middle = state.lock().last_middle.unwrap();
+            let machines = BTreeSet::from([fixture.find_machine(holders[0]), fixture.find_machine(holders[4]), middle]);
+            for (text, slow_machines, wait_s) in
+                [("second", &machines, 8), ("third", &machines, 20), ("fourth", &BTreeSet::new(), 15)]
+            {
+                state.lock().slow_machines.clone_from(slow_machines);
+                fixture.alice.suspend();
+                sleep(Duration::from_secs(wait_s)).await;
+                fixture.save_text(text, Duration::from_millis(460)).await;
+                assert_eq!(state.lock().listed_machines, *slow_machines, "delay={delay:?} text={text}");
+            }
+            fixture.assert_delivered_once(&["first", "second", "third", "fourth"]).await;
+        });
+    }
+}
+
 #[test]
 fn links_replace_sessions_within_seconds_when_udp_between_relays_is_blocked() {
     run_all_seeds(async |fixture| {
         fixture.assert_saved_and_delivered(550).await;
-        tokio::time::sleep(Duration::from_secs(30)).await;
+        sleep(Duration::from_secs(30)).await;
         fixture.world.network.add_tap(|route: Route, packet: Packet<'_>, transit: &mut Transit| {
             let is_between_relays = matches!([route.source, route.destination], [Machine::Relay(_), Machine::Relay(_)]);
             if is_between_relays && matches!(packet, Packet::Datagram { .. }) {
                 transit.copy_count = 0;
             }
         });
-        fixture.save_text("first", Duration::from_secs(10)).await;
+        fixture.save_text("first", Duration::from_secs(3)).await;
         fixture.assert_delivered_once(&["first"]).await;
     });
 }

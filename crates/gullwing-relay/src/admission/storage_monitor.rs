@@ -47,6 +47,11 @@ impl StorageMonitor {
         self.delays.compute_median() * is_current.into()
     }
 
+    /// Returns whether the last probes have found a delay, so that further ones must find its end.
+    pub(super) fn has_delay(&self) -> bool {
+        !self.delays.compute_median().is_zero()
+    }
+
     /// Returns for how long most of the last [`SAMPLE_COUNT`] probes have been unanswered.
     pub(super) fn get_waiting_time(&self, now: Instant) -> Duration {
         self.probes.get(SAMPLE_COUNT / 2).map_or(Duration::ZERO, |probe| now - probe.sent_at)

@@ -1,6 +1,6 @@
 //! Scheduled probes and failure hints, by which one relay's discovery of a failure serves all senders' guards.
 //!
-//! Three of the relays that forward sends take turns to probe each of their next hops. One whose probe is unanswered
+//! Three of the relays that forward sends take turns to probe each of their next hops. One whose probe is unanswered or late
 //! tells the others, which then probe for themselves. A hint never results from a client's request, because it would
 //! tell a guard which storage relay its client uses.
 
@@ -17,10 +17,13 @@ use tokio::time::Instant;
 
 use super::Links;
 use super::peer::Peer;
+use super::slow_relays::SlowRelays;
 use crate::rate_limit::TokenBucket;
 
 /// Each next hop is probed once per round, by one of its monitors.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// During congestion, only this multiple of the network's delay makes a relay slow.
+const SHARED_DELAY_FACTOR: u32 = 4;
 const MONITOR_COUNT: usize = 3;
 /// The time between one monitor's hints about a relay that stays silent. Receivers remember a failure for longer.
 const HINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -29,8 +32,23 @@ const HINTED_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The sustained rate and the burst of the probes that one operator's hints cause.
 const HINTS_PER_SECOND: u64 = 1;
 const HINT_BURST_COUNT: u64 = 64;
-/// The mean time between a monitor's own hints, each of which goes to its whole class. It can send three at once.
+/// The mean time between a monitor's own hints, each of which goes to its whole class, and the most at once.
 const BROADCAST_INTERVAL: Duration = Duration::from_secs(30);
+const BROADCAST_BURST_COUNT: u32 = 3;
+
+/// When the next hint would be due if all had been [`BROADCAST_INTERVAL`] apart.
+#[derive(Default)]
+struct BroadcastBudget(Option<Instant>);
+
+impl BroadcastBudget {
+    /// Returns whether a hint may be sent, and if so counts it.
+    fn admit_broadcast(&mut self, now: Instant) -> bool {
+        let time = self.0.map_or(now, |time| time.max(now));
+        let is_admitted = time <= now + (BROADCAST_BURST_COUNT - 1) * BROADCAST_INTERVAL;
+        self.0 = Some(time + BROADCAST_INTERVAL * is_admitted.into());
+        is_admitted
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Monitor {
@@ -39,10 +57,12 @@ pub(super) struct Monitor {
     /// By round, modulo [`MONITOR_COUNT`].
     targets: [Vec<RelayIndex>; MONITOR_COUNT],
     round: u64,
-    /// When the next hint would be due if all had been [`BROADCAST_INTERVAL`] apart.
-    paced_broadcast_time: Option<Instant>,
+    round_time: Option<Instant>,
+    /// For the hints about silent relays, and about slow ones.
+    broadcasts: [BroadcastBudget; 2],
     /// For how long each scheduled probe has been unanswered.
     pending_probes: BTreeMap<RelayIndex, Duration>,
+    pub(super) slow_relays: SlowRelays,
     /// When a hint about each relay was last sent, and last acted on.
     sent_hints: HashMap<RelayIndex, Instant>,
     received_hints: HashMap<RelayIndex, Instant>,
@@ -52,13 +72,6 @@ pub(super) struct Monitor {
 impl Monitor {
     pub(super) fn is_active(&self) -> bool {
         self.assignment.is_some()
-    }
-
-    fn admit_broadcast(&mut self, now: Instant) -> bool {
-        let time = self.paced_broadcast_time.map_or(now, |time| time.max(now));
-        let is_admitted = time <= now + 2 * BROADCAST_INTERVAL;
-        self.paced_broadcast_time = Some(time + BROADCAST_INTERVAL * is_admitted.into());
-        is_admitted
     }
 
     /// Returns whether a hint from `operator` may cause a probe of `target`.
@@ -108,12 +121,24 @@ impl Links {
         if self.monitor.assignment.replace(assignment) != Some(assignment) {
             self.monitor.targets = assign_targets(relay, directory, assignment.1);
         }
+        let get_delay = |index, time| {
+            let delay = self.datagrams.as_ref()?.get_link_delay_after(&directory.get_relay(index)?.node.id, time)?;
+            Some(delay.saturating_sub(SHARED_DELAY_FACTOR * self.network_delay))
+        };
+        let suspects =
+            self.monitor.slow_relays.handle_tick(get_delay, directory.directory().relays.len(), self.last_tick.0);
         if self.is_overloaded() {
             return self.monitor.pending_probes.clear();
         }
-        self.send_hints(relay, directory);
+        suspects
+            .iter()
+            .filter_map(|&index| directory.get_relay(index))
+            .for_each(|suspect| self.check_peer(&suspect.node));
+        let failed_relays = self.check_scheduled_probes(directory);
+        self.send_hint(relay, failed_relays, directory);
         let round = time.0 / ROUND_INTERVAL.as_millis() as u64;
         if std::mem::replace(&mut self.monitor.round, round) != round {
+            self.suspect_late_targets(directory);
             for target in self.monitor.targets[(round % MONITOR_COUNT as u64) as usize].clone() {
                 self.monitor.pending_probes.entry(target).or_default();
                 directory.get_relay(target).into_iter().for_each(|target| self.check_peer(&target.node));
@@ -121,7 +146,26 @@ impl Links {
         }
     }
 
-    fn send_hints(&mut self, relay: &RelayEntry, directory: &DirectoryView) {
+    /// Suspects each of the monitored relays whose last round trip since the previous round was late.
+    fn suspect_late_targets(&mut self, directory: &DirectoryView) {
+        let now = self.last_tick.0;
+        let previous_time = self.monitor.round_time.replace(now).unwrap_or(now);
+        for target in self.monitor.targets.concat().into_iter().filter_map(|index| directory.get_relay(index)) {
+            let delay = self
+                .datagrams
+                .as_ref()
+                .and_then(|endpoint| endpoint.get_link_delay_after(&target.node.id, previous_time));
+            if delay > Some(Duration::ZERO) {
+                if !self.monitor.slow_relays.is_suspect(target.index) {
+                    self.check_peer(&target.node);
+                }
+                self.monitor.slow_relays.add_suspect(target.index, true, now);
+            }
+        }
+    }
+
+    /// Returns the relays whose silence needs a hint.
+    fn check_scheduled_probes(&mut self, directory: &DirectoryView) -> Vec<RelayIndex> {
         let ((now, elapsed), mut failed_relays) = (self.last_tick, Vec::new());
         let mut probes = std::mem::take(&mut self.monitor.pending_probes);
         probes.retain(|&target, waiting_time| {
@@ -139,11 +183,20 @@ impl Links {
             !has_failed
         });
         self.monitor.pending_probes = probes;
-        if failed_relays.is_empty() || !self.monitor.admit_broadcast(now) {
+        failed_relays
+    }
+
+    fn send_hint(&mut self, relay: &RelayEntry, mut relays: Vec<RelayIndex>, directory: &DirectoryView) {
+        let (Monitor { broadcasts, sent_hints, slow_relays, .. }, now) = (&mut self.monitor, self.last_tick.0);
+        if !relays.is_empty() && broadcasts[0].admit_broadcast(now) {
+            sent_hints.extend(relays.iter().map(|&target| (target, now)));
+        } else {
+            relays = slow_relays.take_due_hint(|| broadcasts[1].admit_broadcast(now), now);
+        }
+        if relays.is_empty() {
             return;
         }
-        self.monitor.sent_hints.extend(failed_relays.iter().map(|&target| (target, now)));
-        let hint = Cell::FailureHint(failed_relays.into_iter().collect());
+        let hint = Cell::FailureHint(relays.into_iter().collect());
         for other in directory.get_active_relays(relay.class).iter().filter_map(|&index| directory.get_relay(index)) {
             if other.index != relay.index && !self.peers.get_peer(&other.node.id).is_some_and(Peer::is_silent) {
                 let result = self.send_to_node(&other.node, hint.clone(), Delivery::Urgent);
@@ -167,6 +220,7 @@ impl Links {
                 && self.monitor.admit_hint(source.operator, target.index, now)
             {
                 self.check_peer(&target.node);
+                self.monitor.slow_relays.add_suspect(target.index, false, now);
                 let probe_timeout = self.get_timeouts(&target.node.id).probe;
                 self.peers.update_peer(target.node.id, |peer| peer.extend_silence(probe_timeout));
             }
@@ -199,9 +253,9 @@ mod tests {
 
     #[test]
     fn sends_three_hints_at_once_and_then_one_per_interval() {
-        let (mut monitor, now) = (Monitor::default(), Instant::now());
+        let (mut budget, now) = (BroadcastBudget::default(), Instant::now());
         let counts = [0, 29, 30]
-            .map(|time_s| (0..9).filter(|_| monitor.admit_broadcast(now + Duration::from_secs(time_s))).count());
+            .map(|time_s| (0..9).filter(|_| budget.admit_broadcast(now + Duration::from_secs(time_s))).count());
         assert_eq!(counts, [3, 0, 1]);
     }
 

@@ -80,7 +80,7 @@ impl Links {
         !self.warm_up.relays.is_empty()
     }
 
-    /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds those that became
+    /// Returns the next hops of `relay` that have stopped answering it. A senders' guard adds the slow ones, and those that became
     /// inactive recently, itself included, because a client puts its fragments before it has updated its directory.
     pub(crate) fn list_silent_relays(
         &mut self,
@@ -95,6 +95,7 @@ impl Links {
         let silent_relays = self.peers.list_silent_peers().filter_map(|id| directory.find_relay(id));
         let mut listed_relays = BTreeSet::new();
         let next_hops = silent_relays
+            .chain(self.monitor.slow_relays.list_relays().filter_map(|index| directory.get_relay(index)))
             .chain(deactivated)
             .filter(move |other| other.index == relay.index || is_next_hop(relay, other, &storage_phases));
         next_hops.map(|other| other.index).filter(move |&index| listed_relays.insert(index))

@@ -14,6 +14,8 @@ use super::LinkId;
 
 /// The silence after which datagrams count as blocked, and a link is tried.
 const DATAGRAM_TIMEOUT: Duration = Duration::from_millis(1100);
+/// The same while those of other peers are known to be blocked.
+const MIN_BLOCKED_SILENCE: Duration = Duration::from_millis(200);
 /// The silence after which requests are refused, so that clients use another path at once.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The least time between the probes of a peer. Without a queueing delay, each tick sends one.
@@ -68,6 +70,8 @@ pub(super) enum SilenceCause {
     Unknown,
     /// Its session has worked, and those of other peers still do. It is overloaded or down, and a link would not help.
     Peer,
+    /// Links respond in time and no session does, so it needs a link at once.
+    BlockedDatagrams,
     /// The directory lists it as inactive, and will list its return too.
     Departure,
 }
@@ -108,7 +112,7 @@ impl Timeouts {
     /// Returns by how much the cause postpones the first dial, and every retry.
     fn get_postponements(&self) -> [Duration; 2] {
         match self.cause {
-            SilenceCause::Unknown => [Duration::ZERO; 2],
+            SilenceCause::Unknown | SilenceCause::BlockedDatagrams => [Duration::ZERO; 2],
             SilenceCause::Peer => [self.get_max_backoff(), Duration::ZERO],
             SilenceCause::Departure => [self.get_max_backoff() * INACTIVE_BACKOFF_FACTOR; 2],
         }
@@ -273,7 +277,10 @@ impl Peer {
         let backoff =
             timeouts.get_max_backoff().min((duration / SILENCE_DIVISOR).saturating_sub(SILENT_PROBE_INTERVAL));
         let [dial_delay, retry_delay] = timeouts.get_postponements();
-        let fallback_time = DATAGRAM_TIMEOUT + timeouts.extension + dial_delay;
+        let fallback_time = match timeouts.cause {
+            SilenceCause::BlockedDatagrams => MIN_BLOCKED_SILENCE,
+            _ => DATAGRAM_TIMEOUT + timeouts.extension + dial_delay,
+        };
         if duration >= silence.next_link.map_or(fallback_time, |time| time + retry_delay) {
             let delay =
                 silence.redial_backoff.next_delay(rng) + LINK_ROUND_TRIP_COUNT * timeouts.extension.max(backoff);

@@ -24,6 +24,8 @@ const OVERLOAD_ROUND_TRIP_TIME: Duration = Duration::from_millis(400);
 const SHARED_SILENCE_DELAY: Duration = Duration::from_millis(200);
 /// For how long a relay's packet shows that UDP works. Shorter than the silence after which a link is tried.
 const ARRIVAL_MEMORY: Duration = Duration::from_secs(1);
+/// For how long a link's timely response shows that no queue explains the silence of the sessions.
+const BLOCK_MEMORY: Duration = Duration::from_secs(5);
 
 fn compute_timeouts(
     endpoint: Option<&DatagramEndpoint>,
@@ -68,17 +70,27 @@ impl Links {
         }
     }
 
+    /// Returns whether a link that replaced a session has responded in time, long after the last packet of any session.
+    fn are_datagrams_blocked(&self) -> bool {
+        let arrival_time = self.datagrams.as_ref().map(DatagramEndpoint::get_arrival_time);
+        self.timely_link_time.zip(arrival_time).is_some_and(|(link_time, arrival_time)| {
+            link_time >= arrival_time + ARRIVAL_MEMORY && self.last_tick.0 < link_time + BLOCK_MEMORY
+        })
+    }
+
     /// Advances every peer's timeouts to the last tick.
     pub(super) fn check_silent_peers(&mut self, directory: &DirectoryView) {
         let relay_count = directory.directory().relays.len();
         let has_recent_arrival = (self.datagrams.as_ref())
             .is_some_and(|endpoint| self.last_tick.0 < endpoint.get_arrival_time() + ARRIVAL_MEMORY);
+        let is_blocked = self.are_datagrams_blocked();
         let get_timeouts = |node: &NodeId, is_shared: bool| {
             let has_session =
                 || self.datagrams.as_ref().is_some_and(|endpoint| endpoint.get_session_round_trip_time(node).is_some());
             let delay = self.queueing_delay.max(SHARED_SILENCE_DELAY * (is_shared && has_session()).into());
             let cause = match directory.find_relay(node) {
                 Some(relay) if !relay.is_active() => SilenceCause::Departure,
+                _ if is_blocked => SilenceCause::BlockedDatagrams,
                 _ if has_recent_arrival && has_session() => SilenceCause::Peer,
                 _ => SilenceCause::Unknown,
             };
@@ -87,9 +99,13 @@ impl Links {
                 .with_cause(cause)
         };
         let response_times = self.datagrams.as_ref().map_or([self.last_tick.0; 2], |endpoint| {
-            [endpoint.get_timely_response_time().max(self.timely_link_time), endpoint.get_arrival_time()]
+            [
+                self.timely_link_time.into_iter().fold(endpoint.get_timely_response_time(), Instant::max),
+                endpoint.get_arrival_time(),
+            ]
         });
         let mut actions = self.peers.handle_tick(self.last_tick, response_times, get_timeouts, &mut self.rng);
+        let first_dial = if is_blocked { Retry::CellDial } else { Retry::ProbeDial };
         // Every peer has the same chance of the remaining retry budget.
         actions.shuffle(&mut self.rng);
         for (node, link, action) in actions {
@@ -118,12 +134,12 @@ impl Links {
                 }
                 (PeerAction::FallBack, Some(descriptor)) => match link {
                     Some(id) => self.probe_link(&node, id),
-                    None if self.redial_peer(descriptor, Retry::ProbeDial) => {}
+                    None if self.redial_peer(descriptor, first_dial, directory) => {}
                     None => self.peers.update_peer(node, Peer::postpone_fallback),
                 },
                 (PeerAction::Reconnect, Some(descriptor)) => {
                     link.inspect(|&id| self.abandon_link(node, id));
-                    self.redial_peer(descriptor, Retry::Redial);
+                    self.redial_peer(descriptor, Retry::Redial, directory);
                 }
             }
         }
@@ -148,12 +164,12 @@ impl Links {
     }
 
     /// Probes `node` on a new link, or else starts a session if it has none. Returns whether it has dialed.
-    fn redial_peer(&mut self, node: &NodeDescriptor, retry: Retry) -> bool {
+    fn redial_peer(&mut self, node: &NodeDescriptor, retry: Retry, directory: &DirectoryView) -> bool {
         let link = self.open_link(node, retry);
         if let Some(id) = link {
             self.probe_link(&node.id, id);
-        } else if let Some(endpoint) = &mut self.datagrams {
-            endpoint.try_send(node, &[], Delivery::BestEffort, false, self.last_tick.0);
+        } else if let Some(relay) = directory.find_relay(&node.id) {
+            self.try_send_datagrams(relay, &[], Delivery::BestEffort, false, self.last_tick.0);
         }
         link.is_some()
     }

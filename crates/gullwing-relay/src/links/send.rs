@@ -244,12 +244,30 @@ impl Links {
         }
     }
 
+    /// Returns false if `frames` need a link.
+    pub(super) fn try_send_datagrams(
+        &mut self,
+        relay: &RelayEntry,
+        frames: &[Bytes],
+        delivery: Delivery,
+        has_open_link: bool,
+        now: Instant,
+    ) -> bool {
+        let is_deferrable = self.is_session_deferrable(relay);
+        self.datagrams.as_mut().is_some_and(|endpoint| {
+            endpoint.set_sessions_deferrable(is_deferrable);
+            endpoint.try_send(&relay.node, frames, delivery, has_open_link, now)
+        })
+    }
+
     /// Writes the cells that were sent since the last call.
     pub(crate) fn flush_cells(&mut self, directory: &DirectoryView, now: Instant) {
+        self.stage_returned_frames();
         while let Some((id, (mut frames, delivery))) = self.staged_frames.pop_first() {
             let is_open = self.get_connection(&id).is_some_and(|link| matches!(link.state, ConnectionState::Open(_)));
-            if let Some((endpoint, relay)) = self.datagrams.as_mut().zip(directory.find_relay(&id))
-                && endpoint.try_send(&relay.node, &frames, delivery, is_open, now)
+            if directory
+                .find_relay(&id)
+                .is_some_and(|relay| self.try_send_datagrams(relay, &frames, delivery, is_open, now))
             {
                 self.metrics.datagram_cells.inc_by(frames.len() as u64);
             } else if let Some(node) = find_node(directory, &id) {

@@ -21,10 +21,19 @@ const BASELINE_GROWTH_DIVISOR: u32 = 2000;
 pub struct PathBaseline(Option<(Duration, Instant)>);
 
 impl PathBaseline {
+    /// Adds what `other` knows about the same path.
+    pub fn merge(&mut self, other: Self, now: Instant) {
+        other.get_baseline(now).into_iter().for_each(|baseline| _ = self.add_sample(baseline, now));
+    }
+
+    fn get_baseline(&self, now: Instant) -> Option<Duration> {
+        self.0.map(|(baseline, time)| baseline + (now - time) / BASELINE_GROWTH_DIVISOR)
+    }
+
     /// Records `round_trip_time`, and returns the part of it that was spent in queues.
     pub fn add_sample(&mut self, round_trip_time: Duration, now: Instant) -> Duration {
-        let grown_baseline = self.0.map(|(baseline, time)| baseline + (now - time) / BASELINE_GROWTH_DIVISOR);
-        let baseline = grown_baseline.unwrap_or(Duration::MAX).min(round_trip_time).min(MAX_BASE_ROUND_TRIP_TIME);
+        let baseline =
+            self.get_baseline(now).unwrap_or(Duration::MAX).min(round_trip_time).min(MAX_BASE_ROUND_TRIP_TIME);
         self.0 = Some((baseline, now));
         round_trip_time.saturating_sub(baseline + BATCHING_TOLERANCE)
     }
@@ -92,6 +101,15 @@ mod tests {
         }
         assert_eq!(estimator.get_delay(now + SAMPLE_LIFETIME), None);
         assert_eq!(estimator.get_round_trip_time(), Duration::from_secs(9));
+    }
+
+    #[test]
+    fn a_baseline_that_starts_in_a_queue_takes_the_shorter_one_of_its_path() {
+        let ([mut earlier, mut later], now) = ([PathBaseline::default(); 2], Instant::now());
+        earlier.add_sample(Duration::from_millis(50), now);
+        assert_eq!(later.add_sample(Duration::from_millis(350), now), Duration::ZERO);
+        later.merge(earlier, now);
+        assert_eq!(later.add_sample(Duration::from_millis(350), now), Duration::from_millis(200));
     }
 
     #[test]

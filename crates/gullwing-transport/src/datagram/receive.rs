@@ -163,7 +163,12 @@ impl DatagramEndpoint {
     }
 
     /// Replaces the peer's session of the same side.
-    fn insert_session(&mut self, id: SessionId, session: Box<Session>) -> &mut Peer {
+    fn insert_session(&mut self, id: SessionId, mut session: Box<Session>) -> &mut Peer {
+        let peer_id = session.peer;
+        // The handshake may have crossed a queue.
+        for (_, other) in self.list_sessions(&peer_id) {
+            session.baseline.merge(other.baseline, session.created_at);
+        }
         let peer = self.peers.entry(session.peer).or_insert_with(|| Peer::new(session.created_at));
         if let Some(previous_id) = peer.sessions[session.cipher.side as usize].replace(id)
             && self.sessions.get(&previous_id).is_some_and(|previous| previous.peer == session.peer)

@@ -113,7 +113,7 @@ pub(super) struct Session {
     mtu: MtuMonitor,
     /// The number and time of the oldest unacknowledged probe.
     pending_probe: Option<(u32, Instant)>,
-    baseline: PathBaseline,
+    pub baseline: PathBaseline,
     /// The queueing delay of the last round trip, and when that ended.
     queueing_delay: (Duration, Instant),
     /// The duration of that round trip, until the endpoint takes it.
@@ -178,6 +178,12 @@ impl Session {
     pub(super) fn get_queueing_delay(&self, now: Instant) -> Duration {
         let (delay, measured_at) = self.queueing_delay;
         delay * (now < measured_at + delay + SAMPLE_LIFETIME).into()
+    }
+
+    /// Returns the queueing delay of the last round trip, if that ended after `time`.
+    pub(super) fn get_queueing_delay_after(&self, time: Instant) -> Option<Duration> {
+        let (delay, measured_at) = self.queueing_delay;
+        (measured_at > time).then_some(delay)
     }
 
     /// Returns the round-trip time and the queueing delay that the last packet has shown, if any.
