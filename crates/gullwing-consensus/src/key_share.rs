@@ -63,6 +63,11 @@ impl KeyShare {
         self.term
     }
 
+    /// Returns the share for `term`, in which a recovery starts to use a newly generated key.
+    pub fn with_term(self, term: u64) -> Self {
+        Self { term, ..self }
+    }
+
     /// Returns a hash that is equal for exactly the shares that combine with this one.
     pub fn compute_sharing_id(&self) -> [u8; 32] {
         Sha256::hash(&[b"gullwing/v1/sharing", &self.output.encode()]).0

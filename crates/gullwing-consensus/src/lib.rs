@@ -30,7 +30,7 @@ pub use crate::engine::{Config, Engine, EngineError};
 pub use crate::key_generation::{KeyGenerationError, RoundExchange, generate_key_share};
 pub use crate::key_share::KeyShare;
 pub use crate::resharing::{Dealer, Dealing, ResharingRound};
-pub use crate::threshold::sign_with_shares;
+pub use crate::threshold::{sign_with_committee, sign_with_shares};
 
 /// The length in bytes of the largest payload.
 pub const MAX_PAYLOAD_LENGTH: usize = 4 << 20;

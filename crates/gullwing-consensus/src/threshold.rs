@@ -7,6 +7,7 @@
 //! A message is signed without a namespace. It cannot be mistaken for a vote, whose signed bytes are longer.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use crate::ThresholdSignature;
-use crate::key_share::KeyShare;
+use crate::key_share::{KeyShare, decode_validator_key};
 use crate::network::{ChannelReceiver, SharedSender};
 
 /// The approved messages that are kept for slower validators: under 1 MB for a committee of four.
@@ -134,6 +135,22 @@ pub fn sign_with_shares(key_shares: &[KeyShare], message: [u8; 32]) -> Option<Th
         combiner.add_partial(&session, signer.start_session(message).own_partial.clone());
     }
     session.signature.get().copied()
+}
+
+/// Signs `message` together with the other holders of shares like `key_share`. `exchange` sends its argument to
+/// them, and returns what each has sent.
+pub async fn sign_with_committee(
+    key_share: &KeyShare,
+    message: [u8; 32],
+    exchange: impl AsyncFnOnce(Vec<u8>) -> io::Result<Vec<([u8; 32], Vec<u8>)>>,
+) -> io::Result<ThresholdSignature> {
+    let signer = ThresholdSigner::new(key_share.clone());
+    let session = signer.start_session(message);
+    let own_message: WireMessage = (message, session.own_partial.clone(), false);
+    for (validator, bytes) in exchange(own_message.encode().to_vec()).await? {
+        signer.handle_message(decode_validator_key(&validator)?, &bytes);
+    }
+    session.signature.get().copied().ok_or_else(|| io::Error::other("no quorum of validators signed the same message"))
 }
 
 /// Returns whether `signature` is that of `message` under the group key of `key_share`.

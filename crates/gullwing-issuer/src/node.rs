@@ -89,7 +89,12 @@ fn open_issuer(data_directory: &Path, host: Host) -> Result<(Arc<Service>, Issue
 
 /// Starts a run in the journal, and returns the worker that publishes its checkpoints.
 fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker {
-    let ledger = LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng);
+    let ledger = LedgerClient::new(
+        Arc::clone(&inputs.genesis),
+        Arc::clone(&inputs.network),
+        Arc::clone(&inputs.clock),
+        &mut inputs.rng,
+    );
     ledger.adopt_directory(&service.directory.borrow());
     let run_id = inputs.rng.random();
     service.journal.lock_state().record_change(Change::Start { run_id });

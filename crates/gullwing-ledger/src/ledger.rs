@@ -6,8 +6,9 @@ use std::sync::Arc;
 use borsh::BorshDeserialize as _;
 use gullwing_protocol::certificate::Statement;
 use gullwing_protocol::directory::{Directory, DirectoryView, NodeDescriptor};
-use gullwing_protocol::genesis::{Genesis, NetworkId};
+use gullwing_protocol::genesis::{Genesis, NetworkId, ValidatorEntry};
 use gullwing_protocol::hash::encode_value;
+use gullwing_protocol::key_recovery::{Recovery, RecoverySettings};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::revocation_log::{LogSuffix, RevocationLog};
 use gullwing_protocol::signature::NodeId;
@@ -15,7 +16,7 @@ use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::TokenVerifier;
 
 use crate::executor::{Executor, map_items};
-use crate::membership::Membership;
+use crate::membership::{Membership, SharingId};
 use crate::rejection::{Rejection, require_condition};
 use crate::report::{CertifiedCredits, StateReport};
 use crate::rules::Rules;
@@ -204,6 +205,23 @@ impl Ledger {
         self.view = self.view.trust_successor(directory, None);
     }
 
+    /// Starts the term of a recovery, directly after its restart block. `members` have the shares of `sharing_id`.
+    pub fn replace_committee(&mut self, members: Vec<ValidatorEntry>, sharing_id: SharingId) {
+        let former_members = self.state.membership.replace_members(members, sharing_id, self.state.timestamp);
+        self.state.start_term(&former_members);
+    }
+
+    /// Makes the key of the last of the verified `recoveries` the group key, after [`Self::replace_committee`].
+    pub fn record_recoveries(&mut self, recoveries: Vec<Recovery>) {
+        let Some(basis_quorum) = recoveries.last().map(|recovery| recovery.request.basis.quorum().clone()) else {
+            return;
+        };
+        let quorum = self.state.recovery.take().map_or(basis_quorum, |settings| settings.quorum);
+        self.state.recovery = Some(RecoverySettings { quorum, recoveries });
+        let directory = self.state.build_directory(self.view.directory(), self.view.parameters());
+        self.view = self.view.trust_successor(directory, None);
+    }
+
     /// Returns the newest rules that an applied block has named.
     pub fn get_rules(&self) -> Rules {
         self.state.rules
@@ -268,6 +286,7 @@ impl Ledger {
                 directory,
                 removed_relays,
                 &state.revocations,
+                &state.recovery,
             )),
         }
     }
@@ -287,7 +306,7 @@ impl Ledger {
             }
             SNAPSHOT_FORMAT_VERSION => {
                 let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
-                (state.removed_relays, state.revocations) = borsh::from_slice(bytes)?;
+                (state.removed_relays, state.revocations, state.recovery) = borsh::from_slice(bytes)?;
                 (network_id, state, directory)
             }
             format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::validate_address;
-use gullwing_protocol::genesis::{Genesis, ValidatorEntry};
+use gullwing_protocol::genesis::{Genesis, ValidatorEntry, count_tolerated_faults};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
@@ -29,11 +29,6 @@ define_bytes_type!(
     /// The hash of a public polynomial and its shareholders.
     public SharingId, 32
 );
-
-/// Returns f, the most faulty validators that a committee of `validator_count` tolerates.
-pub fn count_tolerated_faults(validator_count: usize) -> usize {
-    validator_count.saturating_sub(1) / 3
-}
 
 /// A difference between two committees.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -171,6 +166,19 @@ impl Membership {
     pub(crate) fn apply_change(&mut self, change: &CommitteeChange, now: Timestamp) {
         self.start_round(self.compute_players(change).expect("the change passed its check"), now);
         self.change_count += 1;
+    }
+
+    /// Starts a term whose `members` have shares of a new group key. Returns the former members.
+    pub(crate) fn replace_members(
+        &mut self,
+        mut members: Vec<ValidatorEntry>,
+        sharing_id: SharingId,
+        now: Timestamp,
+    ) -> Vec<ValidatorEntry> {
+        members.sort_by_key(|member| member.id);
+        (self.term, self.round, self.change_count) = (self.term + 1, self.round + 1, self.change_count + 1);
+        (self.started_at, self.sharing_id, self.resharing) = (now, Some(sharing_id), None);
+        std::mem::replace(&mut self.members, members)
     }
 
     /// Continues with the round number `now`.

@@ -89,6 +89,8 @@ pub enum Rejection {
     TokenSpent,
     #[error("as many tokens of the issuer key have paid for revocations as its escrow covers")]
     EscrowExceeded,
+    #[error("invalid recovery quorum: {0}")]
+    InvalidRecoveryQuorum(String),
 }
 
 /// Returns `rejection` unless `condition` holds.

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::transaction::{Action, Decision};
+use crate::transaction::{Action, Decision, Proposal};
 
 /// The rules under which a block is applied. A validator replays its stored blocks at each start, and must reach the
 /// state that was certified then, so a released version never changes. A ledger keeps the newest version that any of
@@ -28,6 +28,7 @@ impl Rules {
     /// Returns whether `action` exists in this version.
     pub(crate) fn supports_action(self, action: &Action) -> bool {
         let is_in_version_1 = match action {
+            Action::Vote(Proposal { decision: Decision::SetRecoveryQuorum(_), .. }) => return self >= Self::V4,
             Action::Vote(proposal) => matches!(proposal.decision, Decision::AdmitIssuer(_) | Decision::Grant { .. }),
             Action::RegisterRelay { .. }
             | Action::UpdateNode { .. }

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{IssuerIndex, Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{Genesis, Parameters};
+use gullwing_protocol::key_recovery::RecoverySettings;
 use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::IssuerKeyId;
@@ -70,9 +71,12 @@ pub(crate) struct State {
     /// has them after its directory.
     #[borsh(skip)]
     pub removed_relays: BTreeMap<NodeId, RelayCredit>,
-    /// Empty before [`Rules::V4`]. A snapshot has it last.
+    /// Empty before [`Rules::V4`]. A snapshot has it after `removed_relays`.
     #[borsh(skip)]
     pub revocations: Revocations,
+    /// `None` before [`Rules::V4`]. A snapshot has it last.
+    #[borsh(skip)]
+    pub recovery: Option<RecoverySettings>,
 }
 
 impl State {
@@ -102,6 +106,7 @@ impl State {
             mirrors: Vec::new(),
             removed_relays: BTreeMap::new(),
             revocations: Revocations::default(),
+            recovery: None,
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),

@@ -5,6 +5,7 @@ use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{DirectoryView, Mirror, NodeDescriptor};
 use gullwing_protocol::genesis::{GroupSignature, NetworkId};
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::key_recovery::RecoveryQuorum;
 use gullwing_protocol::revocation_log::RevocationPayment;
 use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError, SigningKey, verify_signature};
 use gullwing_protocol::time::Timestamp;
@@ -66,6 +67,8 @@ pub enum Decision {
     Restart,
     /// Replaces the mirrors that the directory lists besides the validators.
     SetMirrors(Vec<Mirror>),
+    /// Adopts or replaces the offline keys that can approve a new group key.
+    SetRecoveryQuorum(RecoveryQuorum),
 }
 
 /// A decision on which validators vote. It takes effect at most once.

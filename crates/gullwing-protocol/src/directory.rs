@@ -250,9 +250,16 @@ impl Directory {
         }
         let hash = match self.settings == NetworkSettings::default() {
             true => compute_hash("gullwing/v1/directory", &self.as_version_1()),
-            false => compute_hash("gullwing/v2/directory", &self.as_version_2()),
+            false if self.settings.recovery.is_none() => compute_hash("gullwing/v2/directory", &self.as_version_2()),
+            // No ledger makes such a version. The signature of format 2 must not verify for a field that it omits.
+            false => self.compute_entries_hash(),
         };
         Statement::Directory { hash }
+    }
+
+    /// Returns the hash of every field.
+    pub(crate) fn compute_entries_hash(&self) -> [u8; 32] {
+        compute_hash("gullwing/v4/directory-content", self)
     }
 
     /// Returns the fields of format version 1, which the network id and earlier certificates cover.
@@ -262,7 +269,7 @@ impl Directory {
 
     /// Returns the fields of format version 2, which has no revocation log.
     pub fn as_version_2(&self) -> impl BorshSerialize {
-        (self.as_version_1(), &self.settings)
+        (self.as_version_1(), self.settings.as_version_2())
     }
 
     pub(crate) fn write_version_1(&self, writer: &mut impl io::Write) -> io::Result<()> {
@@ -278,7 +285,7 @@ impl Directory {
     /// Decodes the encoding of [`Self::as_version_2`].
     pub fn read_version_2(reader: &mut impl io::Read) -> io::Result<Self> {
         let directory = Self::read_version_1(reader)?;
-        Ok(Self { settings: NetworkSettings::deserialize_reader(reader)?, ..directory })
+        Ok(Self { settings: NetworkSettings::read_version_2(reader)?, ..directory })
     }
 
     /// Returns the relay with `index`.

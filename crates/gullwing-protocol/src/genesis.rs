@@ -116,6 +116,11 @@ pub struct ValidatorEntry {
     pub consensus_address: String,
 }
 
+/// Returns f, the most faulty validators that a committee of `validator_count` tolerates.
+pub fn count_tolerated_faults(validator_count: usize) -> usize {
+    validator_count.saturating_sub(1) / 3
+}
+
 /// An account's balance at genesis.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -133,7 +138,7 @@ pub struct GenesisBalance {
 pub struct Genesis {
     /// The version of this file format.
     pub format_version: u32,
-    /// The key that certifies directories, beacons and ledger state.
+    /// The first group key. [`crate::directory::DirectoryView::group_key`] returns the valid one.
     pub group_key: GroupKey,
     /// The treasury's units.
     pub treasury: u64,

@@ -22,6 +22,7 @@ pub mod identity;
 pub mod invitation;
 pub mod kem;
 pub mod key_chain;
+pub mod key_recovery;
 pub mod mailbox;
 pub mod message;
 pub mod placement;

@@ -161,7 +161,12 @@ impl Node {
         };
         let wrap_store = std::mem::replace(&mut inputs.wrap_store, Box::new(|store| store));
         let directory = watch::Sender::new(directory);
-        let ledger = LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut inputs.rng);
+        let ledger = LedgerClient::new(
+            Arc::clone(&inputs.genesis),
+            Arc::clone(&inputs.network),
+            Arc::clone(&inputs.clock),
+            &mut inputs.rng,
+        );
         ledger.adopt_directory(&directory.borrow());
         let clock = CorrectedClock::start(inputs.clock, &inputs.genesis.parameters, &ledger).await;
         inputs.clock = clock.clone();

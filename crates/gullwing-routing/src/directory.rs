@@ -55,12 +55,17 @@ impl DirectoryCache {
         update: &[u8],
     ) -> Result<Arc<DirectoryView>, DirectoryError> {
         let mut recent_versions = self.recent_versions.lock();
-        if let Some(directory) = recent_versions.iter().find(|directory| directory.version() == version) {
+        let has_same_key = |directory: &DirectoryView| directory.group_key() == base.group_key();
+        if let Some(directory) = recent_versions.iter().find(|other| other.version() == version && has_same_key(other))
+        {
             return Ok(directory.clone());
         }
         let directory = base.apply_update(update)?;
-        recent_versions.truncate(CACHED_VERSION_COUNT - 1);
-        recent_versions.push_front(directory.clone());
+        // A client may refuse a recovery, which must then not hide the valid version with the same number.
+        if has_same_key(&directory) {
+            recent_versions.truncate(CACHED_VERSION_COUNT - 1);
+            recent_versions.push_front(directory.clone());
+        }
         Ok(directory)
     }
 }
@@ -79,7 +84,7 @@ pub(crate) fn load_directory(store: &dyn Store, cache: &DirectoryCache) -> Resul
 }
 
 /// Inserts `field_count` absent fields before the signature of a stored update. Those of earlier releases lack
-/// `revocations`, and those of release 0.1.0 also `settings`.
+/// `revocations` and the last field of any `settings`, and those of release 0.1.0 all `settings`.
 fn insert_absent_fields(update: &[u8], field_count: usize) -> Vec<u8> {
     let (fields, signature) = update.split_at(update.len().saturating_sub(size_of::<GroupSignature>()));
     [fields, &vec![0; field_count], signature].concat()

@@ -452,7 +452,7 @@ impl Router {
 
     /// Verifies a certified directory file, and uses it if it is newer than the current directory.
     pub fn import_directory(&self, file: &[u8]) -> Result<(), RoutingError> {
-        Ok(self.0.install_directory(DirectoryView::decode_file(self.genesis(), file)?, None)?)
+        self.0.install_directory(DirectoryView::decode_file(self.genesis(), file)?, None)
     }
 
     /// Returns the current directory as a certified file.

@@ -12,12 +12,13 @@ use std::{fmt, io};
 
 use gullwing_ledger::Rejection;
 use gullwing_ledger::api::{Request, Response, get_directory_poll_timeout, get_heartbeat_interval};
-use gullwing_ledger::report::{Answer, Query};
+use gullwing_ledger::report::{Answer, AnswerError, Query};
 use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::Clock;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
@@ -82,13 +83,14 @@ struct Shared {
 
 impl LedgerClient {
     /// Returns a client that starts with the validators in `genesis`. It connects on first use.
-    pub fn new(genesis: Arc<Genesis>, network: Arc<dyn Network>, rng: &mut StdRng) -> Self {
-        Self::with_catch_up_timeout(genesis, network, rng, Duration::ZERO)
+    pub fn new(genesis: Arc<Genesis>, network: Arc<dyn Network>, clock: Arc<dyn Clock>, rng: &mut StdRng) -> Self {
+        Self::with_catch_up_timeout(genesis, network, clock, rng, Duration::ZERO)
     }
 
     fn with_catch_up_timeout(
         genesis: Arc<Genesis>,
         network: Arc<dyn Network>,
+        clock: Arc<dyn Clock>,
         rng: &mut StdRng,
         catch_up_timeout: Duration,
     ) -> Self {
@@ -99,7 +101,7 @@ impl LedgerClient {
         let [submission_cursor, query_cursor, directory_cursor] = cursors.map(|cursor| AtomicUsize::new(cursor.into()));
         Self(Arc::new(Shared {
             network_id: *directory.network_id(),
-            committee: KnownCommittee::new(directory, network, search_seed),
+            committee: KnownCommittee::new(directory, network, clock, search_seed),
             genesis,
             submission_cursor,
             query_cursor,
@@ -115,7 +117,7 @@ impl LedgerClient {
     /// call waits while the validators are catching up, as all do briefly at the end of a resharing.
     pub fn without_identity(genesis: Arc<Genesis>, host: Host) -> Self {
         let network = Arc::new(TlsNetwork::for_client(host.sockets));
-        Self::with_catch_up_timeout(genesis, network, &mut rand::make_rng(), HANDOVER_TIMEOUT)
+        Self::with_catch_up_timeout(genesis, network, host.clock, &mut rand::make_rng(), HANDOVER_TIMEOUT)
     }
 
     /// Returns the id for which transactions must be signed.
@@ -131,6 +133,11 @@ impl LedgerClient {
     /// Asks relays for their directory, unless that was done recently, and returns the newest known version.
     pub async fn search_directory(&self) -> Arc<DirectoryView> {
         self.0.committee.search_relays().await;
+        self.get_directory()
+    }
+
+    /// Returns the newest known version, whose group key verifies the answers.
+    pub fn get_directory(&self) -> Arc<DirectoryView> {
         Arc::clone(&self.0.committee.directory.lock())
     }
 
@@ -170,13 +177,32 @@ impl LedgerClient {
 
     /// Returns verified state that is no older than any answer that this client returned before the call.
     pub async fn query_state(&self, query: Query) -> Result<Answer, LedgerError> {
-        let Shared { genesis, network_id, query_cursor, certified_height, submitted_height, .. } = &*self.0;
+        let (directory, mut has_unknown_key) = (self.get_directory(), false);
+        let result = self.query_validators(query, &mut has_unknown_key).await;
+        if result.is_ok() || !has_unknown_key {
+            return result;
+        }
+        // A recovery may have replaced the group key.
+        if self.get_directory().group_key() == directory.group_key() {
+            let _ = tokio::time::timeout(REQUEST_TIMEOUT, self.fetch_directory(&directory)).await;
+        }
+        match self.get_directory().group_key() == directory.group_key() {
+            true => result,
+            false => self.query_validators(query, &mut has_unknown_key).await,
+        }
+    }
+
+    /// Sets `has_unknown_key` if the signature of an answer does not verify.
+    async fn query_validators(&self, query: Query, has_unknown_key: &mut bool) -> Result<Answer, LedgerError> {
+        let Shared { network_id, query_cursor, certified_height, submitted_height, .. } = &*self.0;
         let (required_height, hint) =
             (certified_height.load(Ordering::Relaxed), submitted_height.load(Ordering::Relaxed));
         let request = Request::Query { query, min_height: required_height.max(hint) };
         let check_response = |_, response| {
             let Response::Answer(answer) = response else { return Err(describe_refusal(&response)) };
-            let answer = answer.verify(&query, network_id, &genesis.group_key).map_err(io::Error::other)?;
+            let result = answer.verify(&query, network_id, self.get_directory().group_key());
+            *has_unknown_key |= matches!(result, Err(AnswerError::Certificate(_)));
+            let answer = result.map_err(io::Error::other)?;
             let height = answer.summary.height;
             if height < required_height {
                 return Err(io::Error::other(format!(
@@ -210,12 +236,11 @@ impl LedgerClient {
         let request = Request::GetDirectory { since: current.timestamp() };
         let check_response = |_, response| match response {
             Response::Directory(update) => {
-                update.map(|update| current.apply_update(&update)).transpose().map_err(io::Error::other)
+                update.map(|update| self.0.committee.apply_update(current, &update)).transpose()
             }
             response => Err(describe_refusal(&response)),
         };
-        let newer = self.call_validators(&self.0.directory_cursor, &request, timeout, check_response).await?;
-        Ok(newer.inspect(|directory| self.adopt_directory(directory)))
+        self.call_validators(&self.0.directory_cursor, &request, timeout, check_response).await
     }
 
     /// Sends each newer certified version to `directory`, until the future is dropped. A version that no validator
@@ -231,7 +256,7 @@ impl LedgerClient {
         let mut published_at = Instant::now();
         loop {
             self.adopt_directory(&directory.borrow());
-            let current = Arc::clone(&self.0.committee.directory.lock());
+            let current = self.get_directory();
             if current.version() > directory.borrow().version() {
                 let previous = directory.send_replace(Arc::clone(&current));
                 let interval = current.timestamp().saturating_duration_since(previous.timestamp());

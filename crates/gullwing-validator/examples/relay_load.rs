@@ -99,7 +99,7 @@ async fn run_relay(genesis: Arc<Genesis>, index: usize, key: SigningKey, directo
     let network = Arc::new(TlsNetwork::for_node(Host::default().sockets, &key));
     let probes =
         network.listen(&genesis.directory.relays[index].node.address, LinkProtocol::Cells, None).await.unwrap();
-    let ledger = LedgerClient::new(genesis, network, &mut rand::make_rng());
+    let ledger = LedgerClient::new(genesis, network, Host::default().clock, &mut rand::make_rng());
     let follow_directory = async {
         let mut current = directory.borrow().clone();
         loop {

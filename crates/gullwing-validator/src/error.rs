@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use gullwing_consensus::{EngineError, KeyGenerationError};
+use gullwing_protocol::key_recovery::RecoveryError;
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::config::ConfigError;
 use gullwing_runtime::files::FileError;
@@ -28,8 +29,8 @@ pub enum ValidatorError {
     Unconfirmed,
     #[error("{} exists, so the current key share belongs to a network and is not replaced", .0.display())]
     AlreadyFounded(PathBuf),
-    #[error("key generation timed out after {timeout:?}; no link in both directions with: {}", addresses.join(", "))]
-    FoundersUnreachable { timeout: Duration, addresses: Vec<String> },
+    #[error("timed out after {timeout:?} with no link in both directions with: {}", addresses.join(", "))]
+    ValidatorsUnreachable { timeout: Duration, addresses: Vec<String> },
     #[error(
         "height={height} is not on this validator's chain: expected {min_height} to {max_height}, as its /status shows"
     )]
@@ -41,6 +42,14 @@ pub enum ValidatorError {
     RestartAlreadySigned { height: u64, signed_height: u64 },
     #[error("share_count={share_count} is not a quorum of one committee")]
     InsufficientShares { share_count: usize },
+    #[error("no recovery is prepared, or the ledger has certified a block since: check `gullwing ledger status`")]
+    NoPendingRecovery,
+    #[error("cannot recover the ledger: {0}")]
+    RecoveryRefused(String),
+    #[error("cannot recover the ledger: {0}")]
+    Recovery(#[from] RecoveryError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
     #[error(transparent)]
     KeyGeneration(#[from] KeyGenerationError),
     #[error(transparent)]

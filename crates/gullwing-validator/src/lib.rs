@@ -7,6 +7,7 @@
 mod administration;
 mod application;
 mod certification;
+mod committee_links;
 mod config;
 mod data_directory;
 mod debit_logs;
@@ -27,7 +28,9 @@ pub use self::config::ValidatorAddresses;
 pub use self::data_directory::{describe_validator, init_validator, read_group_key};
 pub use self::error::ValidatorError;
 pub use self::key_generation::run_key_generation;
-pub use self::node::{prepare_restart, run_validator};
+pub use self::node::{
+    Approvals, PreparedRecovery, complete_recovery, prepare_recovery, prepare_restart, run_validator,
+};
 pub use self::reachability::ProbeInputs;
 pub use self::sequencer::{Sequencer, SoloKey};
 pub use self::service::ServiceInputs;

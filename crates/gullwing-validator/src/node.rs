@@ -5,6 +5,7 @@ mod handover;
 mod history;
 mod monitor;
 mod peers;
+mod recovery;
 mod resharing;
 mod restart;
 mod restart_block;
@@ -21,10 +22,10 @@ use gullwing_consensus::{Application as _, Config, Engine, EngineError, KeyShare
 use gullwing_ledger::Ledger;
 use gullwing_ledger::executor::ThreadExecutor;
 use gullwing_protocol::directory::DirectoryView;
-use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::genesis::{Genesis, ValidatorEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
-use gullwing_runtime::files::{self, FileError, WithPath as _};
+use gullwing_runtime::files::{self, DirectoryLock, FileError, WithPath as _};
 use gullwing_runtime::monitoring::serve_monitoring;
 use gullwing_transport::descriptor_budget::DescriptorBudget;
 use gullwing_transport::host::Host;
@@ -34,12 +35,15 @@ use gullwing_transport::tls::TlsNetwork;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use self::credits::CreditsFile;
 pub(crate) use self::handover::ChainNumber;
 use self::handover::{Handover, HandoverHeader};
 use self::history::HistoryUpdate;
+use self::recovery::PendingRecovery;
+pub use self::recovery::{Approvals, PreparedRecovery, complete_recovery, prepare_recovery};
 use self::resharing::ResharingStatus;
 use self::restart::RestartCommitment;
 pub use self::restart::prepare_restart;
@@ -75,6 +79,24 @@ struct Node {
     restart_offer: Mutex<Option<HandoverHeader>>,
 }
 
+/// A node whose service runs until `tasks` is dropped.
+struct OpenNode {
+    node: Arc<Node>,
+    state: StateDirectory,
+    tasks: JoinSet<()>,
+    lock: DirectoryLock,
+}
+
+/// Returns the stored handover and its state, which has the recoveries that prove the handover's key.
+fn load_handover(data_directory: &Path, genesis: &Genesis) -> Result<Option<(Handover, Ledger)>, FileError> {
+    let (initial, mut ledger) = (DirectoryView::from_genesis(genesis), None);
+    let handover = Handover::load_file(data_directory, initial.network_id(), |state| {
+        let ledger = ledger.insert(Ledger::decode_snapshot(genesis, state).map_err(io::Error::other)?);
+        initial.verify_recoveries(ledger.directory().directory().recoveries()).map_err(io::Error::other)
+    })?;
+    Ok(handover.zip(ledger))
+}
+
 /// Runs the validator in `data_directory` until `shutdown` is cancelled. Consensus traffic uses the operating
 /// system's sockets directly, not those of `host`.
 pub async fn run_validator(
@@ -82,86 +104,108 @@ pub async fn run_validator(
     host: Host,
     shutdown: CancellationToken,
 ) -> Result<(), ValidatorError> {
-    let _lock = files::lock_node_directory(data_directory)?;
-    let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
-    let network_path = data_directory.join(files::NETWORK_FILE_NAME);
-    let genesis = Arc::new(files::read_genesis(&network_path)?);
-    let (network_id, group_key) = (genesis.compute_network_id(), genesis.group_key);
-    let secret_files = Box::new(SecretFiles::open(data_directory)?);
-    let shares = ShareManager::open(
-        identity.clone(),
-        group_key,
-        config.get_resharing_interval(),
-        secret_files,
-        rand::make_rng(),
-    );
-    let shares = Arc::new(Mutex::new(shares.with_path(data_directory)?));
-    let state = StateDirectory::open(data_directory, network_id)?;
-    let handover = watch::Sender::new(Handover::load_file(data_directory, &network_id, &group_key)?);
-    let watermark = Arc::new(Mutex::new(Watermark::open(data_directory)?));
-    let credits_file = Arc::new(CreditsFile::open(data_directory, &network_id, &group_key)?);
-
-    let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
-    let mut probes = ProbeInputs::new(Arc::clone(&host.sockets));
-    if let Some(proxy) = &config.probe_socks5_proxy {
-        let sockets = SystemSockets { socks5_proxy: Some(proxy.clone()) };
-        probes.client_network = Arc::new(TlsNetwork::for_client(Arc::new(sockets)));
-    }
-    let budget = DescriptorBudget::new(getrlimit(Resource::Nofile).current);
-    let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_descriptor_budget(budget));
-    let ledger = LedgerClient::new(Arc::clone(&genesis), network.clone(), &mut rand::make_rng());
-    let bootstrap_directory = read_bootstrap_directory(&network_path, &genesis)?;
-    ledger.adopt_directory(&bootstrap_directory);
-    let revocation_archive = RevocationArchive::open(data_directory, &bootstrap_directory).await?;
-    let inputs = ServiceInputs {
-        genesis,
-        network,
-        identity,
-        listen_address: config.listen_address.clone(),
-        clock: host.clock,
-        probes,
-        executor: Arc::new(ThreadExecutor::default()),
-    };
-    let current_term = Arc::<CurrentTerm>::default();
-    let (service, mut tasks) = Service::start(inputs, current_term.clone(), MAX_PROPOSAL_DELAY).await?;
-    let node = Arc::new(Node {
-        data_directory: data_directory.to_owned(),
-        config,
-        service,
-        ledger,
-        bootstrap_directory,
-        current_term,
-        shares,
-        watermark,
-        credits_file: Arc::clone(&credits_file),
-        handover,
-        peers: watch::Sender::default(),
-        resharing_status: Mutex::default(),
-        restart_offer: Mutex::default(),
-    });
-    node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
-    let write_credits = move |credits| credits_file.save_credits(credits).map_err(io::Error::other);
-    node.service.credits_writer.get_or_init(|| Arc::new(write_credits));
-    node.service.revocation_archive.get_or_init(|| revocation_archive);
-    tasks.spawn(serve_monitoring(listener, node.clone()));
-    tasks.spawn(maintain_bootstrap_directory(network_path, node.service.certified_directory.subscribe()));
-    let mut result = Ok(());
-    while result.is_ok() && !shutdown.is_cancelled() {
-        result = node.run_term(&state, &shutdown).await;
-    }
+    let OpenNode { node, state, mut tasks, lock: _lock } = Node::open(data_directory, host).await?;
+    let result = node.run_terms(&state, &shutdown).await;
     tasks.shutdown().await;
     result
 }
 
 impl Node {
+    /// Reads the files in `data_directory` and starts the service, but no consensus engine.
+    async fn open(data_directory: &Path, host: Host) -> Result<OpenNode, ValidatorError> {
+        let lock = files::lock_node_directory(data_directory)?;
+        let (identity, config) = (files::read_identity(data_directory)?, read_config(data_directory)?);
+        let network_path = data_directory.join(files::NETWORK_FILE_NAME);
+        let genesis = Arc::new(files::read_genesis(&network_path)?);
+        let bootstrap_directory = read_bootstrap_directory(&network_path, &genesis)?;
+        let (handover, first_state) = load_handover(data_directory, &genesis)?.unzip();
+        let first_directory = first_state.map(|ledger| Arc::clone(ledger.directory()));
+        let newest_directory = first_directory
+            .filter(|view| bootstrap_directory.precedes(view))
+            .unwrap_or(Arc::clone(&bootstrap_directory));
+        let recovered_keys =
+            newest_directory.directory().recoveries().iter().map(|recovery| recovery.request.group_key);
+        let secret_files = Box::new(SecretFiles::open(data_directory)?);
+        let shares = ShareManager::open(
+            identity.clone(),
+            &Vec::from_iter([genesis.group_key].into_iter().chain(recovered_keys)),
+            config.get_resharing_interval(),
+            secret_files,
+            rand::make_rng(),
+        );
+        let shares = Arc::new(Mutex::new(shares.with_path(data_directory)?));
+        let state = StateDirectory::open(data_directory, *bootstrap_directory.network_id())?;
+        let handover = watch::Sender::new(handover);
+        let watermark = Arc::new(Mutex::new(Watermark::open(data_directory)?));
+        let credits_file = Arc::new(CreditsFile::new(data_directory));
+
+        let listener = bind_listener(&config.metrics_address).await.map_err(ValidatorError::Listen)?;
+        let mut probes = ProbeInputs::new(Arc::clone(&host.sockets));
+        if let Some(proxy) = &config.probe_socks5_proxy {
+            let sockets = SystemSockets { socks5_proxy: Some(proxy.clone()) };
+            probes.client_network = Arc::new(TlsNetwork::for_client(Arc::new(sockets)));
+        }
+        let budget = DescriptorBudget::new(getrlimit(Resource::Nofile).current);
+        let network = Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_descriptor_budget(budget));
+        let ledger =
+            LedgerClient::new(Arc::clone(&genesis), network.clone(), Arc::clone(&host.clock), &mut rand::make_rng());
+        ledger.adopt_directory(&newest_directory);
+        let revocation_archive = RevocationArchive::open(data_directory, &newest_directory).await?;
+        let inputs = ServiceInputs {
+            genesis,
+            network,
+            identity,
+            listen_address: config.listen_address.clone(),
+            clock: host.clock,
+            probes,
+            executor: Arc::new(ThreadExecutor::default()),
+        };
+        let current_term = Arc::<CurrentTerm>::default();
+        let (service, mut tasks) = Service::start(inputs, current_term.clone(), MAX_PROPOSAL_DELAY).await?;
+        let node = Arc::new(Node {
+            data_directory: data_directory.to_owned(),
+            config,
+            service,
+            ledger,
+            bootstrap_directory,
+            current_term,
+            shares,
+            watermark,
+            credits_file: Arc::clone(&credits_file),
+            handover,
+            peers: watch::Sender::default(),
+            resharing_status: Mutex::default(),
+            restart_offer: Mutex::default(),
+        });
+        node.service.peer_handler.get_or_init(|| Arc::downgrade(&node) as Weak<dyn PeerHandler>);
+        let write_credits = move |credits| credits_file.save_credits(credits).map_err(io::Error::other);
+        node.service.credits_writer.get_or_init(|| Arc::new(write_credits));
+        node.service.revocation_archive.get_or_init(|| revocation_archive);
+        tasks.spawn(serve_monitoring(listener, node.clone()));
+        tasks.spawn(maintain_bootstrap_directory(network_path, node.service.certified_directory.subscribe()));
+        Ok(OpenNode { node, state, tasks, lock })
+    }
+
+    async fn run_terms(&self, state: &StateDirectory, shutdown: &CancellationToken) -> Result<(), ValidatorError> {
+        while !shutdown.is_cancelled() {
+            self.run_term(state, shutdown).await?;
+        }
+        Ok(())
+    }
+
     /// Runs the newest known term, until the handover of a later one is durable, its engine must start again, or
     /// `shutdown` is cancelled.
     async fn run_term(&self, state: &StateDirectory, shutdown: &CancellationToken) -> Result<(), ValidatorError> {
         let stop = shutdown.child_token();
         let term = self.enter_term().await?;
-        let membership = term.membership.clone();
-        let key_share =
-            self.use_shares(move |shares| shares.enter_term(&membership)).await.with_path(&self.data_directory)?;
+        let entered_term = Arc::clone(&term);
+        let select_share = move |shares: &mut ShareManager| {
+            let Term { group_key, membership, pending_recovery, .. } = &*entered_term;
+            let pending_share = pending_recovery.as_ref().map(PendingRecovery::decode_key_share).transpose()?;
+            shares.adopt_group_key(*group_key, membership, pending_share)?;
+            shares.enter_term(membership)
+        };
+        let key_share = self.use_shares(select_share).await.with_path(&self.data_directory)?;
         let (number, height, has_key_share) = (term.membership.term, term.first_height, key_share.is_some());
         tracing::info!(
             term = number,
@@ -230,7 +274,9 @@ impl Node {
         };
         self.watermark.lock().update_record(forget_lost_blocks).with_path(&self.data_directory)?;
         let commitment = RestartCommitment::load_file(&self.data_directory, restart_number)?;
-        let term = Term::new(Arc::clone(&self.service), header, Arc::clone(&self.watermark), commitment).await;
+        let (watermark, recovery) = (Arc::clone(&self.watermark), PendingRecovery::load_file(&self.data_directory)?);
+        let term = Term::new(Arc::clone(&self.service), header, watermark, commitment, recovery).await;
+        self.credits_file.load_credits(self.service.ledger.read().await.directory())?;
         if !term.membership.is_member(&self.service.get_id()) {
             self.service.certified_state.send_replace(None);
         }
@@ -249,6 +295,7 @@ impl Node {
             result = self.obtain_handover(term) => result?,
             update = self.wait_for_later_restart(term) => return Ok(Some(update)),
             () = self.wait_for_clock_step() => None,
+            result = self.discard_obsolete_recovery(term) => result.map(|()| None)?,
         };
         if let Some(handover) = handover {
             handover.save_file(&self.data_directory)?;
@@ -264,7 +311,9 @@ impl Node {
         }
         let find_inputs = async {
             if term.is_restart {
-                let _ = term.restart_inputs.set(self.find_restart_inputs(term).await);
+                let _ = term
+                    .restart_inputs
+                    .set(self.find_restart_inputs(&term.membership.members, self.search_directory()).await);
             }
             std::future::pending().await
         };

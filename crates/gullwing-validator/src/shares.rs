@@ -98,20 +98,23 @@ fn compute_sharing_id(share: &KeyShare) -> SharingId {
 }
 
 impl ShareManager {
+    /// `group_keys` are all keys that the network is known to have had, starting with that of the genesis.
     pub(crate) fn open(
         identity: SigningKey,
-        group_key: GroupKey,
+        group_keys: &[GroupKey],
         resharing_interval: Duration,
         store: Box<dyn SecretStore>,
         rng: StdRng,
     ) -> io::Result<Self> {
         let share = store.read_secret(KEY_SHARE_FILE_NAME)?.map(|bytes| KeyShare::decode_file(&bytes)).transpose();
         let share = share.map_err(|error| io::Error::other(format!("{KEY_SHARE_FILE_NAME}: {error}")))?;
-        if share.as_ref().is_some_and(|share| share.get_group_key() != group_key.0) {
-            return Err(io::Error::other("the key share is not for the group key in the network file"));
+        if share.as_ref().is_some_and(|share| !group_keys.contains(&GroupKey(share.get_group_key()))) {
+            return Err(io::Error::other(
+                "the key share is not for the group key in network.toml or network.directory",
+            ));
         }
         let secrets = store.read_secret(ROUND_FILE_NAME)?.map(|bytes| RoundSecrets::decode_file(&bytes)).transpose()?;
-        let secrets = secrets.unwrap_or_default();
+        let (secrets, group_key) = (secrets.unwrap_or_default(), group_keys[0]);
         Ok(Self { identity, group_key, resharing_interval, store, rng, share, secrets, active_round: None })
     }
 
@@ -127,6 +130,22 @@ impl ShareManager {
         self.store
             .write_secret(ROUND_FILE_NAME, Some(&Zeroizing::new(encode_value(&(ROUND_FILE_PREFIX, &secrets)))))?;
         self.secrets = secrets;
+        Ok(())
+    }
+
+    /// Uses `group_key` from the term of `membership` on, whose handover must be durable. Replaces the share by the
+    /// `pending_share` of a recovery, if that term starts with it.
+    pub(crate) fn adopt_group_key(
+        &mut self,
+        group_key: GroupKey,
+        membership: &Membership,
+        pending_share: Option<KeyShare>,
+    ) -> io::Result<()> {
+        self.group_key = group_key;
+        if let Some(share) = pending_share.filter(|share| Some(compute_sharing_id(share)) == membership.sharing_id) {
+            self.store.write_secret(KEY_SHARE_FILE_NAME, Some(&share.encode_file()))?;
+            self.share = Some(share);
+        }
         Ok(())
     }
 
@@ -149,7 +168,9 @@ impl ShareManager {
     /// Returns the messages that are due. `membership` and `now` are from a state that the committee of the entered
     /// term has certified, which proves that the shares of earlier terms are no longer needed.
     pub(crate) fn advance_resharing(&mut self, membership: &Membership, now: Timestamp) -> io::Result<Vec<Outgoing>> {
-        if self.share.as_ref().is_some_and(|share| share.get_term() < membership.term) {
+        let is_obsolete =
+            |share: &KeyShare| share.get_term() < membership.term || share.get_group_key() != self.group_key.0;
+        if self.share.as_ref().is_some_and(is_obsolete) {
             self.store.write_secret(KEY_SHARE_FILE_NAME, None)?;
             self.share = None;
             tracing::info!(term = membership.term, "erased the key share of an earlier term");

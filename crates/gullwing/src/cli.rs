@@ -13,6 +13,7 @@ mod identity;
 mod issuer;
 mod join;
 mod ledger;
+mod ledger_recovery;
 mod lists;
 mod localnet;
 mod mailbox;

@@ -101,6 +101,15 @@ pub(crate) fn read_descriptions(paths: &[PathBuf]) -> anyhow::Result<Description
     Ok(all)
 }
 
+/// Returns the validators of all files, sorted by id.
+pub(crate) fn read_committee(paths: &[PathBuf]) -> anyhow::Result<Vec<ValidatorEntry>> {
+    let members: Vec<_> = read_descriptions(paths)?.validators.into_iter().map(|member| member.node).collect();
+    for pair in members.windows(2) {
+        ensure!(pair[0].id != pair[1].id, "validator {} is described more than once", pair[0].id);
+    }
+    Ok(members)
+}
+
 /// Returns the group key, if `validators` are exactly the members of one key generation.
 fn verify_committee(validators: &[ValidatorDescription]) -> anyhow::Result<GroupKey> {
     let mut group_key = None;

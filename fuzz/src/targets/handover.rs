@@ -20,7 +20,7 @@ static KEY_SHARE: LazyLock<KeyShare> = LazyLock::new(|| KeyShare::derive_for_sin
 pub(super) fn check_input(bytes: &[u8]) -> bool {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
-    let result = Handover::load_file(directory.path(), &NETWORK_ID, &GroupKey(KEY_SHARE.get_group_key()));
+    let result = Handover::load_file(directory.path(), &NETWORK_ID, |_| Ok(GroupKey(KEY_SHARE.get_group_key())));
     // The fuzzer cannot certify another state.
     result.inspect(|handover| assert_eq!(handover.as_ref().unwrap().state, STATE)).is_ok()
 }

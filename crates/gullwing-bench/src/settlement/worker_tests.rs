@@ -100,7 +100,10 @@ fn spawn_validator(genesis: &Arc<Genesis>, clock: &Arc<SteppedClock>) -> (AbortO
     };
     let task = tokio::spawn(async { Sequencer::new(derive_group_key()).run(inputs).await.unwrap() });
     let network = Arc::new(TlsNetwork::for_client(sockets));
-    (AbortOnDropHandle::new(task), LedgerClient::new(Arc::clone(genesis), network, &mut rand::make_rng()))
+    (
+        AbortOnDropHandle::new(task),
+        LedgerClient::new(Arc::clone(genesis), network, clock.clone(), &mut rand::make_rng()),
+    )
 }
 
 struct Scenario {

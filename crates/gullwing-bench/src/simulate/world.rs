@@ -197,7 +197,12 @@ impl World {
         Ok(Self {
             hosts: keys.list_machines().map(|machine| (machine, create_host())).collect(),
             disks: Arc::new(Mutex::new(keys.list_machines().map(|machine| (machine, create_disk())).collect())),
-            ledger: LedgerClient::new(Arc::clone(&genesis), Arc::clone(&observer_network), &mut rng),
+            ledger: LedgerClient::new(
+                Arc::clone(&genesis),
+                Arc::clone(&observer_network),
+                Arc::new(MachineClock::new(Arc::clone(&clock))),
+                &mut rng,
+            ),
             observer_network,
             store_hook: Arc::new(|_, store| store),
             replication_hook: Arc::new(|_, context| Box::pin(run_replication(context))),

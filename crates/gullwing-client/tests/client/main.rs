@@ -28,6 +28,7 @@ mod hedges;
 mod identity;
 mod indexes;
 mod invitations;
+mod key_recovery;
 mod late_responses;
 mod long_messages;
 mod lost_devices;

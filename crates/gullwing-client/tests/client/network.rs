@@ -40,7 +40,7 @@ pub const DEVICE_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 pub const HOUR: Duration = Duration::from_secs(3600);
 pub const DAY: Duration = Duration::from_secs(86_400);
 pub const FIRST_EPOCH: Epoch = Epoch(100);
-const RELAY_COUNT: u8 = 60;
+pub const RELAY_COUNT: u8 = 60;
 
 /// Fixed, because the network id and therefore every placement depends on it.
 pub static TOKEN_SIGNER: LazyLock<TokenSigner> = LazyLock::new(|| {
@@ -142,8 +142,9 @@ pub struct TestNetwork {
     started_at: Instant,
 }
 
-fn get_group_secret() -> blst::min_sig::SecretKey {
-    blst::min_sig::SecretKey::key_gen(&[7; 32], &[]).unwrap()
+/// Returns the secret of the group key after `recovery_count` recoveries.
+pub fn derive_group_secret(recovery_count: usize) -> blst::min_sig::SecretKey {
+    blst::min_sig::SecretKey::key_gen(&[7 + recovery_count as u8; 32], &[]).unwrap()
 }
 
 /// Returns the certified version after `current`, with `timestamp` and after `change_directory` got it.
@@ -155,7 +156,9 @@ pub fn certify_successor(
     let mut directory = Directory { version: current.version() + 1, timestamp, ..current.directory().clone() };
     change_directory(&mut directory);
     let message = directory.compute_statement().compute_message(current.network_id());
-    let signature = GroupSignature(get_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes());
+    let signature = GroupSignature(
+        derive_group_secret(directory.recoveries().len()).sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes(),
+    );
     current.verify_successor(CertifiedDirectory { directory, signature }).unwrap()
 }
 
@@ -183,7 +186,7 @@ impl TestNetwork {
         let plan = GenesisPlan {
             timestamp: parameters.calendar.get_start(FIRST_EPOCH) + parameters.calendar.epoch_duration() / 2,
             parameters,
-            group_key: GroupKey(get_group_secret().sk_to_pk().to_bytes()),
+            group_key: GroupKey(derive_group_secret(0).sk_to_pk().to_bytes()),
             validators: vec![ValidatorEntry {
                 id: validator.id,
                 address: validator.address,

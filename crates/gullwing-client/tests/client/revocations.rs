@@ -22,7 +22,7 @@ use crate::device::{Device, find_route};
 use crate::network::{DEVICE_ROUND_TRIP_TIME, DatagramDelivery, FIRST_EPOCH, TestNetwork};
 use crate::revocation_log::LogFault;
 
-const CONTACT_ID: RevocationId = RevocationId([1; 16]);
+pub const CONTACT_ID: RevocationId = RevocationId([1; 16]);
 const OTHER_ID: RevocationId = RevocationId([2; 16]);
 const MINUTE: Duration = Duration::from_secs(60);
 /// More entries than a client downloads.
@@ -34,7 +34,7 @@ fn generate_ids(count: usize, seed: u64) -> Vec<RevocationId> {
 }
 
 /// Returns a network with datagrams, whose log has `entry_count` entries.
-fn create_network(entry_count: usize) -> TestNetwork {
+pub fn create_network(entry_count: usize) -> TestNetwork {
     let network = TestNetwork::new();
     network.lock().faults.datagrams = DatagramDelivery::Complete;
     network.certify_revocations(&generate_ids(entry_count, 0));
@@ -67,7 +67,7 @@ impl TestNetwork {
 
 impl Device {
     /// Returns a device that has sent through the first half, and knows that [`CONTACT_ID`] is not revoked.
-    async fn with_contact(network: &TestNetwork, token_count: usize) -> Self {
+    pub async fn with_contact(network: &TestNetwork, token_count: usize) -> Self {
         let device = Self::new(network, token_count);
         device.router.set_default_guard_half(GuardHalf(false));
         assert!(!device.router.look_up_revocation(CONTACT_ID, Direction::Send).await.unwrap());
@@ -75,7 +75,7 @@ impl Device {
         device
     }
 
-    fn get_status(&self, id: RevocationId) -> RevocationStatus {
+    pub fn get_status(&self, id: RevocationId) -> RevocationStatus {
         self.store.read(|transaction| get_revocation_status(transaction, &id)).unwrap()
     }
 
@@ -84,7 +84,7 @@ impl Device {
     }
 
     /// Returns for how long a seal would wait.
-    async fn prepare_seal(&self) -> Duration {
+    pub async fn prepare_seal(&self) -> Duration {
         let started_at = Instant::now();
         self.router.connect_for_send(GuardHalf(false), true).await.unwrap();
         assert!(self.router.is_revocation_log_confirmed());

@@ -53,7 +53,7 @@ impl State {
                 self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
                 self.check_sequence(&signer, *sequence)
             }
-            Action::Vote(proposal) => self.check_vote(&signer, proposal),
+            Action::Vote(proposal) => self.check_vote(&signer, proposal, parameters),
             Action::Reshare { round, step } => self.membership.check_step(&signer, *round, step, self.timestamp),
             Action::Beacon { round, .. } => self.beacon.check_round(*round),
             Action::FundKey { key, total_escrow, .. } => self.check_funding(&signer, key, *total_escrow, parameters),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::genesis::{Genesis, count_tolerated_faults};
 use gullwing_protocol::signature::NodeId;
 
 use crate::rejection::{Rejection, require_condition};
@@ -27,7 +27,7 @@ impl Committee {
 
     /// Returns f, the most Byzantine validators that the committee tolerates.
     pub(crate) fn count_tolerated_faults(&self) -> usize {
-        crate::membership::count_tolerated_faults(self.open_votes.len())
+        count_tolerated_faults(self.open_votes.len())
     }
 
     /// Returns the position of `validator` in id order.

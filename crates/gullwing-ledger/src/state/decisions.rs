@@ -1,6 +1,8 @@
 //! The precondition and the effect of each decision of a quorum.
 
 use gullwing_protocol::directory::{IssuerIndex, validate_address};
+use gullwing_protocol::genesis::Parameters;
+use gullwing_protocol::key_recovery::RecoverySettings;
 use gullwing_protocol::signature::{NodeId, is_public_key};
 
 use super::State;
@@ -22,6 +24,7 @@ impl State {
             Decision::SuspendIssuer(id) => !is_suspended(id),
             Decision::ResumeIssuer(id) => is_suspended(id),
             Decision::SetMirrors(mirrors) => self.mirrors != *mirrors,
+            Decision::SetRecoveryQuorum(quorum) => self.recovery.as_ref().is_none_or(|other| other.quorum != *quorum),
             Decision::SetRelayLimit { operator, relay_count } => self.limits.get_relay_limit(*operator) != *relay_count,
             Decision::AdmitIssuer(_)
             | Decision::Grant { .. }
@@ -31,7 +34,7 @@ impl State {
         }
     }
 
-    pub(super) fn check_decision(&self, decision: &Decision) -> Result<(), Rejection> {
+    pub(super) fn check_decision(&self, decision: &Decision, parameters: &Parameters) -> Result<(), Rejection> {
         match decision {
             Decision::AdmitIssuer(node) => self.check_id(node.id).and_then(|()| self.check_new_node(node)),
             Decision::Grant { account, amount } => {
@@ -47,6 +50,9 @@ impl State {
                 require_condition(mirrors.len() <= MAX_MIRROR_COUNT, Rejection::TooManyMirrors)?;
                 let result = mirrors.iter().try_for_each(|mirror| validate_address(&mirror.address));
                 result.map_err(|error| Rejection::InvalidAddress(error.to_string()))
+            }
+            Decision::SetRecoveryQuorum(quorum) => {
+                quorum.validate(parameters).map_err(|error| Rejection::InvalidRecoveryQuorum(error.to_string()))
             }
             Decision::EjectRelay(id) => self.registry.relays.get(id).map(drop).ok_or(Rejection::UnknownRelay),
             Decision::SetRelayLimit { operator, .. } => {
@@ -75,6 +81,10 @@ impl State {
             Decision::ChangeCommittee(change) => self.membership.apply_change(change, self.timestamp),
             Decision::Restart => self.apply_restart(),
             Decision::SetMirrors(mirrors) => self.mirrors.clone_from(mirrors),
+            Decision::SetRecoveryQuorum(quorum) => {
+                let recoveries = self.recovery.take().map(|settings| settings.recoveries).unwrap_or_default();
+                self.recovery = Some(RecoverySettings { quorum: quorum.clone(), recoveries });
+            }
             Decision::EjectRelay(id) => {
                 self.registry.relays.get_mut(id).expect(CHECKED).retired_at.get_or_insert(self.timestamp);
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::genesis::{Parameters, ValidatorEntry};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 
@@ -30,7 +30,12 @@ pub(super) struct ProposalLog {
 }
 
 impl State {
-    pub(super) fn check_vote(&self, signer: &NodeId, proposal: &Proposal) -> Result<(), Rejection> {
+    pub(super) fn check_vote(
+        &self,
+        signer: &NodeId,
+        proposal: &Proposal,
+        parameters: &Parameters,
+    ) -> Result<(), Rejection> {
         let id = proposal.compute_id();
         require_condition(
             !(self.committee.is_decided(&id) && self.is_superseded(&proposal.decision)),
@@ -41,7 +46,7 @@ impl State {
             !self.has_lapsed(proposal),
             Rejection::InvalidCommittee("another change was decided first".into()),
         )?;
-        self.check_decision(&proposal.decision)
+        self.check_decision(&proposal.decision, parameters)
     }
 
     fn has_lapsed(&self, proposal: &Proposal) -> bool {
@@ -92,7 +97,13 @@ impl State {
     }
 
     pub(super) fn apply_resharing_step(&mut self, signer: NodeId, step: &ResharingStep) {
-        let Some(former_members) = self.membership.apply_step(signer, step, self.timestamp) else { return };
+        if let Some(former_members) = self.membership.apply_step(signer, step, self.timestamp) {
+            self.start_term(&former_members);
+        }
+    }
+
+    /// Adapts the rest of the state to the membership of a new term.
+    pub(crate) fn start_term(&mut self, former_members: &[ValidatorEntry]) {
         self.removed_relays.clear();
         let ids = self.membership.members.iter().map(|member| member.id);
         if ids.clone().ne(former_members.iter().map(|member| member.id)) {

@@ -92,6 +92,7 @@ impl State {
             restarted_at: self.restarted_at,
             suspended_issuers: self.suspended_issuers.clone(),
             mirrors: self.mirrors.clone(),
+            recovery: self.recovery.clone(),
             updated_at: current.updated_at,
         };
         if settings != *current {

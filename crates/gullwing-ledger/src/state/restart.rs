@@ -34,6 +34,7 @@ impl State {
     pub(crate) fn import_issuers(&mut self, directory: &Directory, restart_time: Timestamp, parameters: &Parameters) {
         self.suspended_issuers.clone_from(&directory.settings.suspended_issuers);
         self.mirrors.clone_from(&directory.settings.mirrors);
+        self.recovery.clone_from(&directory.settings.recovery);
         for issuer in &directory.issuers {
             self.import_issuer(issuer, restart_time, parameters);
         }

@@ -4,6 +4,7 @@ mod audit;
 mod coalition;
 mod directory;
 mod formats;
+mod key_recovery;
 mod limits;
 mod membership;
 mod migration;

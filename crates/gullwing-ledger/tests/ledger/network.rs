@@ -37,6 +37,7 @@ pub enum Party {
     Relay(u32),
     Operator(u32),
     Issuer(u32),
+    RecoveryMember(u32),
 }
 
 impl Party {
@@ -57,8 +58,9 @@ impl Party {
     }
 }
 
-fn derive_group_secret() -> SecretKey {
-    SecretKey::key_gen(&[7; 32], &[]).unwrap()
+/// Returns the secret of the group key after `recovery_count` recoveries.
+pub fn derive_group_secret(recovery_count: usize) -> SecretKey {
+    SecretKey::key_gen(&[7 + recovery_count as u8; 32], &[]).unwrap()
 }
 
 pub fn build_plan(relay_count: u32) -> GenesisPlan {
@@ -75,7 +77,7 @@ pub fn build_plan(relay_count: u32) -> GenesisPlan {
             ..Parameters::new(Calendar::new(ORIGIN, EPOCH.as_millis() as u64))
         },
         timestamp: ORIGIN,
-        group_key: GroupKey(derive_group_secret().sk_to_pk().to_bytes()),
+        group_key: GroupKey(derive_group_secret(0).sk_to_pk().to_bytes()),
         validators: validators
             .map(|node| ValidatorEntry { id: node.id, consensus_address: node.address.clone(), address: node.address })
             .collect(),
@@ -104,7 +106,8 @@ impl Network {
 
     pub fn sign_statement(&self, statement: Statement) -> GroupSignature {
         let message = statement.compute_message(self.ledger.directory().network_id());
-        GroupSignature(derive_group_secret().sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes())
+        let secret = derive_group_secret(self.ledger.directory().directory().recoveries().len());
+        GroupSignature(secret.sign(&message, SIGNATURE_DOMAIN, &[]).to_bytes())
     }
 
     pub fn certify_directory(&self) -> Arc<DirectoryView> {
@@ -168,7 +171,7 @@ impl Network {
     pub fn query_state(&self, query: Query) -> Answer {
         let report = self.ledger.build_report();
         let answer = report.answer_query(&query, self.sign_statement(report.compute_statement()));
-        answer.verify(&query, self.ledger.directory().network_id(), &self.genesis.group_key).unwrap()
+        answer.verify(&query, self.ledger.directory().network_id(), self.ledger.directory().group_key()).unwrap()
     }
 
     pub fn query_relay(&self, relay: Party) -> RelayReport {

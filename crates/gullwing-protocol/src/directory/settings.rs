@@ -1,12 +1,14 @@
 //! The part of a directory that the validators' votes change.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::IssuerIndex;
 use crate::genesis::ValidatorEntry;
+use crate::key_recovery::RecoverySettings;
 use crate::signature::NodeId;
 use crate::time::Timestamp;
 
@@ -33,4 +35,19 @@ pub struct NetworkSettings {
     pub mirrors: Vec<Mirror>,
     /// The issuers whose tokens pay for no new fragment.
     pub suspended_issuers: BTreeSet<IssuerIndex>,
+    /// `None` until the validators adopt a recovery quorum.
+    pub recovery: Option<RecoverySettings>,
+}
+
+impl NetworkSettings {
+    /// Returns the fields of directory format 2.
+    pub(super) fn as_version_2(&self) -> impl BorshSerialize {
+        (self.updated_at, &self.validators, self.restarted_at, &self.mirrors, &self.suspended_issuers)
+    }
+
+    pub(super) fn read_version_2(reader: &mut impl io::Read) -> io::Result<Self> {
+        let (updated_at, validators, restarted_at, mirrors, suspended_issuers) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { updated_at, validators, restarted_at, mirrors, suspended_issuers, recovery: None })
+    }
 }

@@ -45,13 +45,16 @@ fn measure_changes(directory: &Directory) -> BTreeMap<Timestamp, usize> {
         relay.activity_changes.iter().for_each(|&time| add_change(time, borsh::object_length(&relay.index)));
     }
     directory.issuers.iter().for_each(|issuer| add_change(issuer.updated_at, borsh::object_length(issuer)));
+    add_change(directory.settings.updated_at, borsh::object_length(&directory.settings));
     lengths
 }
 
 fn list_start_times(directory: &Directory) -> Vec<Timestamp> {
     let lengths = measure_changes(directory);
     let mut remaining_length: usize = lengths.values().sum();
-    let (mut times, mut served_length) = (vec![Timestamp(0), directory.history_start], remaining_length);
+    // An update from before the last of these has every entry.
+    let mut times = vec![Timestamp(0), directory.history_start, directory.settings.restarted_at];
+    let mut served_length = remaining_length;
     for (time, length) in lengths {
         remaining_length -= length;
         if served_length * 100 > remaining_length * MAX_LENGTH_PERCENT {

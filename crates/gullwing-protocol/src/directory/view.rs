@@ -16,6 +16,7 @@ use crate::certificate::CertificateError;
 use crate::directory_page::PartialDirectory;
 use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters, ValidatorEntry};
 use crate::hash::encode_value;
+use crate::key_recovery::RecoveryError;
 use crate::placement::{Placement, PlacementCache};
 use crate::signature::{AccountId, NodeId};
 use crate::time::{Epoch, Timestamp};
@@ -40,6 +41,8 @@ pub enum DirectoryError {
     WrongBase,
     #[error("invalid directory: {0}")]
     Certificate(#[from] CertificateError),
+    #[error("refusing the directory: {0}")]
+    Recovery(#[from] RecoveryError),
 }
 
 /// A token key of a listed issuer.
@@ -58,7 +61,7 @@ pub struct ListedIssuerKey {
 /// The part of a genesis that every version shares.
 struct TrustAnchor {
     network_id: NetworkId,
-    group_key: GroupKey,
+    founding_group_key: GroupKey,
     parameters: Parameters,
     founding_validators: Vec<ValidatorEntry>,
 }
@@ -99,7 +102,7 @@ impl DirectoryView {
         let network_id = genesis.compute_network_id();
         let anchor = TrustAnchor {
             network_id,
-            group_key: genesis.group_key,
+            founding_group_key: genesis.group_key,
             parameters: genesis.parameters.clone(),
             founding_validators: genesis.validators.clone(),
         };
@@ -123,11 +126,13 @@ impl DirectoryView {
         Arc::new(Self { anchor: Arc::clone(&self.anchor), directory, signature, relay_tables, issuer_keys })
     }
 
-    /// Verifies a newer version of this network's directory.
+    /// Verifies the signatures of a newer version of this network's directory. [`Self::check_successor`] decides whether
+    /// it replaces this one.
     pub fn verify_successor(&self, certified: CertifiedDirectory) -> Result<Arc<Self>, DirectoryError> {
         let CertifiedDirectory { directory, signature } = certified;
         self.require_newer(directory.version)?;
-        directory.compute_statement().verify(&self.anchor.network_id, &self.anchor.group_key, &signature)?;
+        let group_key = self.verify_recoveries(directory.recoveries())?;
+        directory.compute_statement().verify(&self.anchor.network_id, &group_key, &signature)?;
         Ok(self.trust_successor(directory, Some(signature)))
     }
 
@@ -189,9 +194,12 @@ impl DirectoryView {
         &self.anchor.network_id
     }
 
-    /// Returns the key that certifies this network's directories, beacons and ledger state.
-    pub fn group_key(&self) -> &GroupKey {
-        &self.anchor.group_key
+    pub(crate) fn founding_group_key(&self) -> &GroupKey {
+        &self.anchor.founding_group_key
+    }
+
+    pub(crate) fn founding_validators(&self) -> &[ValidatorEntry] {
+        &self.anchor.founding_validators
     }
 
     /// Returns the network's constants.

@@ -9,11 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::tree::LeafPath;
 use super::{LogError, LogPosition, LogSegment, LogSummary};
-use crate::certificate::Statement;
+use crate::certificate::{CertificateError, Statement};
 use crate::directory::{Directory, DirectoryView};
-use crate::genesis::GroupSignature;
+use crate::genesis::{GroupKey, GroupSignature, NetworkId};
 use crate::hash::compute_hash;
 use crate::identity::RevocationId;
+use crate::key_recovery::RecoverySigners;
 use crate::time::{Epoch, Timestamp};
 
 /// The state of the log in one directory version.
@@ -44,7 +45,9 @@ impl LogHead {
 }
 
 fn compute_content_hash(directory: &Directory) -> [u8; 32] {
-    compute_hash("gullwing/v4/directory-content", directory)
+    let entries_hash = directory.compute_entries_hash();
+    RecoverySigners::from_directory(directory)
+        .map_or(entries_hash, |signers| signers.compute_content_hash(&entries_hash))
 }
 
 fn compute_body_hash(tree_root: &[u8; 32], content_hash: &[u8; 32]) -> [u8; 32] {
@@ -80,6 +83,17 @@ impl LogCertificate {
     /// Returns the head if it is certified in the network of `view`.
     pub fn verify(&self, view: &DirectoryView) -> Result<LogHead, LogError> {
         self.head.verify(&compute_body_hash(&self.tree_root, &self.content_hash), &self.signature, view)
+    }
+
+    /// Verifies that `group_key` has certified a version with this head and `content_hash`.
+    pub(crate) fn verify_content(
+        &self,
+        content_hash: &[u8; 32],
+        network_id: &NetworkId,
+        group_key: &GroupKey,
+    ) -> Result<(), CertificateError> {
+        let statement = self.head.compute_statement(&compute_body_hash(&self.tree_root, content_hash));
+        statement.verify(network_id, group_key, &self.signature)
     }
 
     /// Returns the suffix of `segment`, which ends at the head.

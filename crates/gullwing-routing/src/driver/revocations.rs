@@ -79,7 +79,12 @@ impl Shared {
         suffix: LogSuffix,
         received_at: ClockReading,
     ) -> Result<(), RoutingError> {
-        let head = suffix.verify(&self.get_directory())?;
+        let (directory, now) = self.update_context(|context| (context.directory.clone(), context.get_time()));
+        let head = match suffix.verify(&directory) {
+            // The guard's directory may have a new group key. `confirm_log` downloads it and asks again.
+            Err(_) if directory.may_be_recovered(now) => return Ok(()),
+            result => result?,
+        };
         let offer = Offer { link_id, scope, received_at, head, segment: suffix.segment };
         if self.apply_offer(&offer)?.is_some() {
             self.update_context(|context| {
@@ -147,7 +152,8 @@ impl Shared {
                 return Ok(());
             }
             self.update_context(|context| context.request_suffixes(set));
-            let link_id = self.wait_for_status(set, set.get_dial_count(), |_, _| false).await?.link_id;
+            let status = self.wait_for_status(set, set.get_dial_count(), |_, _| false).await?;
+            let link_id = status.link_id;
             self.wait_for_entries(scope).await?;
             let (has_suffix, needs_spare) =
                 self.update_context(|context| (context.has_recent_suffix(scope), context.needs_spare_suffix(scope)));
@@ -155,6 +161,11 @@ impl Shared {
                 self.ask_spare_guard(set, link_id).await?;
             } else if !has_suffix && last_link_id.replace(link_id) == Some(link_id) {
                 self.reject_guard(link_id, RoutingError::Timeout);
+            } else if !has_suffix
+                && self.update_context(|context| context.directory.may_be_recovered(context.get_time()))
+                && let Err(error) = Box::pin(self.update_directory(status)).await
+            {
+                tracing::debug!(%error, "a guard served neither a valid suffix nor a directory");
             }
         }
         self.update_context(|context| context.is_log_confirmed(scope)).then_some(()).ok_or(RoutingError::Timeout)

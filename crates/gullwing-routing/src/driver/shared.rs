@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{DirectoryError, DirectoryView, RelayIndex};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_runtime::clock::Clock;
 use gullwing_runtime::store::{Store, StoreError};
@@ -92,9 +92,21 @@ impl Shared {
     }
 
     /// Makes `directory` current unless it is not newer. `update` leads to it from the current version.
-    pub fn install_directory(&self, directory: Arc<DirectoryView>, update: Option<Vec<u8>>) -> Result<(), StoreError> {
+    pub fn install_directory(
+        &self,
+        directory: Arc<DirectoryView>,
+        update: Option<Vec<u8>>,
+    ) -> Result<(), RoutingError> {
+        let (current, now) = self.update_context(|context| (context.directory.clone(), context.get_time()));
+        if directory.version() > current.version() {
+            current.check_successor(&directory, now).map_err(DirectoryError::from)?;
+        }
+        Ok(self.replace_directory(directory, update)?)
+    }
+
+    fn replace_directory(&self, directory: Arc<DirectoryView>, update: Option<Vec<u8>>) -> Result<(), StoreError> {
         let is_newer = self.update_context(|context| {
-            context.has_changed = directory.version() > context.directory.version();
+            context.has_changed = context.directory.precedes(&directory);
             if context.has_changed {
                 let is_active = |view: &DirectoryView, guard| view.is_relay_active(guard);
                 // A guard that has been unlisted may respond to probes, and forward nothing.
@@ -114,7 +126,7 @@ impl Shared {
     /// Installs the stored directory if another process has saved a newer one.
     pub fn reload_directory(&self) -> Result<(), StoreError> {
         if self.options.persist_directory && self.store.read(get_stored_version)? > self.get_directory().version() {
-            self.install_directory(load_directory(&*self.store, &self.directory_cache)?, None)?;
+            self.replace_directory(load_directory(&*self.store, &self.directory_cache)?, None)?;
         }
         Ok(())
     }

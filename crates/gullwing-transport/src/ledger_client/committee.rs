@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt as _, stream};
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor};
 use gullwing_runtime::backoff::Backoff;
+use gullwing_runtime::clock::Clock;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
@@ -38,6 +39,7 @@ pub(super) type Connections = Arc<[Arc<ValidatorConnection>]>;
 
 pub(super) struct KnownCommittee {
     network: Arc<dyn Network>,
+    clock: Arc<dyn Clock>,
     pub(super) directory: parking_lot::Mutex<Arc<DirectoryView>>,
     pub(super) connections: watch::Sender<Connections>,
     /// The earliest time of the next search. Locked during a search.
@@ -47,9 +49,15 @@ pub(super) struct KnownCommittee {
 }
 
 impl KnownCommittee {
-    pub(super) fn new(directory: Arc<DirectoryView>, network: Arc<dyn Network>, search_seed: u64) -> Self {
+    pub(super) fn new(
+        directory: Arc<DirectoryView>,
+        network: Arc<dyn Network>,
+        clock: Arc<dyn Clock>,
+        search_seed: u64,
+    ) -> Self {
         let committee = Self {
             network,
+            clock,
             directory: Arc::clone(&directory).into(),
             connections: watch::Sender::default(),
             next_search: Instant::now().into(),
@@ -73,12 +81,24 @@ impl KnownCommittee {
     }
 
     pub(super) fn adopt_directory(&self, directory: &Arc<DirectoryView>) {
-        let mut known = self.directory.lock();
-        if directory.version() > known.version() {
+        self.replace_directory(&mut self.directory.lock(), directory);
+    }
+
+    fn replace_directory(&self, known: &mut Arc<DirectoryView>, directory: &Arc<DirectoryView>) {
+        if known.precedes(directory) {
             *known = Arc::clone(directory);
             self.search_backoff.lock().reset();
             self.update_connections(directory);
         }
+    }
+
+    /// Returns and adopts the result of an untrusted `update` to `base`.
+    pub(super) fn apply_update(&self, base: &DirectoryView, update: &[u8]) -> io::Result<Arc<DirectoryView>> {
+        let directory = base.apply_update(update).map_err(io::Error::other)?;
+        let mut known = self.directory.lock();
+        known.check_successor(&directory, self.clock.now()).map_err(io::Error::other)?;
+        self.replace_directory(&mut known, &directory);
+        Ok(directory)
     }
 
     /// Keeps the link to each validator that stays.
@@ -147,7 +167,7 @@ impl KnownCommittee {
         timeout(LOOKUP_TIMEOUT, network.prefetch_address(&relay.address)).await??;
         let link = timeout(CONNECT_TIMEOUT, network.connect(relay.id, &relay.address, LinkProtocol::Cells)).await??;
         if let Some((_, update)) = download_from_relay(link, base.version(), base.timestamp()).await? {
-            self.adopt_directory(&base.apply_update(&update).map_err(io::Error::other)?);
+            self.apply_update(base, &update)?;
         }
         Ok(())
     }

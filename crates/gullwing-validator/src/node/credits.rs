@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use gullwing_ledger::report::CertifiedCredits;
-use gullwing_protocol::genesis::{GroupKey, NetworkId};
+use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 use parking_lot::Mutex;
@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 const FILE_NAME: &str = "credits";
 const FILE_PREFIX: [u8; 20] = *b"gullwing-credits-v1:";
 
-/// Returns `None` unless `bytes` are well-formed and certified.
-pub(super) fn decode_credits(bytes: &[u8], network_id: &NetworkId, group_key: &GroupKey) -> Option<CertifiedCredits> {
-    borsh::from_slice::<CertifiedCredits>(bytes).ok().filter(|credits| credits.verify(network_id, group_key).is_ok())
+/// Returns `None` unless `bytes` are well-formed and certified with the group key of `view`.
+pub(super) fn decode_credits(bytes: &[u8], view: &DirectoryView) -> Option<CertifiedCredits> {
+    let credits = borsh::from_slice::<CertifiedCredits>(bytes).ok()?;
+    credits.verify(view.network_id(), view.group_key()).is_ok().then_some(credits)
 }
 
 pub(super) struct CreditsFile {
@@ -26,15 +27,20 @@ pub(super) struct CreditsFile {
 }
 
 impl CreditsFile {
-    /// Reads the file in `data_directory`. The next certified state replaces a missing or damaged one.
-    pub(super) fn open(data_directory: &Path, network_id: &NetworkId, group_key: &GroupKey) -> Result<Self, FileError> {
-        let path = data_directory.join(FILE_NAME);
-        let bytes = std::fs::read(&path).unwrap_or_default();
-        let credits = bytes.strip_prefix(&FILE_PREFIX).and_then(|bytes| decode_credits(bytes, network_id, group_key));
-        if credits.is_none() && path.try_exists().with_path(&path)? {
-            tracing::warn!(path = %path.display(), "ignoring an unreadable or damaged file");
+    pub(super) fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join(FILE_NAME), credits: Mutex::default(), write_lock: Mutex::default() }
+    }
+
+    /// Reads the file. The next certified state replaces one that is missing, damaged or of another key than `view`.
+    pub(super) fn load_credits(&self, view: &DirectoryView) -> Result<(), FileError> {
+        let (_guard, path) = (self.write_lock.lock(), &self.path);
+        let bytes = std::fs::read(path).unwrap_or_default();
+        let credits = bytes.strip_prefix(&FILE_PREFIX).and_then(|bytes| decode_credits(bytes, view));
+        if credits.is_none() && path.try_exists().with_path(path)? {
+            tracing::warn!(path = %path.display(), "ignoring a file that is unreadable, damaged or of another group key");
         }
-        Ok(Self { path, credits: Mutex::new(credits.map(Arc::new)), write_lock: Mutex::default() })
+        *self.credits.lock() = credits.map(Arc::new);
+        Ok(())
     }
 
     pub(super) fn get_credits(&self) -> Option<Arc<CertifiedCredits>> {

@@ -1,6 +1,7 @@
 //! The state with which a chain starts, certified by the committee of the chain before.
 //!
-//! The group key never changes, so one honest holder can bring any other validator up to date, however old it is.
+//! Only a recovery changes the group key, and the directory proves that. So one honest holder can bring any other
+//! validator up to date, however old it is.
 
 use std::io;
 use std::path::Path;
@@ -99,10 +100,11 @@ impl Handover {
         }
     }
 
+    /// `find_group_key` returns the key that must have certified its argument, which is the stored state.
     pub(super) fn load_file(
         data_directory: &Path,
         network_id: &NetworkId,
-        group_key: &GroupKey,
+        find_group_key: impl FnOnce(&[u8]) -> io::Result<GroupKey>,
     ) -> Result<Option<Self>, FileError> {
         let path = data_directory.join(FILE_NAME);
         let decode_file = || {
@@ -116,8 +118,9 @@ impl Handover {
                 }
                 _ => return Err(io::Error::other("unsupported handover format")),
             };
-            certificate.verify(network_id, group_key)?;
-            Self::new(certificate, state)
+            let handover = Self::new(certificate, state)?;
+            certificate.verify(network_id, &find_group_key(&handover.state)?)?;
+            Ok(handover)
         };
         path.try_exists().and_then(|exists| exists.then(decode_file).transpose()).with_path(&path)
     }

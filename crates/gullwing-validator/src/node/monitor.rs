@@ -13,7 +13,9 @@ impl Node {
         let term = self.current_term.get_term()?;
         let (number, status) = (term.membership.term, term.get_status());
         let watermark = self.watermark.lock().get_record();
-        if !term.membership.is_member(&self.service.get_id()) {
+        if term.is_abandoned() {
+            Some("waiting for the interrupted recovery: run `validator complete-recovery` on all validators".to_owned())
+        } else if !term.membership.is_member(&self.service.get_id()) {
             Some(format!("not a member of the committee in term {number}"))
         } else if term.committee.get().is_none() {
             Some(format!("no key share of term {number}: waiting for a resharing"))

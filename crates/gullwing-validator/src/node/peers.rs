@@ -23,6 +23,7 @@ use gullwing_transport::ledger_client::ValidatorConnection;
 use zeroize::Zeroizing;
 
 use super::Node;
+use super::credits::decode_credits;
 use super::handover::{ChainNumber, Handover, HandoverCertificate, HandoverHeader};
 
 use crate::service::PeerHandler;
@@ -139,7 +140,7 @@ impl Node {
 
     pub(super) async fn fetch_credits(&self, peer: ValidatorEntry) -> Option<CertifiedCredits> {
         let response = send_request(&self.create_connection(peer), &PeerRequest::Credits).await.ok()?;
-        self.service.decode_credits(&response)
+        decode_credits(&response, self.service.ledger.read().await.directory())
     }
 
     /// Returns the unverified entries of the archive of `peer` after the first `start_length`.
@@ -185,7 +186,7 @@ impl Node {
         else {
             return Ok(None);
         };
-        certificate.verify(&self.service.network_id, &self.service.inputs.genesis.group_key)?;
+        certificate.verify(&self.service.network_id, self.ledger.get_directory().group_key())?;
         let (header, mut state) = (certificate.header, Vec::new());
         for offset in (0..header.length).step_by(CHUNK_LENGTH as usize) {
             let chunk =

@@ -30,10 +30,10 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The membership in a certified state.
-struct CertifiedMembership {
+pub(super) struct CertifiedMembership {
     membership: Membership,
     height: u64,
-    timestamp: Timestamp,
+    pub(super) timestamp: Timestamp,
 }
 
 impl CertifiedMembership {
@@ -61,7 +61,9 @@ impl Node {
     }
 
     /// Reads this validator's own certified state if it is current, and otherwise asks the others until it is.
-    async fn fetch_membership(&self) -> Option<CertifiedMembership> {
+    pub(super) async fn fetch_membership(&self) -> Option<CertifiedMembership> {
+        // The client accepts a recovery only while its newest directory is stale.
+        self.ledger.adopt_directory(self.service.ledger.read().await.directory());
         let mut local_states = self.service.certified_state.subscribe();
         if let Some(state) = self.service.get_current_state() {
             return Some(CertifiedMembership::new(state.report.summary(), state.report.committee()));

@@ -6,7 +6,6 @@
 //! certified handover proves that the old chain has no quorum left. A repeated request can only move the commitment to
 //! a greater height, whose handover supersedes the earlier one.
 
-use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,17 +14,16 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt as _, future};
 use gullwing_consensus::Committee as _;
-use gullwing_ledger::Ledger;
 use gullwing_ledger::report::Query;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 use tokio::time::sleep;
 
-use super::Node;
 use super::handover::{ChainNumber, Handover, HandoverHeader};
 use super::term::Term;
 use super::watermark::Watermark;
+use super::{Node, load_handover};
 use crate::ValidatorError;
 use crate::application::MAX_CLOCK_LEAD;
 use crate::data_directory::read_key_share;
@@ -68,13 +66,7 @@ pub fn prepare_restart(data_directory: &Path, height: u64) -> Result<Option<u64>
     let _lock = files::lock_node_directory(data_directory)?;
     read_key_share(data_directory)?;
     let genesis = files::read_genesis(&data_directory.join(files::NETWORK_FILE_NAME))?;
-    let min_height = match Handover::load_file(data_directory, &genesis.compute_network_id(), &genesis.group_key)? {
-        Some(handover) => Ledger::decode_snapshot(&genesis, &handover.state)
-            .map_err(io::Error::other)
-            .with_path(data_directory)?
-            .height(),
-        None => 0,
-    };
+    let min_height = load_handover(data_directory, &genesis)?.map_or(0, |(_, ledger)| ledger.height());
     let mut watermark = Watermark::open(data_directory)?;
     let record = watermark.get_record();
     let max_height = record.height.max(min_height);

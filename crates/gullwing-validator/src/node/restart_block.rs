@@ -12,6 +12,7 @@ use gullwing_consensus::MAX_PAYLOAD_LENGTH;
 use gullwing_ledger::report::CertifiedCredits;
 use gullwing_ledger::{RestartEvidence, Rules};
 use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::revocation_log::{LogCertificate, LogSegment, LogSuffix};
 use gullwing_protocol::time::Timestamp;
@@ -19,7 +20,6 @@ use gullwing_transport::ledger_client::LedgerClient;
 
 use super::Node;
 use super::credits::decode_credits;
-use super::term::Term;
 use crate::application::MAX_CLOCK_LEAD;
 use crate::revocation_archive::MAX_RESTART_ENTRY_COUNT;
 use crate::service::Service;
@@ -79,14 +79,26 @@ pub(super) struct RestartInputs {
 }
 
 impl Node {
-    pub(super) async fn find_restart_inputs(&self, term: &Term) -> RestartInputs {
-        let peers = term.membership.members.iter().filter(|member| member.id != self.service.get_id());
+    /// Returns `newest_directory` and what `members` have, as far as the group key of the service's ledger certifies them.
+    pub(super) async fn find_restart_inputs(
+        &self,
+        members: &[ValidatorEntry],
+        newest_directory: impl Future<Output = Arc<DirectoryView>>,
+    ) -> RestartInputs {
+        let peers = members.iter().filter(|member| member.id != self.service.get_id());
         let requests = join_all(peers.map(|peer| self.fetch_credits(peer.clone())));
-        let (directory, responses) = join(self.find_newest_directory(), requests).await;
+        let (directory, responses) = join(newest_directory, requests).await;
+        let view = Arc::clone(self.service.ledger.read().await.directory());
+        let mut directory = Some(directory).filter(|directory| directory.group_key() == view.group_key());
+        if directory.take_if(|directory| directory.encode_file().len() > MAX_DIRECTORY_LENGTH).is_some() {
+            tracing::error!(
+                "the directory exceeds a block, so a restart drops the relays and issuer keys of lost blocks"
+            );
+        }
         let candidates = responses.into_iter().flatten().map(Arc::new).chain(self.credits_file.get_credits());
         let mut credits = candidates.max_by_key(|credits| credits.summary().height);
         let mut max_length = MAX_DIRECTORY_LENGTH - directory.as_ref().map_or(0, |view| view.encode_file().len());
-        let mut revocations = self.find_lost_revocations(term, directory.as_ref()).await;
+        let mut revocations = self.find_lost_revocations(members, &view, directory.as_ref()).await;
         if revocations.take_if(|suffix| encode_value(suffix).len() > max_length).is_some() {
             tracing::error!(max_length, "the revocations of lost blocks exceed a block, so a restart drops them");
         }
@@ -103,9 +115,14 @@ impl Node {
 
     /// Returns the certified entries beyond the ledger's, from the newest archive of a validator. If `directory` has later
     /// ones, they come from the relays.
-    async fn find_lost_revocations(&self, term: &Term, directory: Option<&Arc<DirectoryView>>) -> Option<LogSuffix> {
+    async fn find_lost_revocations(
+        &self,
+        members: &[ValidatorEntry],
+        own_view: &DirectoryView,
+        directory: Option<&Arc<DirectoryView>>,
+    ) -> Option<LogSuffix> {
         let start_length = self.service.ledger.read().await.revocation_log().end().length;
-        let peers = term.membership.members.iter().filter(|member| member.id != self.service.get_id());
+        let peers = members.iter().filter(|member| member.id != self.service.get_id());
         let responses = join_all(peers.map(|peer| self.fetch_archive(peer.clone(), start_length))).await;
         let is_complete = |suffix: &LogSuffix| {
             let LogSegment { start, entries } = &suffix.segment;
@@ -114,7 +131,7 @@ impl Node {
         };
         let candidates =
             responses.into_iter().chain([self.read_archive(start_length).await]).flatten().filter(is_complete);
-        let candidates = candidates.filter_map(|suffix| Some((suffix.verify(&self.bootstrap_directory).ok()?, suffix)));
+        let candidates = candidates.filter_map(|suffix| Some((suffix.verify(own_view).ok()?, suffix)));
         let (archived_head, archived) = candidates.max_by_key(|(head, _)| head.timestamp).unzip();
         let is_later = |LogCertificate { head, .. }: &LogCertificate| {
             archived_head.is_none_or(|other| other.timestamp < head.timestamp && other.end != head.end)
@@ -135,38 +152,33 @@ impl Node {
         Some(certificate.build_suffix(segment))
     }
 
-    /// Returns the newest directory of this validator and of the relays, unless it exceeds a block.
-    async fn find_newest_directory(&self) -> Option<Arc<DirectoryView>> {
+    /// Returns the newest certified directory of this validator and of the relays.
+    pub(super) async fn search_directory(&self) -> Arc<DirectoryView> {
         let inputs = &self.service.inputs;
         // A new client has no backoff from earlier searches.
-        let client = LedgerClient::new(Arc::clone(&inputs.genesis), Arc::clone(&inputs.network), &mut rand::make_rng());
+        let client = LedgerClient::new(
+            Arc::clone(&inputs.genesis),
+            Arc::clone(&inputs.network),
+            Arc::clone(&inputs.clock),
+            &mut rand::make_rng(),
+        );
         client.adopt_directory(&self.bootstrap_directory);
         client.adopt_directory(&self.service.certified_directory.borrow());
-        let directory = client.search_directory().await;
-        let length = directory.encode_file().len();
-        if length > MAX_DIRECTORY_LENGTH {
-            tracing::error!(
-                length,
-                "the directory exceeds a block, so a restart drops the relays and issuer keys of lost blocks"
-            );
-            return None;
-        }
-        Some(directory)
+        client.search_directory().await
     }
 }
 
 impl Service {
-    fn decode_directory(&self, payload: &RestartPayload) -> Option<Arc<DirectoryView>> {
-        DirectoryView::decode_file(&self.inputs.genesis, &payload.directory).ok()
-    }
-
-    pub(super) fn decode_credits(&self, bytes: &[u8]) -> Option<CertifiedCredits> {
-        decode_credits(bytes, &self.network_id, &self.inputs.genesis.group_key)
-    }
-
-    fn decode_revocations(&self, payload: &RestartPayload) -> Option<LogSuffix> {
-        let suffix = LogSuffix::try_from_slice(&payload.extension.revocations).ok()?;
-        suffix.verify(&self.certified_directory.borrow()).is_ok().then_some(suffix)
+    /// Returns the parts of `payload` that the ledger's own group key has certified.
+    async fn decode_inputs(&self, payload: &RestartPayload) -> RestartInputs {
+        let view = Arc::clone(self.ledger.read().await.directory());
+        let directory = DirectoryView::decode_file(&self.inputs.genesis, &payload.directory).ok();
+        let suffix = LogSuffix::try_from_slice(&payload.extension.revocations).ok();
+        RestartInputs {
+            directory: directory.filter(|directory| directory.group_key() == view.group_key()),
+            credits: decode_credits(&payload.credits, &view).map(Arc::new),
+            revocations: suffix.filter(|suffix| suffix.verify(&view).is_ok()),
+        }
     }
 
     pub(super) fn build_restart_payload(&self, inputs: &RestartInputs) -> Bytes {
@@ -181,22 +193,20 @@ impl Service {
     pub(super) async fn verify_restart_payload(&self, payload: &[u8], inputs: &RestartInputs) -> bool {
         let Ok(payload) = RestartPayload::try_from_slice(payload) else { return false };
         let get_height = |credits: &CertifiedCredits| credits.summary().height;
-        let is_covered = |own| self.decode_revocations(&payload).is_some_and(|suffix| covers_suffix(&suffix, own));
+        let RestartInputs { directory, credits, revocations } = self.decode_inputs(&payload).await;
+        let is_covered = |own| revocations.is_some_and(|suffix| covers_suffix(&suffix, own));
         payload.extension.rules == Rules::CURRENT
             && inputs.revocations.as_ref().is_none_or(is_covered)
-            && self.decode_directory(&payload).map(|view| view.version())
-                >= inputs.directory.as_deref().map(DirectoryView::version)
-            && self.decode_credits(&payload.credits).as_ref().map(get_height)
-                >= inputs.credits.as_deref().map(get_height)
+            && directory.map(|view| view.version()) >= inputs.directory.as_deref().map(DirectoryView::version)
+            && credits.as_deref().map(get_height) >= inputs.credits.as_deref().map(get_height)
             && self.verify_timestamp(payload.timestamp, self.inputs.clock.now() - MAX_CLOCK_LEAD).await
     }
 
     pub(super) async fn apply_restart_block(&self, payload: &[u8]) {
         let payload = RestartPayload::try_from_slice(payload).unwrap_or_default();
-        let (newest, credits) = (self.decode_directory(&payload), self.decode_credits(&payload.credits));
-        let directory = newest.as_deref().map(DirectoryView::directory);
-        let revocations = self.decode_revocations(&payload);
-        let evidence = RestartEvidence { directory, credits: credits.as_ref(), revocations: revocations.as_ref() };
+        let RestartInputs { directory, credits, revocations } = self.decode_inputs(&payload).await;
+        let directory = directory.as_deref().map(DirectoryView::directory);
+        let evidence = RestartEvidence { directory, credits: credits.as_deref(), revocations: revocations.as_ref() };
         self.ledger.write().await.apply_restart_block_with_rules(payload.extension.rules, payload.timestamp, evidence);
     }
 }

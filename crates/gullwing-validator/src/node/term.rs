@@ -12,12 +12,13 @@ use bytes::Bytes;
 use gullwing_consensus::{Application, Committee, Status, ThresholdSignature};
 use gullwing_ledger::membership::Membership;
 use gullwing_ledger::{Ledger, Rules};
-use gullwing_protocol::genesis::GroupSignature;
+use gullwing_protocol::genesis::{GroupKey, GroupSignature};
 use gullwing_protocol::time::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
 use super::handover::{ChainNumber, Handover, HandoverCertificate, HandoverHeader};
+use super::recovery::PendingRecovery;
 use super::restart::RestartCommitment;
 use super::restart_block::RestartInputs;
 use super::watermark::Watermark;
@@ -48,6 +49,9 @@ pub(super) struct Term {
     pub(super) restart_inputs: SetOnce<RestartInputs>,
     /// Set if this validator has abandoned the chain.
     pub(super) commitment: Option<RestartCommitment>,
+    /// Set from the preparation of a recovery until a later block is certified.
+    pub(super) pending_recovery: Option<PendingRecovery>,
+    pub(super) group_key: GroupKey,
     /// Set if this validator has a share of the term, and so runs its engine.
     pub(super) committee: OnceLock<Arc<dyn Committee>>,
     /// The time of the last restart before the chain's start.
@@ -69,6 +73,7 @@ impl Term {
         header: Option<HandoverHeader>,
         watermark: Arc<Mutex<Watermark>>,
         commitment: Option<RestartCommitment>,
+        pending_recovery: Option<PendingRecovery>,
     ) -> Self {
         let ledger = service.ledger.read().await;
         let number = header.map(HandoverHeader::get_chain_number).unwrap_or_default();
@@ -82,6 +87,8 @@ impl Term {
             is_restart: header.is_some_and(|header| header.is_restart),
             restart_inputs: SetOnce::new(),
             commitment,
+            pending_recovery,
+            group_key: *ledger.directory().group_key(),
             committee: OnceLock::new(),
             first_restart_time: ledger.get_restart_time(),
             first_removed_count: ledger.count_removed_relays(),
@@ -96,6 +103,11 @@ impl Term {
     /// Returns whether the engine replays blocks of an unknown history, and so must not connect to peers.
     pub(super) fn is_isolated(&self) -> bool {
         self.predates_version_3 && self.committee.get().is_some() && self.stored_restart_time.get().is_none()
+    }
+
+    /// Returns whether this validator has begun to complete a recovery, and so signs nothing for this chain.
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.pending_recovery.as_ref().is_some_and(|pending| self.number.restart_number < pending.min_restart_number)
     }
 
     /// Waits until the term ends, and returns the next term's handover once a quorum has signed it.
@@ -214,6 +226,7 @@ impl Application for Term {
         (self.number.restart_number, height) < (record.restart_number, record.height)
             || (record.restart_height == Some(height) && !awaits_restart_block)
             || self.commitment.is_some()
+            || self.is_abandoned()
             || (awaits_restart_block && !self.restart_inputs.initialized())
     }
 
@@ -225,7 +238,7 @@ impl Application for Term {
 #[async_trait]
 impl Committee for Term {
     async fn sign_message(&self, message: [u8; 32]) -> ThresholdSignature {
-        match self.committee.get() {
+        match self.committee.get().filter(|_| !self.is_abandoned()) {
             Some(committee) => committee.sign_message(message).await,
             None => std::future::pending().await,
         }

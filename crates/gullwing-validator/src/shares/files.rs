@@ -31,6 +31,10 @@ fn replace_and_erase_file(path: &Path, content: Option<&[u8]>) -> Result<(), Fil
 }
 
 impl SecretFiles {
+    pub(crate) fn new(data_directory: &Path) -> Self {
+        Self(data_directory.to_owned())
+    }
+
     /// Erases the temporary files that a crash left in `data_directory`, which the caller has locked.
     pub(crate) fn open(data_directory: &Path) -> Result<Self, FileError> {
         for entry in data_directory.read_dir().with_path(data_directory)? {
@@ -39,7 +43,7 @@ impl SecretFiles {
                 replace_and_erase_file(&entry.path(), None)?;
             }
         }
-        Ok(Self(data_directory.to_owned()))
+        Ok(Self::new(data_directory))
     }
 }
 

@@ -178,8 +178,14 @@ impl Simulation {
         let (_, entered_term) = *validator.process.get_or_insert_with(|| {
             let (store, rng) = (Box::new(Arc::clone(&validator.disk)), StdRng::from_rng(&mut self.rng));
             (
-                ShareManager::open(validator.identity.clone(), self.genesis.group_key, RESHARING_INTERVAL, store, rng)
-                    .unwrap(),
+                ShareManager::open(
+                    validator.identity.clone(),
+                    &[self.genesis.group_key],
+                    RESHARING_INTERVAL,
+                    store,
+                    rng,
+                )
+                .unwrap(),
                 None,
             )
         });

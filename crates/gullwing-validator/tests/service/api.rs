@@ -263,6 +263,8 @@ async fn a_search_passes_over_relays_whose_names_never_resolve() {
     let entry =
         ValidatorEntry { id: NodeId(get_identity(0).public_key()), consensus_address: address.clone(), address };
     let (genesis, network) = (build_test_genesis(key.get_group_key(), vec![entry]), SilentResolver::default());
-    LedgerClient::new(Arc::new(genesis), Arc::new(network.clone()), &mut rand::make_rng()).search_directory().await;
+    LedgerClient::new(Arc::new(genesis), Arc::new(network.clone()), Host::default().clock, &mut rand::make_rng())
+        .search_directory()
+        .await;
     assert_eq!(network.0.load(std::sync::atomic::Ordering::Relaxed), 16);
 }

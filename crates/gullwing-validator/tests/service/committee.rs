@@ -80,6 +80,13 @@ impl TestCommittee {
         Self { genesis: Arc::new(genesis), validators }
     }
 
+    /// Creates a validator that is no member, and returns its index.
+    pub fn add_candidate(&mut self) -> usize {
+        self.validators.push(TestValidator::new());
+        write_toml(&self.get_path(self.validators.len() - 1, NETWORK_FILE_NAME), &*self.genesis).unwrap();
+        self.validators.len() - 1
+    }
+
     pub fn get_path(&self, index: usize, name: &str) -> PathBuf {
         self.validators[index].path().join(name)
     }

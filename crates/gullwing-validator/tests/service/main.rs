@@ -3,6 +3,7 @@
 mod api;
 mod committee;
 mod data_directory;
+mod key_recovery;
 mod recovery;
 mod restart;
 mod revocations;

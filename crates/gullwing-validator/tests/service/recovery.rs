@@ -75,28 +75,6 @@ async fn two_validators_whose_clocks_step_back_vote_with_new_engines() {
     committee.stop_validators(ALL).await;
 }
 
-/// A known issue: two current shares are below the threshold, and old ones must not count.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the ledger did not resume")]
-async fn the_ledger_resumes_after_two_validators_are_restored_from_before_a_resharing() {
-    let mut committee = TestCommittee::new().await;
-    let paths = [0, 1].map(|index| committee.get_path(index, "key-share.key"));
-    let old_shares = paths.each_ref().map(|path| std::fs::read(path).unwrap());
-    committee.start_and_reshare().await;
-    committee.stop_validators(ALL).await;
-    // The control, with current shares, also measures how long a start takes under the present load.
-    let start_time = tokio::time::Instant::now();
-    committee.start_validators(ALL);
-    committee.wait_for_block(ALL).await;
-    let start_timeout = std::time::Duration::from_secs(20).max(3 * start_time.elapsed());
-    committee.stop_validators(ALL).await;
-    paths.iter().zip(old_shares).for_each(|(path, share)| std::fs::write(path, share).unwrap());
-    committee.start_validators(ALL);
-    let result = tokio::time::timeout(start_timeout, committee.wait_for_block(ALL)).await;
-    committee.stop_validators(ALL).await;
-    assert!(result.is_ok(), "the ledger did not resume");
-}
-
 /// The engine takes this lock and then calls `syncfs`, which a test cannot delay.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reports_a_wait_for_its_file_system_and_no_replay() {

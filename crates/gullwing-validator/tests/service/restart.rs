@@ -24,7 +24,7 @@ use crate::derive_test_account;
 pub const LOST_BLOCKS: &str = "waiting for blocks that this validator has lost";
 
 /// Runs no child process, which would hold the other tests' directory locks and sockets until its `exec`.
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir(target).unwrap();
     for entry in source.read_dir().unwrap().map(Result::unwrap) {
         match entry.path().is_dir() {
@@ -35,14 +35,14 @@ fn copy_directory(source: &Path, target: &Path) {
 }
 
 impl TestCommittee {
-    async fn grant_unit(&self, voter_indexes: &[usize], nonce: u64) {
+    pub async fn grant_unit(&self, voter_indexes: &[usize], nonce: u64) {
         let proposal = Proposal { nonce, decision: Decision::Grant { account: derive_test_account(), amount: 1 } };
         for &index in voter_indexes {
             cast_vote(self.validators[index].path(), Host::default(), proposal.clone()).await.unwrap();
         }
     }
 
-    async fn fetch_summary(&self) -> StateSummary {
+    pub async fn fetch_summary(&self) -> StateSummary {
         let ledger = LedgerClient::without_identity(self.genesis.clone(), Host::default());
         let mut summaries = Vec::new();
         // Each call starts with another validator, and accepts no older state than the one before.

@@ -19,12 +19,12 @@ use crate::restart::LOST_BLOCKS;
 const ESCROW: u64 = 500;
 
 impl TestCommittee {
-    fn connect_client(&self) -> LedgerClient {
+    pub fn connect_client(&self) -> LedgerClient {
         LedgerClient::without_identity(self.genesis.clone(), Host::default())
     }
 
     /// Admits an issuer, and returns its funded key.
-    async fn admit_issuer(&self) -> TokenSigner {
+    pub async fn admit_issuer(&self) -> TokenSigner {
         let key = SigningKey::from_seed(&[8; 32]);
         let node =
             NodeDescriptor { id: NodeId(key.public_key()), onion_key: OnionKey([9; 32]), address: allocate_address() };
@@ -44,7 +44,7 @@ impl TestCommittee {
         signer
     }
 
-    async fn wait_for_directory(&self, condition: impl Fn(&DirectoryView) -> bool) -> Arc<DirectoryView> {
+    pub async fn wait_for_directory(&self, condition: impl Fn(&DirectoryView) -> bool) -> Arc<DirectoryView> {
         let (ledger, mut view) = (self.connect_client(), DirectoryView::from_genesis(&self.genesis));
         wait_until("the directory is certified", async || {
             view = ledger.fetch_directory(&view).await.ok().flatten().unwrap_or_else(|| view.clone());
@@ -55,7 +55,7 @@ impl TestCommittee {
     }
 
     /// Adds an entry to the log and to `entries`, and checks that a certified version has exactly those.
-    async fn append_entry(&self, signer: &TokenSigner, entries: &mut Vec<RevocationId>) {
+    pub async fn append_entry(&self, signer: &TokenSigner, entries: &mut Vec<RevocationId>) {
         let (ledger, network_id) = (self.connect_client(), self.genesis.compute_network_id());
         let revocation =
             RecoveryCode::generate(&mut rand::rng()).derive_default_recovery_key().sign_revocation(&network_id, 1);

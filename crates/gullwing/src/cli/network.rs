@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::context::Context;
+use super::ledger_recovery::{ApproveArguments, approve_recovery, create_recovery_key};
 use crate::founding::{
     Committee, Descriptions, FoundingPlan, IssuerDescription, RelayDescription, ValidatorDescription, assemble_genesis,
     read_plan,
@@ -45,6 +46,14 @@ pub(super) enum NetworkCommand {
         #[arg(value_name = "DESCRIPTION", required = true)]
         description_paths: Vec<PathBuf>,
     },
+    /// Create the offline key of one member of the recovery quorum, and print its public key
+    CreateRecoveryKey {
+        /// The file to create. If it exists, its public key is printed
+        #[arg(value_name = "FILE")]
+        key_path: PathBuf,
+    },
+    /// Show and approve a request to recover the ledger, as a member of the recovery quorum. It needs no connection
+    ApproveRecovery(ApproveArguments),
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -67,6 +76,8 @@ pub(super) fn run_network_command(context: &Context, command: NetworkCommand) ->
             print_document(context, &build_default_plan(epoch_seconds, expected_relay_count)?)
         }
         NetworkCommand::Describe(command) => print_document(context, &describe_node(context, command)?),
+        NetworkCommand::CreateRecoveryKey { key_path } => create_recovery_key(context, &key_path),
+        NetworkCommand::ApproveRecovery(arguments) => approve_recovery(context, &arguments),
         NetworkCommand::Assemble { plan_path, output_path, description_paths } => {
             let genesis = assemble_genesis(&plan_path, &description_paths)?;
             create_file(&output_path, genesis.to_toml().as_bytes())?;

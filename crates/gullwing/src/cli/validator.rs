@@ -1,13 +1,15 @@
 //! The `validator` commands.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
-use gullwing_ledger::membership::{CommitteeChange, count_tolerated_faults};
+use gullwing_ledger::membership::CommitteeChange;
 use gullwing_ledger::transaction::{Decision, Proposal};
 use gullwing_protocol::directory::Mirror;
-use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::genesis::{ValidatorEntry, count_tolerated_faults};
+use gullwing_protocol::key_recovery::{RecoveryKey, RecoveryQuorum};
 use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_runtime::config::{NodeAddresses, check_advertised_address};
 use gullwing_transport::host::Host;
@@ -18,8 +20,9 @@ use serde_json::json;
 use tokio::runtime::Builder;
 
 use super::context::{Context, block_on, run_server};
+use super::ledger_recovery::{PrepareArguments, run_completion, run_preparation};
 use super::output::show_progress;
-use crate::founding::read_descriptions;
+use crate::founding::{read_committee, read_descriptions};
 
 const RESHARING_TIMEOUT: Duration = Duration::from_secs(90);
 const RESHARING_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,6 +66,28 @@ pub(super) enum ValidatorCommand {
         /// The greatest `height` that a quorum shows in /status. That quorum must give the same value
         #[arg(long, value_name = "N")]
         height: u64,
+    },
+    /// Vote to adopt or replace the offline keys that can approve a recovery of the ledger
+    SetRecoveryQuorum {
+        /// The keys that `network create-recovery-key` has printed
+        #[arg(value_name = "KEY", required = true)]
+        keys: Vec<RecoveryKey>,
+        /// The number of approvals that a recovery needs [default: the smallest majority]
+        #[arg(long, value_name = "N")]
+        threshold: Option<u8>,
+        /// For how long the ledger must have been stopped
+        #[arg(long = "delay-seconds", value_name = "S", default_value_t = 6 * 60 * 60)]
+        delay_s: u32,
+        #[command(flatten)]
+        nonce: Nonce,
+    },
+    /// Agree on a new group key after more than a third of the key shares are lost. All validators of the next committee run this within ten minutes, while they are stopped
+    PrepareRecovery(PrepareArguments),
+    /// Switch to the new group key. All validators of the next committee run this within ten minutes, while they are stopped
+    CompleteRecovery {
+        /// The files of `network approve-recovery`. It suffices that one validator has each
+        #[arg(value_name = "APPROVAL")]
+        approval_paths: Vec<PathBuf>,
     },
     /// Vote to admit an issuer
     AdmitIssuer {
@@ -194,6 +219,16 @@ pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand
             );
             Ok(context.output.print_record(&json!({"height": height, "lost_block_count": lost_block_count}), text)?)
         }
+        ValidatorCommand::SetRecoveryQuorum { keys, threshold, delay_s, nonce: Nonce { nonce } } => {
+            let (key_count, keys) = (keys.len(), BTreeSet::from_iter(keys));
+            ensure!(keys.len() == key_count, "a recovery key is given more than once");
+            let threshold = threshold.unwrap_or((key_count / 2 + 1).try_into().unwrap_or(u8::MAX));
+            vote(nonce, Decision::SetRecoveryQuorum(RecoveryQuorum { keys, threshold, delay_s }))
+        }
+        ValidatorCommand::PrepareRecovery(arguments) => block_on(run_preparation(context, data_directory, arguments)),
+        ValidatorCommand::CompleteRecovery { approval_paths } => {
+            block_on(run_completion(context, data_directory, &approval_paths))
+        }
         ValidatorCommand::AdmitIssuer { description_path } => {
             let issuers = read_descriptions(std::slice::from_ref(&description_path))?.issuers;
             let [issuer] = issuers.try_into().map_err(|issuers: Vec<_>| {
@@ -222,12 +257,7 @@ pub(super) fn run_validator_command(context: &Context, command: ValidatorCommand
 }
 
 async fn generate_key(context: &Context, data_directory: &Path, description_paths: &[PathBuf]) -> anyhow::Result<()> {
-    let founders: Vec<_> =
-        read_descriptions(description_paths)?.validators.into_iter().map(|founder| founder.node).collect();
-    for pair in founders.windows(2) {
-        ensure!(pair[0].id != pair[1].id, "validator {} is described more than once", pair[0].id);
-    }
-    let group_key = run_key_generation(data_directory, None, &founders).await?;
+    let group_key = run_key_generation(data_directory, None, &read_committee(description_paths)?).await?;
     let text = format!(
         "Generated a share of the group key {group_key:.16}.\n\
          Back up identity.key in {}. Keep no copy of key-share.key: a quorum of old shares can sign for ever, \
@@ -282,7 +312,7 @@ async fn submit_change(context: &Context, data_directory: &Path, change: Committ
     }
     if let Some(players) = players.ok().filter(|players| count_tolerated_faults(players.len()) == 0) {
         note += &format!(
-            "\nA committee of {} tolerates no fault: one lost key share ends the ledger for good. Add a validator soon.",
+            "\nA committee of {} tolerates no fault: one lost key share stops the ledger. Add a validator soon.",
             players.len()
         );
     }

@@ -1,6 +1,7 @@
 //! The ledger while validators fail.
 
 mod changes;
+mod key_recovery;
 mod observer;
 mod proxy;
 

@@ -4,6 +4,7 @@ use gullwing_ledger::membership::{CommitteeChange, Membership};
 use gullwing_ledger::report::{CommitteeReport, OpenProposal, Query};
 use gullwing_ledger::transaction::{Decision, Proposal};
 use gullwing_protocol::genesis::ValidatorEntry;
+use gullwing_protocol::key_recovery::RecoveryQuorum;
 use serde_json::json;
 
 use super::LedgerReader;
@@ -36,6 +37,20 @@ impl LedgerReader {
                 "confirmed": resharing.confirmations.keys().collect::<Vec<_>>(),
             });
         }
+        let directory = self.fetch_current_directory().await?;
+        let (recovery, recovery_count) =
+            (&directory.directory().settings.recovery, directory.directory().recoveries().len());
+        match recovery.as_ref().map(|settings| &settings.quorum) {
+            Some(RecoveryQuorum { keys, threshold, delay_s }) => {
+                lines
+                    .push(format!("recovery quorum: any {threshold} of these keys, after {delay_s} s without a block"));
+                lines.extend(keys.iter().map(|key| format!("  {key}")));
+                lines.push(format!("recoveries so far: {recovery_count}"));
+            }
+            None => lines.push("no recovery quorum: a loss of more than a third of the key shares is final".to_owned()),
+        }
+        record["recovery_quorum"] = json!(recovery.as_ref().map(|settings| &settings.quorum));
+        record["recovery_count"] = json!(recovery_count);
         Ok(self.output.print_record(&record, lines.join("\n"))?)
     }
 
@@ -76,6 +91,10 @@ fn describe_proposal(Proposal { nonce, decision }: &Proposal) -> String {
         Decision::SetMirrors(mirrors) => {
             let arguments: Vec<_> = mirrors.iter().map(|mirror| format!(" {}@{}", mirror.id, mirror.address)).collect();
             format!("set-mirrors{} --nonce {nonce}", arguments.concat())
+        }
+        Decision::SetRecoveryQuorum(RecoveryQuorum { keys, threshold, delay_s }) => {
+            let keys = String::from_iter(keys.iter().map(|key| format!(" {key}")));
+            format!("set-recovery-quorum{keys} --threshold {threshold} --delay-seconds {delay_s} --nonce {nonce}")
         }
         Decision::Restart => format!("restart-ledger --height {nonce}"),
     }

@@ -16,11 +16,11 @@ use serde_json::{Value, json};
 use super::{ALL, HEALTHY, TestCommittee, copy_directory, edit_config};
 use crate::harness::{TestClient, assert_error, build_command, parse_records, read_ledger, wait_until};
 
-const ACCOUNT: &str = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c";
+pub(super) const ACCOUNT: &str = "ea4a6c63e29c520abef5507b132ec5f9954776aebebe7b92421eea691446d22c";
 const KEY_SHARE_FILE_NAME: &str = "key-share.key";
 
 impl TestCommittee {
-    fn run_command(&self, index: usize, arguments: &[&str]) -> Output {
+    pub(super) fn run_command(&self, index: usize, arguments: &[&str]) -> Output {
         let mut command = build_command();
         command.arg("--data-dir").arg(self.get_data_directory(index)).args(["--json", "validator"]).args(arguments);
         command.output().unwrap()
@@ -28,18 +28,18 @@ impl TestCommittee {
 
     /// Asserts that exactly the last of the votes decides the proposal.
     #[track_caller]
-    fn decide_proposal(&self, voter_indexes: &[usize], arguments: &[&str]) {
+    pub(super) fn decide_proposal(&self, voter_indexes: &[usize], arguments: &[&str]) {
         for index in voter_indexes {
             let outcome = parse_records(&self.run_command(*index, arguments), 0).remove(0);
             assert_eq!(outcome["is_decided"], voter_indexes.last() == Some(index), "{outcome}");
         }
     }
 
-    fn read_ledger(&self, command: &str) -> Vec<Value> {
+    pub(super) fn read_ledger(&self, command: &str) -> Vec<Value> {
         read_ledger(&self.network.get_network_file(), &[command])
     }
 
-    fn read_balance(&self) -> Value {
+    pub(super) fn read_balance(&self) -> Value {
         self.read_ledger("balances").into_iter().find(|entry| entry["account"] == ACCOUNT).unwrap()["balance"].take()
     }
 
@@ -65,7 +65,7 @@ impl TestCommittee {
         self.observer.wait_for_blocks(indexes, 2);
     }
 
-    fn wait_for_directory(&self, relays: &[NodeId], version: u64) {
+    pub(super) fn wait_for_directory(&self, relays: &[NodeId], version: u64) {
         let fetch_version = |&id| {
             let status = fetch_text(&self.network.get_node(id).metrics_url.replace("/metrics", "/status")).ok()?;
             serde_json::from_str::<Value>(&status).unwrap()["directory_version"].as_u64()
@@ -75,7 +75,7 @@ impl TestCommittee {
         });
     }
 
-    fn wait_for_issuer_key(&self) {
+    pub(super) fn wait_for_issuer_key(&self) {
         let read_newest_epoch = || self.read_ledger("status")[0]["settlements"].as_array()?.last()?["epoch"].as_u64();
         let epoch = read_newest_epoch();
         wait_until("the issuer funds another key", || read_newest_epoch() > epoch);
@@ -102,7 +102,7 @@ impl TestCommittee {
     }
 
     /// Creates and starts a validator that is not a member, and returns the path of its description.
-    fn start_candidate(&mut self) -> String {
+    pub(super) fn start_candidate(&mut self) -> String {
         let data_directory = self.network.path().join(format!("validator-{}", self.ids.len()));
         let addresses = self.create_port_allocator().allocate_validator_addresses().unwrap();
         let (api, consensus, metrics) = (addresses.node.listen, addresses.consensus_listen, addresses.node.metrics);
