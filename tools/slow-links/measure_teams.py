@@ -10,6 +10,7 @@ import json
 import os
 import subprocess
 import tempfile
+import time
 from asyncio.subprocess import DEVNULL
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +20,7 @@ from link import Link, LinkOptions, open_link
 from measure import STARTUP_TIMEOUT_S, run_setup_command, start_process
 
 MAX_CONCURRENT_SETUP_COUNT = 6
+TEXT_DELAY_S = 1.5
 # Runs its arguments, and prints their peak resident memory in KiB as the last line of stderr.
 MEMORY_PROBE = (
     "import resource, subprocess, sys; code = subprocess.call(sys.argv[1:]); "
@@ -74,6 +76,40 @@ async def measure_file(setup: Setup, length: int, run_index: int) -> None:
         raise RuntimeError(f"the file of {length} bytes has changed")
 
 
+async def measure_follower(setup: Setup, length: int, run_index: int) -> None:
+    """Measures a recipient that gets pushes, while a sender without a delay sends a file and, amid it, a text."""
+    sender, recipient = (f"{role}-{length}-{run_index}" for role in ("pusher", "follower"))
+    await setup.create_user(sender)
+    await setup.run_directly(sender, "contact", "add", "bob", await setup.create_user(recipient))
+    path = setup.root / f"{sender}.bin"
+    path.write_bytes(os.urandom(length))
+    argv = [*setup.link.command_prefix, *setup.build_argv(recipient, "receive", "--follow")]
+    async with start_process(argv, DEVNULL) as follower, asyncio.timeout(STARTUP_TIMEOUT_S * 3):
+
+        async def read_delivery_times(count: int) -> dict[str, float]:
+            assert follower.stdout is not None
+            times: dict[str, float] = {}
+            while len(times) < count:
+                if (record := json.loads(await follower.stdout.readline()))["status"] == "delivered":
+                    times[record.get("text", "file")] = time.monotonic()
+            return times
+
+        async def save_message(delay_s: float, *arguments: str | Path) -> float:
+            await asyncio.sleep(delay_s)
+            start_time = time.monotonic()
+            output = await run_setup_command(setup.build_argv(sender, "send", "bob", *arguments))
+            return start_time + output.records[0][0]
+
+        await asyncio.gather(read_delivery_times(1), save_message(2, "first"))
+        sends = save_message(0, "--file", path), save_message(TEXT_DELAY_S, "text")
+        times, file_time, text_time = await asyncio.gather(read_delivery_times(2), *sends)
+    result = {"command": f"follow {length} bytes"} | {
+        f"{name}_after_save_s": round(times[name] - save_time, 1)
+        for name, save_time in [("file", file_time), ("text", text_time)]
+    }
+    print(json.dumps(result), flush=True)
+
+
 async def measure_group(setup: Setup, member_count: int, run_count: int) -> None:
     names, permits = [f"member-{index}" for index in range(member_count)], asyncio.Semaphore(MAX_CONCURRENT_SETUP_COUNT)
 
@@ -115,6 +151,7 @@ async def measure_teams(arguments: argparse.Namespace) -> None:
             for length in arguments.file_length:
                 for run_index in range(arguments.run_count):
                     await measure_file(setup, length, run_index)
+                    await measure_follower(setup, length, run_index)
             if arguments.member_count > 0:
                 await measure_group(setup, arguments.member_count, arguments.run_count)
 

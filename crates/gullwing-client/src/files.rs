@@ -52,15 +52,15 @@ pub(crate) fn release_file(transaction: &mut dyn Transaction, key: Option<FileKe
     FILES.delete(transaction, &key).map(drop)
 }
 
-/// Stores a chunk, unless the file has one with `index`. It counts against the share of `stranger_id`.
+/// Stores a chunk, unless the file has one with `index`, and returns whether it did. It counts against the share of `stranger_id`.
 pub(crate) fn insert_chunk(
     transaction: &mut dyn Transaction,
     (key, index): (FileKey, u32),
     bytes: &Vec<u8>,
     stranger_id: Option<ContactId>,
-) -> Result<(), StoreError> {
+) -> Result<bool, StoreError> {
     if CHUNKS.contains(transaction, &key, &index)? {
-        return Ok(());
+        return Ok(false);
     }
     let mut charged_id = None;
     update_record(transaction, key, |record| {
@@ -74,7 +74,7 @@ pub(crate) fn insert_chunk(
         let count = STRANGER_CHUNK_COUNTS.get(transaction, &id)?.unwrap_or(0);
         STRANGER_CHUNK_COUNTS.put(transaction, &id, &(count + 1))?;
     }
-    CHUNKS.put(transaction, &key, &index, bytes)
+    CHUNKS.put(transaction, &key, &index, bytes).map(|()| true)
 }
 
 pub(crate) fn get_chunk(

@@ -51,8 +51,8 @@ pub(crate) fn accept_envelope(
     let is_refused = is_new_content
         && !is_blocked
         && part.kind == MessageKind::FILE_CHUNK
-        && file_reception::is_share_limited(transaction, sender.contact.as_ref(), part.header.group_id)?
-        && !files::has_stranger_capacity(transaction, sender.contact.as_ref().map(|contact| contact.id))?;
+        && !files::has_stranger_capacity(transaction, sender.contact.as_ref().map(|contact| contact.id))?
+        && file_reception::is_share_limited(transaction, sender.contact.as_ref(), part.header.group_id)?;
     if is_refused {
         received_ids::record_missing_id(transaction, id)?;
         reassembly::discard_parts(transaction, id, |_| true)?;

@@ -68,8 +68,8 @@ pub(super) fn apply_chunk(
         }
     }
     let stranger_id = is_share_limited(transaction, Some(contact), group_id)?.then_some(contact.id);
-    files::insert_chunk(transaction, (key, index), &bytes, stranger_id)?;
-    release_message(router, transaction, descriptor_id, events)
+    let is_new = files::insert_chunk(transaction, (key, index), &bytes, stranger_id)?;
+    if is_new { release_message(router, transaction, descriptor_id, events) } else { Ok(()) }
 }
 
 /// Returns whether `message` has no file, or an intact one.

@@ -7,11 +7,11 @@ use gullwing_protocol::message::{GroupId, GroupUpdate, Instruction, MemberReport
 use gullwing_protocol::time::Epoch;
 
 use super::content::queue_instruction;
-use super::members::{find_member, is_party, move_to_successor, open_member};
+use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
 use super::messages::CompletedMessage;
 use super::outbox::sample_reaction_delay;
 use super::{moves, recipients, release};
-use crate::contacts::{STRANGER_PREFIX, suggestions};
+use crate::contacts::{self, STRANGER_PREFIX, suggestions};
 use crate::groups::{self, GroupRecord};
 use crate::model::content::Notice;
 use crate::model::event::Event;
@@ -104,7 +104,13 @@ impl<'a> GroupChanges<'a> {
 
     fn queue_report(&mut self, transaction: &mut dyn Transaction, group: &mut GroupRecord) -> Result<(), StoreError> {
         let Role::Member(participation) = &mut group.role else { return Ok(()) };
-        let (report, party) = (participation.take_report(), participation.list_parties().swap_remove(0));
+        let party = participation.list_parties().swap_remove(0);
+        // Without the administrator's removals, the user would keep writing to former members. An unblock tells it.
+        if contacts::is_sender_blocked(transaction, get_sender(&party))? {
+            participation.set_answer(false);
+            return Ok(());
+        }
+        let report = participation.take_report();
         if report.is_none() && participation.get_state() != GroupState::Member {
             return Ok(());
         }

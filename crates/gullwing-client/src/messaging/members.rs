@@ -16,7 +16,7 @@ use crate::store::{StoreError, Transaction};
 use crate::unlisted::UnlistedMessage;
 use crate::{ClientError, identities, names};
 
-fn get_sender(party: &Party) -> SenderKey {
+pub(super) fn get_sender(party: &Party) -> SenderKey {
     SenderKey::Identity(party.peer.certificate().identity_id())
 }
 
@@ -98,7 +98,8 @@ pub(crate) fn open_member(
     Ok(Some((contact, index)))
 }
 
-/// Moves the conversation of a member from a retired mailbox, as if the member were named.
+/// Moves the conversation of a member from a retired mailbox, as if the member were named. A recovery is not announced:
+/// the member list may be from a backup that predates a removal, and the administrator passes the new route on.
 pub(super) fn move_to_successor(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -107,10 +108,14 @@ pub(super) fn move_to_successor(
 ) -> Result<(), StoreError> {
     let conversation = &mut contact.conversations[index];
     if let Some(mailbox_id) = moves::find_successor(transaction, conversation.mailbox_id)? {
+        let is_announced = identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some()
+            && !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked;
         moves::change_route(router, transaction, conversation, (mailbox_id, &mut moves::Revisions::new()))?;
         let id = conversation.id;
         contacts::save_contact(transaction, contact)?;
-        announcements::queue_announcement(router, transaction, id, false)?;
+        if is_announced {
+            announcements::queue_announcement(router, transaction, id, false)?;
+        }
     }
     Ok(())
 }
@@ -130,6 +135,7 @@ pub(crate) fn is_admitted(
     let is_author =
         |party: &Party| party.is_joined && is_party(&contact, party) && party.removed_at.is_none_or(precedes_removal);
     Ok(identity_id == group.identity_id
+        && !contact.is_blocked
         && Some(record.timestamp) <= group.role.get_reading_end()
         && group.role.list_parties().iter().any(is_author))
 }

@@ -8,7 +8,7 @@ use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 use tokio::time::sleep;
 
-use crate::moves::{deliver_envelopes, get_contact, take_envelopes};
+use crate::moves::{deliver_envelopes, get_contact, has_mailbox, retire_mailbox, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
@@ -243,4 +243,38 @@ async fn refuses_a_101st_member_before_any_token_is_spent_and_edits_a_list() {
     gusta.remove_list_member("team", &names[0]).unwrap();
     assert!(matches!(gusta.remove_list_member("team", &names[0]), Err(ClientError::UnknownMember(_))));
     assert_eq!(gusta.list_broadcast_lists(None).unwrap()[0].members, names[1..3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovered_member_gives_its_new_link_to_the_members_and_not_to_one_that_was_removed_after_its_backup() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device, carol, dave] = create_team(&network).await;
+    let backup = lost_device.copy_identity(20);
+    gusta.remove_group_member("team", "dave", TIMEOUT).await.unwrap();
+    lost_device.run_poll(Full).await;
+    let bob = backup.recover_identity(&get_code(1), 21).await;
+    bob.mint_tokens(10);
+    poll_users(&[&bob, &gusta, &bob, &carol, &dave]).await;
+    let knows_link = |user: &User| {
+        user.list_contacts().unwrap().iter().any(|other| has_mailbox(other, &bob.get_link(None).unwrap()))
+    };
+    assert_eq!([&gusta, &carol, &dave].map(knows_link), [true, true, false]);
+    assert_eq!(list_members(&bob), ["carol", "gusta"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_members_follow_a_retirement_and_a_member_that_blocks_the_administrator_has_left() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    carol.accept_contact("bob").unwrap();
+    let link = retire_mailbox(&bob, "default", "new").await;
+    carol.run_poll(Full).await;
+    assert!(has_mailbox(&get_contact(&carol, "bob"), &link));
+
+    bob.block_contact("gusta").unwrap();
+    let result = bob.send_message("team", b"text", &SendOptions::default(), TIMEOUT).await;
+    assert!(matches!(result, Err(ClientError::NotMember { state: GroupState::Left, .. })), "{result:?}");
+    bob.unblock_contact("gusta").unwrap();
+    poll_users(&[&bob, &gusta]).await;
+    assert_eq!(list_members(&gusta), ["carol"]);
 }

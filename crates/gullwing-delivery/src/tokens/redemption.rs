@@ -34,8 +34,9 @@ type BatchId = u128;
 const QUOTA_BATCH_ID: BatchId = 0;
 /// The most batches in flight per task. More would only queue at the issuer, and be retransmitted as late.
 const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
-/// The most tasks of one redemption. Each blinds its own tokens, at half a millisecond per token.
-const MAX_TASK_COUNT: usize = 4;
+/// The most tasks of one redemption. Each blinds its own tokens, at half a millisecond per token. An issuer
+/// answers only every 200 ms, so these must hold a large share of a file's tokens.
+const MAX_TASK_COUNT: usize = 16;
 const TOKENS_PER_TASK: usize = MAX_CONCURRENT_BATCH_COUNT * MAX_TOKENS_PER_REQUEST;
 /// For how long the requests to an overloaded issuer are repeated.
 const OVERLOAD_RETRY_PERIOD: Duration = Duration::from_secs(60);
