@@ -45,7 +45,7 @@ impl AppServer {
         // The app and a daemon would each report only some of the messages.
         let lock = lock_directory(data_directory).context("cannot start the app beside a daemon")?;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.context("cannot listen on loopback")?;
-        let launch_code = LaunchCode::publish(files, listener.local_addr()?)?;
+        let launch_code = LaunchCode::publish(files, listener.local_addr()?, &options)?;
         Ok(Self { app: Arc::new(App::new(data_directory, options, shutdown)), listener, launch_code, _lock: lock })
     }
 

@@ -1,10 +1,11 @@
 // The figures of docs/app.md. experiments/app-latency/measure runs this behind a slow link.
 
+import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { callMethod, findRow, openPage, openUnlockedApp, startApp, unlockApp } from "./browser.js";
+import { callMethod, findMessage, findRow, openPage, openUnlockedApp, startApp, unlockApp } from "./browser.js";
 import { createDirectory, createUser, readVoucher } from "./programs.js";
 
 const USERS_PATH = `${process.env.TEST_DIRECTORY}/users.json`;
@@ -127,6 +128,20 @@ test("latencies", { skip: !hasUsers }, async (t) => {
   console.log(
     `slow messages: ${latencies.flatMap((latency, index) => (latency > 800 ? `#${index}=${latency}` : [])).join(" ")}`,
   );
+
+  const fileDurations = [];
+  for (let index = 0; index < 3; index++) {
+    const name = `${Date.now()}.bin`;
+    await alicePage
+      .locator(".composer [type=file]")
+      .setInputFiles({ name, mimeType: "application/octet-stream", buffer: randomBytes(2_000_000) });
+    await alicePage.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+    const startMs = performance.now();
+    await alicePage.getByRole("progressbar").waitFor();
+    await findMessage(bobPage, name).waitFor();
+    fileDurations.push(performance.now() - startMs);
+  }
+  printPercentiles("a file of 2 MB to the recipient's screen", fileDurations);
 
   for (const [label, method, parameters] of [
     ["listing the conversations", "conversation.list", {}],

@@ -139,6 +139,13 @@ describe("recovery", { concurrency: true }, () => {
     await page.getByText("A message did not arrive").waitFor({ state: "detached" });
   });
 
+  test("a backup without contacts offers the lockout too", async (t) => {
+    const [user, backupPath] = [await createUser(), `${createDirectory()}/backup`];
+    await user.run("backup", backupPath);
+    const { page } = await restoreBackup(t, backupPath);
+    await page.getByRole("button", { name: "It was lost" }).waitFor();
+  });
+
   test("a changed key ends the verification", async (t) => {
     const { alice, bob } = await createContacts();
     const page = await openUnlockedApp(t, alice.directory);

@@ -3,7 +3,7 @@
 import fs from "node:fs";
 import { test } from "node:test";
 
-import { callMethod, findMessage, findRow, openUnlockedApp, waitForText } from "./browser.js";
+import { callMethod, clickButton, findMessage, findRow, openUnlockedApp, waitForText } from "./browser.js";
 import { createUser } from "./programs.js";
 
 const NAMES = ["Amal Haddad", "Boris Petrenko", "Chipo Moyo", "Daniel Okafor", "سلمى منصور"];
@@ -72,7 +72,8 @@ test("screenshot", async (t) => {
   await send(pages[0], "Field team", { file: { name: "route.png", base64: await page.evaluate(drawMap) } });
   await send(pages[4], "Field team", { text: "وصلت القافلة الأولى الساعة 14:30" });
   await findMessage(page, "14:30").waitFor();
-  await callMethod(pages[3], "app.lock");
+  await clickButton(pages[3], "Lock");
+  await waitForText(pages[3], "Gullwing is locked");
   await send(page, "Field team", { text: "Everyone take the northern road. Check in when you arrive." });
   await waitForText(page, "4 of 5 confirmed");
   await page.mouse.move(0, 0);

@@ -4,7 +4,7 @@ import http from "node:http";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { findMessage, findRow, openPage, sendText, startApp, waitForText, waitUntil } from "./browser.js";
+import { findMessage, findRow, openPage, sendText, startApp, unlockApp, waitForText, waitUntil } from "./browser.js";
 import { createDirectory, createUser, startProgram } from "./programs.js";
 
 const UPGRADE_HEADERS = {
@@ -76,6 +76,8 @@ test("a second command opens the running app, whose locked identity answers no c
   assert.equal(await second.program.exitCode, 0);
   const page = await openPage(t, second.url);
   await waitForText(page, "Gullwing is locked");
+  const otherOptionsProgram = startProgram(["--data-dir", directory, "--tcp-only", "ui", "--no-open"]);
+  assert.equal(await otherOptionsProgram.exitCode, 1);
   const callHistory = async () => (await import("/rpc.js")).callMethod("history").catch((error) => error.code);
   assert.equal(await page.evaluate(callHistory), -32008);
 });
@@ -110,4 +112,14 @@ test("the demo serves two contacts", async (t) => {
   await sendText(alice, "Hello");
   await findMessage(bob, "Hello").waitFor();
   assert.equal(await program.stop(), 0);
+});
+
+test("locks the identity after its last page is closed", async (t) => {
+  const { directory } = await createUser();
+  const page = await openPage(t, (await startApp(t, directory)).url);
+  await unlockApp(page);
+  assert.ok(fs.existsSync(`${directory}/client.db-wal`));
+  await page.goto("about:blank");
+  await waitUntil(() => assert.ok(!fs.existsSync(`${directory}/client.db-wal`)));
+  await waitForText(await openPage(t, (await startApp(t, directory)).url), "Gullwing is locked");
 });

@@ -156,6 +156,8 @@ test("sends only through the proxy once one is set", async (t) => {
   for (const text of ["first", "second"])
     await findMessage(page, text).getByRole("img", { name: "Waiting to be sent" }).waitFor();
   await checkScreen(page, "offline");
+  const [confirmation] = await Promise.all([page.waitForEvent("dialog"), page.close({ runBeforeUnload: true })]);
+  await confirmation.dismiss();
 
   await clickButton(page, "Settings");
   await clickButton(page, "Change connection");

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use gullwing_client::{Client, ClientOptions, RecoveryCode};
 use gullwing_runtime::files::{NETWORK_FILE_NAME, read_genesis};
 use serde_json::json;
@@ -30,6 +30,11 @@ pub(super) async fn run_app(context: &Context, arguments: UiArguments) -> anyhow
     watch_hangup_signal(&shutdown)?;
     let files = LaunchFiles::create(&data_directory)?;
     if files.has_server() {
+        let options = &context.client_options;
+        ensure!(
+            *options == ClientOptions::default() || files.has_options(options)?,
+            "the app is running without this --socks5 or --tcp-only: quit it first"
+        );
         return show_page(&files, arguments.no_open, None, &shutdown).await;
     }
     let server = AppServer::bind(&data_directory, context.client_options.clone(), shutdown.clone()).await?;

@@ -32,7 +32,7 @@ const BROWSERS: [(&str, Engine); 7] = [
     ("microsoft-edge", Engine::Chromium),
 ];
 
-/// The profile reaches nothing but loopback, because no other host resolves. So its
+/// The profile reaches nothing but loopback, because its proxy for all other hosts has port 0. So its
 /// background requests cannot show when the app is opened, or bypass the identity's proxy.
 const CHROMIUM_ARGUMENTS: [&str; 10] = [
     "--incognito",
@@ -43,12 +43,15 @@ const CHROMIUM_ARGUMENTS: [&str; 10] = [
     "--disable-background-networking",
     "--disable-component-update",
     "--disable-features=Translate",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    "--proxy-server=socks5://127.0.0.1:0",
     "--window-size=1100,760",
 ];
 
 /// The same for Firefox, whose offline mode still reaches loopback.
 const FIREFOX_ARGUMENTS: [&str; 3] = ["--no-remote", "--offline", "--private-window"];
+
+/// Without this, a new profile opens a second tab with a privacy notice.
+const FIREFOX_PREFERENCES: &str = "user_pref(\"datareporting.policy.dataSubmissionEnabled\", false);\n";
 
 fn build_arguments(engine: Engine, profile_directory: &Path, page_path: &Path) -> anyhow::Result<Vec<OsString>> {
     let page_url = url::Url::from_file_path(page_path).ok().context("the path of the launch page is not absolute")?;
@@ -72,6 +75,8 @@ fn build_arguments(engine: Engine, profile_directory: &Path, page_path: &Path) -
 pub(crate) async fn run_browser(page_path: &Path, shutdown: &CancellationToken) -> anyhow::Result<()> {
     let profile =
         tempfile::Builder::new().prefix("gullwing-browser-").permissions(Permissions::from_mode(0o700)).tempdir()?;
+    std::fs::write(profile.path().join("user.js"), FIREFOX_PREFERENCES)
+        .context("cannot write the browser's profile")?;
     for (program, engine) in BROWSERS {
         let mut command = Command::new(program);
         command.args(build_arguments(engine, profile.path(), page_path)?).kill_on_drop(true);

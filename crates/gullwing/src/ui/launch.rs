@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine as _};
+use gullwing_client::ClientOptions;
 use gullwing_runtime::files::{
     DirectoryLock, FileError, WithPath as _, create_private_directory, lock_directory, replace_file,
 };
@@ -48,6 +49,12 @@ impl LaunchFiles {
         lock_result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
     }
 
+    /// Returns whether the running server was started with `options`.
+    pub(crate) fn has_options(&self, options: &ClientOptions) -> Result<bool, FileError> {
+        let path = self.get_options_path();
+        Ok(std::fs::read_to_string(&path).with_path(&path)? == format!("{options:?}"))
+    }
+
     pub(crate) fn read_url(&self) -> Result<String, FileError> {
         std::fs::read_to_string(self.get_url_path()).with_path(&self.get_url_path())
     }
@@ -55,6 +62,10 @@ impl LaunchFiles {
     /// Returns the path of a page that redirects to the URL.
     pub(crate) fn get_page_path(&self) -> PathBuf {
         self.directory.join("launch.html")
+    }
+
+    fn get_options_path(&self) -> PathBuf {
+        self.directory.join("options")
     }
 
     fn get_url_path(&self) -> PathBuf {
@@ -77,8 +88,9 @@ pub(super) struct LaunchCode {
 }
 
 impl LaunchCode {
-    pub(super) fn publish(files: LaunchFiles, address: SocketAddr) -> Result<Self, FileError> {
+    pub(super) fn publish(files: LaunchFiles, address: SocketAddr, options: &ClientOptions) -> Result<Self, FileError> {
         let lock = lock_directory(&files.directory)?;
+        replace_file(&files.get_options_path(), format!("{options:?}").as_bytes())?;
         let launch_code = Self { code: Secret::generate().into(), files, address, _lock: lock };
         launch_code.write_files(&launch_code.code.lock().expect("the mutex is new"))?;
         Ok(launch_code)

@@ -66,12 +66,14 @@ export function createConversationView(name, messageId, backButton) {
       findTipLine(conversation),
     ];
     renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
+    const hadFocus = notices.contains(document.activeElement);
     renderList(notices, convertNotices(listConversationNotices(conversation)));
     renderList(identityNotices, convertNotices(listBlockingNotices()));
     composer.element.hidden = !isWritable(conversation);
     verifyButton.hidden = !!revoked_contact || !!group;
     membersButton.hidden = group?.state !== "member";
     timeline.update();
+    if (hadFocus && document.activeElement === document.body) focus();
   };
   // On a touch screen, the keyboard would cover the messages.
   const focus = () => (composer.element.hidden || matchMedia("(pointer: coarse)").matches ? title : composer).focus();

@@ -10,9 +10,10 @@ import { explainErrors, explainIncorrectPassphrase, explainInvalidValue, InputEr
 import { encodeBase64 } from "../files.js";
 import { translate } from "../i18n.js";
 import { callMethod, ErrorCode } from "../rpc.js";
+import { refreshStore } from "../store.js";
 import { createNameField } from "./contacts.js";
 import { runJoin } from "./invitations.js";
-import { runRecovery } from "./recovery.js";
+import { runRecovery, showRestored } from "./recovery.js";
 import {
   createConnectionFields,
   createNewPassphraseFields,
@@ -201,9 +202,13 @@ function showRestore() {
     if (file.size > MAX_BACKUP_LENGTH) throw new InputError(translate("restore.tooLarge"), backup.input);
     const proxy = await connection.readValue();
     showProgress(translate("restore.progress"));
+    isRunning = true;
     await callMethod("app.restore", { base64: await encodeBase64(file), passphrase: passphrase.input.value, proxy })
       .catch(explainIncorrectPassphrase(passphrase.input))
       .catch(explainErrors(backup.input, { [ErrorCode.STORAGE]: "restore.failed" }));
+    // A backup without contacts needs this question too.
+    await refreshStore();
+    showRestored(startSession);
   };
   const form = createForm({
     content: [backup.element, passphrase.element, connection.element],
