@@ -21,8 +21,15 @@ type PublicKey = <ReferenceKem as Kem>::PublicKey;
 const SUITE_ID: &[u8; 5] = b"KEM\x00\x20";
 
 /// DHKEM(X25519, HKDF-SHA256) without the authenticated modes.
+pub type X25519Kem = Dhkem<false>;
+
+/// Its decapsulation takes a sender's ephemeral key pair and the recipient's public key, and returns the secret of
+/// their [`X25519Kem`] encapsulation. The `hpke` crate has no other way to encapsulate with a given key pair.
+pub type ReversedKem = Dhkem<true>;
+
+/// See [`X25519Kem`] and [`ReversedKem`].
 #[derive(Debug)]
-pub struct X25519Kem;
+pub struct Dhkem<const IS_REVERSED: bool>;
 
 /// An X25519 private key, with its public key.
 #[derive(Clone)]
@@ -52,9 +59,9 @@ impl KeyPair {
         x25519::compute_shared_point(&self.bytes, peer_key).map(|point| derive_key(point.as_bytes()))
     }
 
-    fn derive_shared_secret(&self, peer_key: &PublicKey, context: [&PublicKey; 2]) -> Option<SharedSecret<X25519Kem>> {
+    fn derive_shared_secret<K: Kem>(&self, peer_key: &PublicKey, context: [&PublicKey; 2]) -> Option<SharedSecret<K>> {
         let context = context.map(|key| key.to_bytes().0);
-        let mut secret = SharedSecret::<X25519Kem>::default();
+        let mut secret = SharedSecret::<K>::default();
         let extract_and_expand =
             |point: &[u8]| HkdfSha256::extract_and_expand(point, SUITE_ID, context.as_flattened(), &mut secret.0);
         self.compute_shared_point(&peer_key.to_bytes().0, extract_and_expand)?.ok()?;
@@ -83,7 +90,7 @@ impl Deserializable for KeyPair {
     }
 }
 
-impl Kem for X25519Kem {
+impl<const IS_REVERSED: bool> Kem for Dhkem<IS_REVERSED> {
     type PublicKey = PublicKey;
     type PrivateKey = KeyPair;
     type EncappedKey = PublicKey;
@@ -106,7 +113,9 @@ impl Kem for X25519Kem {
         sender: Option<&PublicKey>,
         encapsulation: &PublicKey,
     ) -> Result<SharedSecret<Self>, HpkeError> {
-        let secret = recipient.derive_shared_secret(encapsulation, [encapsulation, &recipient.public_key]);
+        let own_key = &recipient.public_key;
+        let context = if IS_REVERSED { [own_key, encapsulation] } else { [encapsulation, own_key] };
+        let secret = recipient.derive_shared_secret(encapsulation, context);
         secret.filter(|_| sender.is_none()).ok_or(HpkeError::DecapError)
     }
 
@@ -144,6 +153,9 @@ mod tests {
         #[test]
         fn matches_the_reference_implementation(point: [u8; 32], seed: [u8; 32]) {
             let expected = encapsulate_secret::<ReferenceKem>(point, seed).unwrap();
+            let ephemeral = X25519Kem::gen_keypair_with_rng(&mut StdRng::from_seed(seed)).0;
+            let secret = ReversedKem::decap(&ephemeral, None, &Deserializable::from_bytes(&point).unwrap()).unwrap();
+            prop_assert_eq!(&secret.0.to_vec(), &expected[0]);
             prop_assert_eq!(encapsulate_secret::<X25519Kem>(point, seed), Some(expected));
             let expected = decapsulate_secret::<ReferenceKem>(point, seed).unwrap();
             prop_assert_eq!(decapsulate_secret::<X25519Kem>(point, seed), Some(expected));

@@ -18,7 +18,7 @@ use crate::genesis::NetworkId;
 use crate::hash::compute_hash;
 use crate::request::{ChannelBinding, MailboxAuthorization};
 use crate::secret::Secret;
-use crate::signature::{NodeId, Signature};
+use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::tombstone::{Tombstone, TombstoneTarget, build_tombstone_statement};
 use crate::verification::{Prepared, VerifyError, define_verified_type};
@@ -175,8 +175,8 @@ impl BorshDeserialize for MailboxSecret {
 pub struct EpochKey {
     epoch: Epoch,
     key: BlindedSigningKey,
-    /// The newest signatures first. Every request on a channel carries the same one.
-    authorizations: Arc<Mutex<VecDeque<(NodeId, ChannelBinding, Signature)>>>,
+    /// The newest signatures first. Every request on a path carries the same one.
+    authorizations: Arc<Mutex<VecDeque<(ChannelBinding, Signature)>>>,
 }
 
 impl std::fmt::Debug for EpochKey {
@@ -186,8 +186,8 @@ impl std::fmt::Debug for EpochKey {
 }
 
 impl EpochKey {
-    /// Covers a poll of a whole preference list.
-    const MAX_CACHED_AUTHORIZATIONS: usize = 16;
+    /// Covers a poll with its failovers.
+    const MAX_CACHED_AUTHORIZATIONS: usize = 4;
 
     /// Returns the address.
     pub fn address(&self) -> MailboxAddress {
@@ -199,14 +199,14 @@ impl EpochKey {
         self.epoch
     }
 
-    /// Authorizes the requests of the channel with `binding` to the relay with `relay_id`.
-    pub fn sign_authorization(&self, relay_id: &NodeId, binding: &ChannelBinding) -> MailboxAuthorization {
+    /// Authorizes the requests of the channels with `binding`.
+    pub fn sign_authorization(&self, binding: &ChannelBinding) -> MailboxAuthorization {
         let mut authorizations = self.authorizations.lock();
-        let cached = authorizations.iter().find(|entry| (&entry.0, &entry.1) == (relay_id, binding));
-        let signature = cached.map(|entry| entry.2).unwrap_or_else(|| {
-            let signature = self.key.sign_statement(build_authorization_statement(self.epoch, *relay_id, *binding));
+        let cached = authorizations.iter().find(|entry| entry.0 == *binding);
+        let signature = cached.map(|entry| entry.1).unwrap_or_else(|| {
+            let signature = self.key.sign_statement(build_authorization_statement(self.epoch, *binding));
             authorizations.truncate(Self::MAX_CACHED_AUTHORIZATIONS - 1);
-            authorizations.push_front((*relay_id, *binding, signature));
+            authorizations.push_front((*binding, signature));
             signature
         });
         MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
@@ -218,39 +218,33 @@ impl EpochKey {
     }
 }
 
-fn build_authorization_statement(
-    epoch: Epoch,
-    relay_id: NodeId,
-    binding: ChannelBinding,
-) -> (&'static str, impl BorshSerialize) {
-    ("gullwing/v1/mailbox-authorization", (epoch, relay_id, binding))
+fn build_authorization_statement(epoch: Epoch, binding: ChannelBinding) -> (&'static str, impl BorshSerialize) {
+    ("gullwing/v4/mailbox-authorization", (epoch, binding))
 }
 
 define_verified_type!(
-    /// An authorization that the mailbox's owner signed for this relay and channel.
+    /// An authorization that the mailbox's owner signed for this channel.
     VerifiedAuthorization, MailboxAuthorization
 );
 
 /// The batchable form of [`verify_authorization`].
 pub fn prepare_authorization(
     authorization: &MailboxAuthorization,
-    relay_id: &NodeId,
     binding: &ChannelBinding,
 ) -> Result<Prepared<VerifiedAuthorization>, VerifyError> {
     Ok(Prepared::new(
         VerifiedAuthorization(authorization.clone()),
         authorization.address.0,
-        build_authorization_statement(authorization.epoch, *relay_id, *binding),
+        build_authorization_statement(authorization.epoch, *binding),
         authorization.signature,
         VerifyError::AuthorizationSignature,
     ))
 }
 
-/// Verifies an authorization that the relay with `relay_id` received on the channel with `binding`.
+/// Verifies an authorization that has arrived on the channel with `binding`.
 pub fn verify_authorization(
     authorization: &MailboxAuthorization,
-    relay_id: &NodeId,
     binding: &ChannelBinding,
 ) -> Result<VerifiedAuthorization, VerifyError> {
-    prepare_authorization(authorization, relay_id, binding)?.finish()
+    prepare_authorization(authorization, binding)?.finish()
 }

@@ -32,7 +32,8 @@ pub const FIRST_PAGE_LENGTH: u16 = 8;
 pub const MAX_PROOF_PAGE_LENGTH: usize = 16;
 
 define_bytes_type!(
-    /// A value exported from the keys of one end-to-end channel, known to its two ends only.
+    /// The client's ephemeral public key on an end-to-end channel. Only the holder of its private key can seal a request
+    /// with it to another relay, so no relay can pass an authorization on.
     redacted ChannelBinding, 32
 );
 
@@ -43,7 +44,7 @@ pub struct MailboxAuthorization {
     pub epoch: Epoch,
     /// The mailbox.
     pub address: MailboxAddress,
-    /// The signature by `address` of the epoch, the relay's id and the [`ChannelBinding`].
+    /// The signature by `address` of the epoch and the [`ChannelBinding`].
     pub signature: Signature,
 }
 
@@ -111,6 +112,45 @@ pub enum Request {
     /// Asks any relay to submit a payment to the ledger. Answered like the [`Request::LookUpRevocation`] of its entry,
     /// without waiting for the ledger.
     PayRevocation(Box<RevocationPayment>),
+    /// A [`Request::Fetch`] of the first [`FIRST_PAGE_LENGTH`] fragments, without a lease or pushes. The requests of two
+    /// addresses then fit one datagram.
+    FetchFirstPage {
+        /// The mailbox to list.
+        authorization: MailboxAuthorization,
+        /// See [`CoverRequest::new`].
+        min_page_length: u8,
+        /// The form of the page's fragments.
+        form: FragmentForm,
+    },
+}
+
+impl Request {
+    /// Returns the [`Request::FetchFirstPage`] that stands for this request, if there is one.
+    #[must_use]
+    pub fn abbreviate(self) -> Self {
+        match self {
+            Self::Fetch {
+                authorization,
+                start: TokenPrefix::MIN,
+                last_byte: u8::MAX,
+                limit: FIRST_PAGE_LENGTH,
+                lease_s: 0,
+                cover,
+                form,
+            } if cover == cover.without_pushes() => {
+                Self::FetchFirstPage { authorization, min_page_length: cover.list_page_padding(0).len() as u8, form }
+            }
+            request => request,
+        }
+    }
+
+    /// Reverses [`Self::abbreviate`].
+    #[must_use]
+    pub fn expand(self) -> Self {
+        let Self::FetchFirstPage { authorization, min_page_length, form } = self else { return self };
+        let (start, cover) = (TokenPrefix::MIN, CoverRequest::new(min_page_length.into(), []));
+        Self::Fetch { authorization, start, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH, lease_s: 0, cover, form }
+    }
 }
 
 /// How a relay serves fragments.
@@ -275,7 +315,7 @@ pub enum Refusal {
     /// The relay has accepted another manifest with this token.
     #[error("the token was already used")]
     TokenReused,
-    /// The mailbox authorization does not verify for this relay and channel.
+    /// The mailbox authorization does not verify for this channel.
     #[error("the mailbox authorization is invalid")]
     Unauthorized,
     /// The deletion is durable, but the relay lacks the manifest that it needs to accept the receipt.

@@ -162,7 +162,10 @@ impl MailboxService {
 
     fn check_admission(&self, request: &Request) -> Result<(), Refusal> {
         match request {
-            Request::Fetch { .. } | Request::LookUpRevocation(_) | Request::PayRevocation(_) => Ok(()),
+            Request::Fetch { .. }
+            | Request::FetchFirstPage { .. }
+            | Request::LookUpRevocation(_)
+            | Request::PayRevocation(_) => Ok(()),
             Request::Put(_) if self.retirement.is_cancelled() => Err(Refusal::NotCandidate),
             _ if self.commit.is_full() => Err(Refusal::Overloaded),
             _ => Ok(()),

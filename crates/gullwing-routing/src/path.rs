@@ -2,7 +2,7 @@
 
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward};
-use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, SequenceNumber};
+use gullwing_transport::onion::{ClientChannel, DestinationLayer, EphemeralKey, MiddleLayer, SequenceNumber};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
@@ -31,14 +31,17 @@ pub(crate) struct Path {
     /// Drawn again for each connection.
     pub tag: Option<(LinkId, CircuitTag)>,
     pub middle_channel: ClientChannel<MiddleLayer>,
+    /// That of all `destination_channels`, of which none is ever removed.
+    destination_key: EphemeralKey,
     destination_channels: Vec<(Destination, ClientChannel<DestinationLayer>)>,
 }
 
 impl Path {
     pub fn new(id: PathId, directory: &DirectoryView, rng: &mut StdRng) -> Result<Self, RoutingError> {
         let middle = directory.get_relay(id.middle).ok_or(RoutingError::NoMiddle)?;
-        let middle_channel = ClientChannel::new(&middle.node.onion_key, rng)?;
-        Ok(Self { id, last_response_at: None, tag: None, middle_channel, destination_channels: Vec::new() })
+        let middle_channel = ClientChannel::new(&middle.node, rng)?;
+        let (destination_key, destination_channels) = (EphemeralKey::generate(rng), Vec::new());
+        Ok(Self { id, last_response_at: None, tag: None, middle_channel, destination_key, destination_channels })
     }
 
     pub fn get_channel(&mut self, destination: Destination) -> Option<&mut ClientChannel<DestinationLayer>> {
@@ -49,14 +52,14 @@ impl Path {
         &mut self,
         destination: Destination,
         directory: &DirectoryView,
-        rng: &mut StdRng,
     ) -> Result<&mut ClientChannel<DestinationLayer>, RoutingError> {
         if self.get_channel(destination).is_none() {
             let node = match destination {
                 Destination::Relay(index) => directory.get_relay(index).map(|relay| &relay.node),
                 Destination::Issuer(index) => directory.get_issuer(index).map(|issuer| &issuer.node),
             };
-            let channel = ClientChannel::new(&node.ok_or(RoutingError::UnknownDestination)?.onion_key, rng)?;
+            let channel =
+                ClientChannel::with_key(node.ok_or(RoutingError::UnknownDestination)?, &self.destination_key)?;
             self.destination_channels.reserve_exact(1);
             self.destination_channels.push((destination, channel));
         }

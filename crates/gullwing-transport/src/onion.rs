@@ -1,6 +1,7 @@
 //! The two encryption layers of a circuit: client to middle, and client to destination.
 //!
-//! Each layer is a *channel* whose keys are exported from one HPKE encapsulation.
+//! Each layer is a *channel* whose keys are exported from one HPKE encapsulation. The channels to the destinations of
+//! one path share an [`EphemeralKey`].
 //!
 //! ```text
 //! request:  channel id (32) | sequence number (4) | AES-256-GCM(content | zero padding) | tag (16)
@@ -21,12 +22,12 @@ use bytes::Bytes;
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::kem::{KeyPair, X25519Kem as Kem};
+use gullwing_protocol::kem::{KeyPair, ReversedKem, X25519Kem as Kem};
 use gullwing_protocol::request::{ChannelBinding, MAX_PAYLOAD_LENGTH, Request, Response};
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
-use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable as _};
+use hpke::{Deserializable, Kem as _, OpModeR};
 use rand::CryptoRng;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use zeroize::Zeroizing;
@@ -60,7 +61,7 @@ pub struct SequenceNumber(pub u32);
 
 /// The content and permitted lengths of one of the two layers.
 pub trait Layer {
-    /// The HPKE `info`.
+    /// The HPKE `info`, before the node's id.
     const LABEL: &'static str;
     /// The ascending lengths to which a sealed request is padded.
     const REQUEST_LENGTHS: &'static [usize];
@@ -78,7 +79,7 @@ pub struct MiddleLayer;
 
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 544, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 548, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 536, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<ResponseEntry>;
@@ -90,7 +91,7 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[88, 184, 280, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[88, 155, 184, 280, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[
         40,
         56,
@@ -163,18 +164,23 @@ pub enum OnionError {
 
 /// The private half of a node's [`OnionKey`].
 #[derive(Clone)]
-pub struct OnionSecret(KeyPair);
+pub struct OnionSecret(KeyPair, NodeId);
 
 impl OnionSecret {
     /// Derives the onion key of the node with `identity`.
     pub fn derive(identity: &SigningKey) -> Self {
         let seed = Zeroizing::new(compute_hash("gullwing/v1/onion-key", &*identity.to_seed()));
-        Self(Kem::derive_keypair(seed.as_ref()).0)
+        Self(Kem::derive_keypair(seed.as_ref()).0, NodeId(identity.public_key()))
     }
 
     /// Returns the key that the directory lists.
     pub fn public_key(&self) -> OnionKey {
         OnionKey(self.0.public_key())
+    }
+
+    /// Returns the directory's description of the node, if it advertises `address`.
+    pub fn build_descriptor(&self, address: &str) -> NodeDescriptor {
+        NodeDescriptor { id: self.1, onion_key: self.public_key(), address: address.to_owned() }
     }
 
     pub(crate) fn key_pair(&self) -> &KeyPair {
@@ -184,19 +190,39 @@ impl OnionSecret {
 
 /// Returns the directory's description of the node that has `identity` and advertises `address`.
 pub fn build_descriptor(identity: &SigningKey, address: &str) -> NodeDescriptor {
-    let onion_key = OnionSecret::derive(identity).public_key();
-    NodeDescriptor { id: NodeId(identity.public_key()), onion_key, address: address.to_owned() }
+    OnionSecret::derive(identity).build_descriptor(address)
 }
 
-/// The request key, response key and binding. AES key schedules are not kept: at 96 bytes instead of about
+/// A client's key for the channels to several nodes, which can then tell that they share a circuit. One authorization
+/// serves them all. A second channel to the same node would repeat the first one's nonces.
+pub struct EphemeralKey(KeyPair);
+
+impl EphemeralKey {
+    /// Generates a key that is unrelated to any other.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self(Kem::gen_keypair_with_rng(rng).0)
+    }
+}
+
+/// The request key and response key. AES key schedules are not kept: at 64 bytes instead of about
 /// 1,200, a relay can cache every channel of its devices.
-struct ChannelKeys(Zeroizing<[[u8; 32]; 3]>);
+struct ChannelKeys(Zeroizing<[[u8; 32]; 2]>);
 
 impl ChannelKeys {
-    fn export(exporter: impl FnOnce(&[u8], &mut [u8]) -> Result<(), HpkeError>) -> Self {
-        let mut keys = Zeroizing::new([[0; 32]; 3]);
-        exporter(EXPORTER_CONTEXT, keys.as_flattened_mut()).expect("96 bytes is below HKDF's output limit");
-        Self(keys)
+    /// Derives the keys of layer `L` at `node` from either end's `key_pair`. A node can list another's onion key, so
+    /// they depend on its id too.
+    fn derive<L: Layer, K: hpke::Kem<PrivateKey = KeyPair>>(
+        key_pair: &KeyPair,
+        peer_key: &[u8; 32],
+        node: &NodeId,
+    ) -> Result<Self, OnionError> {
+        let peer_key = Deserializable::from_bytes(peer_key).map_err(|_| OnionError::InvalidKey)?;
+        let info = [L::LABEL.as_bytes(), &node.0].concat();
+        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, K>(&OpModeR::Base, key_pair, &peer_key, &info)
+            .map_err(|_| OnionError::InvalidKey)?;
+        let mut keys = Zeroizing::new([[0; 32]; 2]);
+        context.export(EXPORTER_CONTEXT, keys.as_flattened_mut()).expect("64 bytes is below HKDF's output limit");
+        Ok(Self(keys))
     }
 
     fn request_key(&self) -> &[u8; 32] {
@@ -205,10 +231,6 @@ impl ChannelKeys {
 
     fn response_key(&self) -> &[u8; 32] {
         &self.0[1]
-    }
-
-    fn binding(&self) -> ChannelBinding {
-        ChannelBinding(self.0[2])
     }
 }
 
@@ -221,23 +243,20 @@ pub struct ClientChannel<L> {
 }
 
 impl<L: Layer> ClientChannel<L> {
-    /// Creates a channel to the holder of `onion_key`.
-    pub fn new(onion_key: &OnionKey, rng: &mut impl CryptoRng) -> Result<Self, OnionError> {
-        let public_key = Deserializable::from_bytes(&onion_key.0).map_err(|_| OnionError::InvalidKey)?;
-        let (encapsulation, context) = hpke::setup_sender_with_rng::<ExportOnlyAead, HkdfSha256, Kem>(
-            &OpModeS::Base,
-            &public_key,
-            L::LABEL.as_bytes(),
-            rng,
-        )
-        .map_err(|_| OnionError::InvalidKey)?;
-        let keys = ChannelKeys::export(|label, output| context.export(label, output));
-        Ok(Self { id: ChannelId(encapsulation.to_bytes().into()), keys, next_sequence_number: 0, layer: PhantomData })
+    /// Creates a channel to `node` with a key of its own.
+    pub fn new(node: &NodeDescriptor, rng: &mut impl CryptoRng) -> Result<Self, OnionError> {
+        Self::with_key(node, &EphemeralKey::generate(rng))
+    }
+
+    /// Creates the only channel to `node` with `key`.
+    pub fn with_key(node: &NodeDescriptor, key: &EphemeralKey) -> Result<Self, OnionError> {
+        let keys = ChannelKeys::derive::<L, ReversedKem>(&key.0, &node.onion_key.0, &node.id)?;
+        Ok(Self { id: ChannelId(key.0.public_key()), keys, next_sequence_number: 0, layer: PhantomData })
     }
 
     /// Returns the value that a mailbox authorization on this channel signs.
     pub fn binding(&self) -> ChannelBinding {
-        self.keys.binding()
+        ChannelBinding(self.id.0)
     }
 
     /// Seals `request` under the next sequence number. A retry must be sealed again.
@@ -273,6 +292,7 @@ impl<L: Layer> ClientChannel<L> {
 
 /// A middle's, storage relay's or issuer's end of a channel.
 pub struct ServerChannel<L> {
+    id: ChannelId,
     keys: ChannelKeys,
     replay_window: ReplayWindow,
     layer: PhantomData<L>,
@@ -287,21 +307,13 @@ impl<L: Layer> ServerChannel<L> {
 
     /// Derives the keys of channel `id`. Cache the result only after a request has opened under it.
     pub fn accept(secret: &OnionSecret, id: &ChannelId) -> Result<Self, OnionError> {
-        let encapsulation = Deserializable::from_bytes(&id.0).map_err(|_| OnionError::InvalidKey)?;
-        let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, Kem>(
-            &OpModeR::Base,
-            &secret.0,
-            &encapsulation,
-            L::LABEL.as_bytes(),
-        )
-        .map_err(|_| OnionError::InvalidKey)?;
-        let keys = ChannelKeys::export(|label, output| context.export(label, output));
-        Ok(Self { keys, replay_window: ReplayWindow::default(), layer: PhantomData })
+        let keys = ChannelKeys::derive::<L, Kem>(&secret.0, &id.0, &secret.1)?;
+        Ok(Self { id: *id, keys, replay_window: ReplayWindow::default(), layer: PhantomData })
     }
 
     /// Returns the value that a mailbox authorization on this channel must sign.
     pub fn binding(&self) -> ChannelBinding {
-        self.keys.binding()
+        ChannelBinding(self.id.0)
     }
 
     /// Opens a request, at most once per sequence number.

@@ -77,7 +77,7 @@ proptest! {
         let destination = Destination::Relay(RelayIndex(1));
         let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 2 == 0, layer: payload.into() }).collect();
         let responses: Vec<_> = forwards.iter().map(|forward| ResponseEntry { destination, layer: Ok(forward.layer.clone()) }).collect();
-        let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().public_key(), &mut rand::rng()).unwrap();
+        let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().build_descriptor(""), &mut rand::rng()).unwrap();
 
         let (_, request_layer) = client.seal_request(&forwards).unwrap();
         let (server, opened) = open_first_request::<MiddleLayer>(&request_layer).unwrap();
@@ -100,10 +100,22 @@ fn opens_the_specified_request_cell() {
     let Ok(Cell::ToDestination { tag: CircuitTag(10), layer }) = Cell::decode(&read_bytes("request_cell")) else {
         panic!("expected a ToDestination cell with tag 10");
     };
-    let (channel, request) = open_first_request::<DestinationLayer>(&layer).unwrap();
+    let (_, request) = open_first_request::<DestinationLayer>(&layer).unwrap();
     let (voucher, issuer_key_id) = (VoucherSecret([8; 16]), IssuerKeyId([0; 16]));
     assert_eq!(request, Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() });
-    assert_eq!(read_bytes("channel_binding"), channel.binding().0);
+}
+
+#[test]
+#[ignore = "prints a new request_cell for docs/protocol.md, after a change of the onion layers"]
+fn prints_a_new_request_cell() {
+    let mut channel =
+        ClientChannel::<DestinationLayer>::new(&derive_secret().build_descriptor(""), &mut rand::rng()).unwrap();
+    let (voucher, issuer_key_id) = (VoucherSecret([8; 16]), IssuerKeyId([0; 16]));
+    let (_, layer) =
+        channel.seal_request(&Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() }).unwrap();
+    println!("request_cell:");
+    let frame = Cell::ToDestination { tag: CircuitTag(10), layer }.encode();
+    frame.chunks(56).for_each(|line| println!("  {}", hex::encode(line)));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Onion layers: round trips, lengths and rejection.
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{OnionKey, RelayIndex};
+use gullwing_protocol::directory::{NodeDescriptor, OnionKey, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::request::{FragmentForm, MAX_PAYLOAD_LENGTH, Response};
 use gullwing_protocol::signature::SigningKey;
@@ -23,7 +23,7 @@ fn accept_channel<L: Layer>(secret: &OnionSecret, layer: &[u8]) -> Result<Server
 }
 
 fn seal_first_request(secret: &OnionSecret, forwards: &Vec<Forward>) -> (ClientChannel<MiddleLayer>, Bytes) {
-    let mut client = ClientChannel::new(&secret.public_key(), &mut rand::rng()).unwrap();
+    let mut client = ClientChannel::new(&secret.build_descriptor(""), &mut rand::rng()).unwrap();
     let (_, layer) = client.seal_request(forwards).unwrap();
     (client, layer)
 }
@@ -55,10 +55,34 @@ fn rejects_every_single_bit_change_of_a_request() {
 #[test]
 fn separates_keys_by_node_and_by_layer() {
     let secret = generate_secret();
-    let (client, layer) = seal_first_request(&secret, &vec![]);
+    let (_, layer) = seal_first_request(&secret, &vec![]);
     let mut other_node = accept_channel::<MiddleLayer>(&generate_secret(), &layer).unwrap();
     assert_eq!(other_node.open_request(&layer), Err(OnionError::Unauthentic));
-    assert_ne!(accept_channel::<DestinationLayer>(&secret, &layer).unwrap().binding(), client.binding());
+    let mut other_layer = accept_channel::<RelabeledLayer>(&secret, &layer).unwrap();
+    assert_eq!(other_layer.open_request(&layer), Err(OnionError::Unauthentic));
+}
+
+struct RelabeledLayer;
+
+impl Layer for RelabeledLayer {
+    const LABEL: &'static str = DestinationLayer::LABEL;
+    const REQUEST_LENGTHS: &'static [usize] = MiddleLayer::REQUEST_LENGTHS;
+    const RESPONSE_LENGTHS: &'static [usize] = MiddleLayer::RESPONSE_LENGTHS;
+    type Request = Vec<Forward>;
+    type Response = ();
+}
+
+#[test]
+fn separates_the_channels_of_one_ephemeral_key_even_if_a_node_lists_the_onion_key_of_another() {
+    let (key, secret) = (EphemeralKey::generate(&mut rand::rng()), generate_secret());
+    let (node, other) = (secret.build_descriptor(""), generate_secret().build_descriptor(""));
+    let impostor = NodeDescriptor { onion_key: node.onion_key, ..other.clone() };
+    let results = [node, other, impostor].map(|node| {
+        let mut client = ClientChannel::<MiddleLayer>::with_key(&node, &key).unwrap();
+        let (_, layer) = client.seal_request(&vec![]).unwrap();
+        (client.binding(), accept_channel::<MiddleLayer>(&secret, &layer).unwrap().open_request(&layer).is_ok())
+    });
+    assert_eq!(results, [true, false, false].map(|is_opened| (results[0].0, is_opened)));
 }
 
 #[test]
@@ -74,7 +98,8 @@ fn uses_a_new_response_nonce_after_a_replayed_first_request() {
 
 #[test]
 fn rejects_a_low_order_onion_key() {
-    let channel = ClientChannel::<MiddleLayer>::new(&OnionKey([0; 32]), &mut rand::rng());
+    let node = NodeDescriptor { onion_key: OnionKey([0; 32]), ..generate_secret().build_descriptor("") };
+    let channel = ClientChannel::<MiddleLayer>::new(&node, &mut rand::rng());
     assert_eq!(channel.err(), Some(OnionError::InvalidKey));
 }
 
@@ -130,7 +155,7 @@ fn build_long_request(prefix_byte: u8, remainder_byte: u8) -> LongRequest {
 fn seal_batch(secret: &OnionSecret, requests: &[LongRequest]) -> Vec<Forward> {
     let mut batch = RequestBatch::default();
     let seal_request = |request| {
-        let mut channel = ClientChannel::<LongLayer>::new(&secret.public_key(), &mut rand::rng()).unwrap();
+        let mut channel = ClientChannel::<LongLayer>::new(&secret.build_descriptor(""), &mut rand::rng()).unwrap();
         Forward::new(DESTINATION, channel.seal_batched_request(request, &mut batch).unwrap().1)
     };
     requests.iter().map(seal_request).collect()
@@ -170,7 +195,8 @@ fn rejects_a_leader_or_follower_with_any_modified_byte() {
 
 #[test]
 fn encrypts_the_prefix_of_a_retry_under_a_new_key() {
-    let mut channel = ClientChannel::<LongLayer>::new(&generate_secret().public_key(), &mut rand::rng()).unwrap();
+    let mut channel =
+        ClientChannel::<LongLayer>::new(&generate_secret().build_descriptor(""), &mut rand::rng()).unwrap();
     let [first, second] = [(); 2].map(|()| channel.seal_request(&build_long_request(0, 0)).unwrap().1);
     assert_ne!(first.last_chunk::<16>(), second.last_chunk());
 }

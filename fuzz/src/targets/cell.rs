@@ -13,7 +13,7 @@ use crate::{create_rng, decode_canonical};
 
 fn open_layer<L: Layer>(layer: &[u8]) -> Result<(), OnionError> {
     let secret = OnionSecret::derive(&SigningKey::from_seed(&[9; 32]));
-    assert!(ClientChannel::<L>::new(&secret.public_key(), &mut create_rng())?.open_response(layer).is_err());
+    assert!(ClientChannel::<L>::new(&secret.build_descriptor(""), &mut create_rng())?.open_response(layer).is_err());
     ServerChannel::<L>::accept(&secret, &ServerChannel::<L>::read_channel_id(layer)?)?.open_request(layer).map(drop)
 }
 

@@ -32,8 +32,8 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
         Some(Request::SubmitReceipt(record)) => {
             assert_batch_agrees(|| prepare_receipt(*record.clone(), &relay_id, &VERIFIER, &parameters))
         }
-        Some(Request::Fetch { authorization, .. }) => {
-            assert_batch_agrees(|| prepare_authorization(&authorization, &relay_id, &ChannelBinding([5; 32])))
+        Some(Request::Fetch { authorization, .. } | Request::FetchFirstPage { authorization, .. }) => {
+            assert_batch_agrees(|| prepare_authorization(&authorization, &ChannelBinding([5; 32])))
         }
         Some(Request::Acknowledge { tombstone, .. } | Request::AcknowledgeCompact(tombstone, _)) => {
             _ = verify_tombstone(tombstone, &SAMPLE.fragment.manifest.private.address);

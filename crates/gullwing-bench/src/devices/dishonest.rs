@@ -16,7 +16,6 @@ use gullwing_protocol::mailbox::{MailboxAddress, MailboxSecret};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::{FragmentForm, MailboxAuthorization, Request, Response, ServedFragment};
-use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 use gullwing_transport::cell::Destination;
@@ -45,12 +44,12 @@ impl RawMailbox {
     }
 
     /// Asks `relays` for the first page, with an authorization that `signer` signs.
-    fn start_fetch(&self, relays: &[(RelayIndex, NodeId)], signer: &MailboxSecret) -> Exchange {
+    fn start_fetch(&self, relays: &[RelayIndex], signer: &MailboxSecret) -> Exchange {
         let mut exchange = self.open_exchange(Direction::Receive);
-        for &(index, id) in relays {
+        for &index in relays {
             let (key, address) = (signer.derive_epoch_key(&self.router.network_id(), self.epoch), self.address);
             exchange.submit(Destination::Relay(index), move |binding| Request::Fetch {
-                authorization: MailboxAuthorization { address, ..key.sign_authorization(&id, &binding) },
+                authorization: MailboxAuthorization { address, ..key.sign_authorization(&binding) },
                 start: TokenPrefix::MIN,
                 last_byte: u8::MAX,
                 limit: PAGE_LIMIT,
@@ -99,7 +98,7 @@ impl Device {
     pub(super) async fn probe_mailbox(&self, recipient: MailboxSecret, report: &SendReport) -> anyhow::Result<()> {
         let (plan, Some(envelope)) = (&self.emulator().plan, report.envelopes.first()) else { return Ok(()) };
         let mailbox = self.open_raw_mailbox(&recipient, envelope.epoch)?;
-        let find_relay = |id| Some((mailbox.router.get_directory().find_relay(id)?.index, *id));
+        let find_relay = |id| Some(mailbox.router.get_directory().find_relay(id)?.index);
         if !envelope.relays.iter().all(|id| find_relay(id).is_some()) {
             // On failure, the probe goes to the relays that the genesis directory lists.
             mailbox.router.synchronize().await.ok();
@@ -134,7 +133,8 @@ impl Device {
         let (holders, spares) = relays.split_at(relays.len().min(coding.fragment_count.into()));
 
         let mut envelopes: BTreeMap<TokenId, Vec<_>> = BTreeMap::new();
-        let (fragments, _) = collect_responses(mailbox.start_fetch(holders, &secret)).await;
+        let holders: Vec<_> = holders.iter().map(|&(index, _)| index).collect();
+        let (fragments, _) = collect_responses(mailbox.start_fetch(&holders, &secret)).await;
         for fragment in fragments.into_iter().filter_map(|fragment| verify_fragment(fragment, coding).ok()) {
             envelopes.entry(fragment.manifest.public.token.compute_id()).or_default().push(fragment);
         }

@@ -198,7 +198,8 @@ impl Operator {
     }
 
     fn observe_as_storage(&mut self, tag: CircuitTag, layer: &[u8], time_ms: u64, owners: &mut Owners) -> Option<()> {
-        let (channel_id, mut request) = open_layer(&self.secret, &mut self.destination_channels, layer)?;
+        let (channel_id, request) = open_layer(&self.secret, &mut self.destination_channels, layer)?;
+        let mut request = request.expand();
         match request {
             Request::Fetch { .. } => drop(self.last_fetches.insert(channel_id, request.clone())),
             Request::RenewLease { .. } => request = self.last_fetches.get(&channel_id)?.clone(),

@@ -427,12 +427,11 @@ async fn transfers_the_longest_message_despite_lost_repeated_and_reordered_cells
         direction: Direction::Receive,
         address: device.derive_address(FIRST_EPOCH),
     };
-    let relay_id = device.router.get_directory().get_relay(relay).unwrap().node.id;
     for _ in 0..20 {
         let mut exchange = device.router.open_exchange(key);
         let epoch_key = device.recipient.derive_epoch_key(&device.router.network_id(), FIRST_EPOCH);
         exchange.submit(Destination::Relay(relay), move |binding| Request::Fetch {
-            authorization: epoch_key.sign_authorization(&relay_id, &binding),
+            authorization: epoch_key.sign_authorization(&binding),
             start: TokenPrefix::MIN,
             last_byte: u8::MAX,
             limit: 64,

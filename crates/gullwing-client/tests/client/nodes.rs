@@ -282,7 +282,8 @@ impl Nodes {
         let (sequence_number, request) = channel.open_request(&layer).unwrap();
         let seal_response =
             |response| Ok(channel.seal_response(&(sequence_number, response), &mut rand::rng()).unwrap());
-        let responses = self.handle_request(destination, request, time + faults.storage_clock_advance).into_iter();
+        let responses =
+            self.handle_request(destination, request.expand(), time + faults.storage_clock_advance).into_iter();
         let storage_delay = match destination {
             Destination::Relay(relay) => faults.storage_delays.get(&relay).copied().unwrap_or_default(),
             Destination::Issuer(_) => Duration::ZERO,

@@ -43,6 +43,21 @@ async fn channels_outlive_a_connection_but_not_a_change_of_path_or_address() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_holders_share_a_channel_id_that_the_guard_does_not_see() {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    bob.run_poll(gullwing_client::PollMode::Full).await;
+    let mut destination_ids = std::collections::BTreeMap::new();
+    for observation in &network.lock().nodes.observations {
+        let (middle_id, ids) = observation.channel_ids.split_last().unwrap();
+        let expected_id = *destination_ids.entry(*middle_id).or_insert(ids[0]);
+        assert!(ids.iter().all(|id| *id == expected_id));
+    }
+    let ids: BTreeSet<_> = destination_ids.keys().chain(destination_ids.values()).collect();
+    assert!(destination_ids.len() > 1 && ids.len() == 2 * destination_ids.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn guard_and_middle_survive_restarts_and_directory_versions() {
     let (route, network) = (find_route().await, TestNetwork::new());
     let mut device = Device::new(&network, 5);

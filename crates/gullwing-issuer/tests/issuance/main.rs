@@ -193,7 +193,7 @@ impl TestIssuer {
 
     async fn send_request(&self, request: Request) -> Response {
         let network = TlsNetwork::for_node(Host::default().sockets, &SigningKey::generate(&mut rand::rng()));
-        let mut channel = ClientChannel::<DestinationLayer>::new(&self.node.onion_key, &mut rand::rng()).unwrap();
+        let mut channel = ClientChannel::<DestinationLayer>::new(&self.node, &mut rand::rng()).unwrap();
         let cell = Cell::ToDestination { tag: CircuitTag(1), layer: channel.seal_request(&request).unwrap().1 };
         let exchange = async {
             loop {
@@ -637,7 +637,7 @@ async fn serves_a_relay_while_unlisted_identities_and_another_relay_flood_it_wit
     let mut node = SimulatedIssuer::start(&issuer).await;
     let (voucher, issuer_key_id) = (issuer.create_voucher(1).secret, issuer.verifier.id());
     let request = Request::IssueTokens { voucher, issuer_key_id, blinded_tokens: Vec::new() };
-    let mut channel = ClientChannel::<DestinationLayer>::new(&issuer.node.onion_key, &mut rand::rng()).unwrap();
+    let mut channel = ClientChannel::<DestinationLayer>::new(&issuer.node, &mut rand::rng()).unwrap();
     let frame = Cell::ToDestination { tag: CircuitTag(1), layer: channel.seal_request(&request).unwrap().1 }.encode();
     let read_cell = async |link: &mut Link| Cell::decode(&link.stream.next().await.unwrap().unwrap()).unwrap();
     let mut flooding_links = Vec::new();

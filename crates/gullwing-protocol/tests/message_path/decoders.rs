@@ -3,9 +3,11 @@
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::contact_link::ContactLink;
+use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::request::{ChannelBinding, FragmentForm, Refusal, Request, Response};
+use gullwing_protocol::request::{ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, Refusal, Request, Response};
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::token::{BlindSignature, IssuerKey, Modulus, TokenId, TokenVerifier};
 use gullwing_protocol::voucher::Voucher;
@@ -31,7 +33,7 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let fixture = Fixture::new();
     let (fragments, record, token_id) = (fixture.seal_part(), fixture.build_record(), TokenId([6; 32]));
     let epoch_key = fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH);
-    let authorization = epoch_key.sign_authorization(&RELAY_ID, &ChannelBinding([5; 32]));
+    let authorization = epoch_key.sign_authorization(&ChannelBinding([5; 32]));
     let pending = fixture.verifier.blind_token(&mut create_rng()).unwrap();
     let voucher = Voucher::generate(&RELAY_ID, &mut create_rng());
     let (tombstone, receipt) =
@@ -96,5 +98,25 @@ proptest! {
     fn parses_only_hexadecimal_ids_of_the_exact_length(text in "[0-9a-f]{62,66}|[0-9a-f]{63}[g-zé]") {
         let is_valid = text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
         prop_assert_eq!(text.parse::<NodeId>().ok().map(|id| id.to_string()), is_valid.then_some(text));
+    }
+}
+
+#[test]
+fn abbreviates_only_a_fetch_that_it_can_restore() {
+    let epoch_key = Fixture::new().recipient.derive_epoch_key(&NETWORK_ID, EPOCH);
+    for variant in 0..6 {
+        let pushes = (variant == 1).then_some(std::time::Duration::from_secs(1));
+        let fetch = Request::Fetch {
+            authorization: epoch_key.sign_authorization(&ChannelBinding([5; 32])),
+            start: TokenPrefix([u8::from(variant == 2); 16]),
+            last_byte: u8::MAX - u8::from(variant == 3),
+            limit: FIRST_PAGE_LENGTH + u16::from(variant == 4),
+            lease_s: u16::from(variant == 5),
+            cover: CoverRequest::new(3, pushes),
+            form: FragmentForm::Full,
+        };
+        let request = fetch.clone().abbreviate();
+        assert_eq!(matches!(request, Request::FetchFirstPage { .. }), variant == 0, "variant={variant}");
+        assert_eq!(request.expand(), fetch);
     }
 }

@@ -27,7 +27,7 @@ fn derives_the_specified_keys_and_codes() {
     assert_vector("hash", &compute_hash("gullwing/v1/example", &(1u8, 2u32)));
     assert_vector("mailbox_keys", recipient.keys());
     assert_vector("address", &recipient.keys().derive_address(&NETWORK_ID, EPOCH));
-    assert_vector("authorization", &epoch_key.sign_authorization(&RELAY_ID, &ChannelBinding([5; 32])));
+    assert_vector("authorization", &epoch_key.sign_authorization(&ChannelBinding([5; 32])));
     assert_vector("advertised_key", &key_chain.advertise_key(EPOCH).unwrap());
     let parity_rows = [3, 4].map(|index| compute_repair_coefficients(parameters.coding, &[0, 1, 2], index).unwrap());
     assert_eq!(parity_rows.concat(), read_bytes("parity_rows"));
@@ -78,7 +78,7 @@ fn prints_the_vectors_of_a_new_envelope() {
     let (fragments, token_id) = (fixture.seal_part(), fixture.token.token().compute_id());
     let epoch_key = fixture.recipient.derive_epoch_key(&NETWORK_ID, EPOCH);
     for (name, bytes) in [
-        ("authorization", encode_value(&epoch_key.sign_authorization(&RELAY_ID, &ChannelBinding([5; 32])))),
+        ("authorization", encode_value(&epoch_key.sign_authorization(&ChannelBinding([5; 32])))),
         ("message_id", encode_value(&fixture.part.seed.derive_id())),
         ("manifest", encode_value(&fragments[0].manifest)),
         ("envelope", fragments[..3].iter().flat_map(|fragment| fragment.data.clone()).collect()),

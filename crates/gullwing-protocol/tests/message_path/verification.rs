@@ -66,12 +66,11 @@ fn a_preimage_is_not_enough_to_make_a_receipt() {
 }
 
 #[test]
-fn binds_an_authorization_to_its_relay_and_channel() {
+fn binds_an_authorization_to_its_channel() {
     let binding = ChannelBinding([5; 32]);
-    let authorization =
-        Fixture::new().recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_authorization(&RELAY_ID, &binding);
-    assert_rejects_each_bit_flip((authorization, RELAY_ID, binding), |(authorization, relay_id, binding)| {
-        verify_authorization(&authorization, &relay_id, &binding)
+    let authorization = Fixture::new().recipient.derive_epoch_key(&NETWORK_ID, EPOCH).sign_authorization(&binding);
+    assert_rejects_each_bit_flip((authorization, binding), |(authorization, binding)| {
+        verify_authorization(&authorization, &binding)
     });
 }
 

@@ -87,6 +87,7 @@ impl RequestChecker<'_> {
     pub(super) fn prepare_operation(&self, request: Request) -> Result<Operation, Refusal> {
         match request {
             Request::Put(fragment) => self.prepare_put(*fragment).map(Operation::Put),
+            request @ Request::FetchFirstPage { .. } => self.prepare_operation(request.expand()),
             Request::RenewLease { lease_s, cover } => Ok(Operation::Fetch {
                 authorization: self.prepare_authorization(self.get_cached_authorization()?)?,
                 bounds: PageBounds { start: TokenPrefix::MIN, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH },
@@ -181,7 +182,7 @@ impl RequestChecker<'_> {
         self.check_receive_epoch(authorization.epoch)?;
         Ok(match self.cached_authorization {
             Some(cached) if **cached == *authorization => Authorization::Cached(cached.clone()),
-            _ => Authorization::New(prepare_authorization(authorization, &self.own_entry.node.id, &self.binding)?),
+            _ => Authorization::New(prepare_authorization(authorization, &self.binding)?),
         })
     }
 }

@@ -87,8 +87,8 @@ impl Circuit {
     pub async fn open(network: &dyn Network, [guard, middle, storage]: [&RelayEntry; 3]) -> Self {
         Self {
             link: connect_relay(network, guard).await,
-            middle_channel: ClientChannel::new(&middle.node.onion_key, &mut rand::rng()).unwrap(),
-            storage_channel: ClientChannel::new(&storage.node.onion_key, &mut rand::rng()).unwrap(),
+            middle_channel: ClientChannel::new(&middle.node, &mut rand::rng()).unwrap(),
+            storage_channel: ClientChannel::new(&storage.node, &mut rand::rng()).unwrap(),
             storage: storage.clone(),
             middle: middle.clone(),
             responses: VecDeque::new(),
@@ -150,7 +150,7 @@ impl Circuit {
     }
 
     pub fn sign_authorization(&self, key: &EpochKey) -> MailboxAuthorization {
-        key.sign_authorization(&self.storage.node.id, &self.storage_channel.binding())
+        key.sign_authorization(&self.storage_channel.binding())
     }
 
     pub async fn acknowledge_envelope(

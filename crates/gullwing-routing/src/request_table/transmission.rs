@@ -204,14 +204,14 @@ impl RequestTable {
         };
         let (path_id, destination) = (batch.path_id, request.destination);
         let path = circuit.get_path(path_id).expect("the selected batch has a path");
-        let channel = path.get_or_create_channel(destination, directory, rng)?;
+        let channel = path.get_or_create_channel(destination, directory)?;
         if !request.attempts.is_empty() {
             // A retry depends on no other cell.
             batch.prefix = RequestBatch::default();
         }
         let content = (request.build_request)(channel.binding());
         request.kind = RequestKind::new(&content);
-        let (sequence_number, layer) = channel.seal_batched_request(&content, &mut batch.prefix)?;
+        let (sequence_number, layer) = channel.seal_batched_request(&content.abbreviate(), &mut batch.prefix)?;
         let chain_length = std::mem::replace(&mut request.chain_length, 1);
         let id = AttemptId { sequence_number, destination, path_id };
         let forward = Forward { destination, is_chained: chain_length > 1, layer };

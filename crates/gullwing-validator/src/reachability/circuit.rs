@@ -15,7 +15,7 @@ use gullwing_protocol::fragment::{Fragment, FragmentHash, Manifest, PrivateManif
 use gullwing_protocol::mailbox::{EpochKey, MailboxSecret};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::receipt::ReceiptHash;
-use gullwing_protocol::request::{ChannelBinding, FragmentForm, Request};
+use gullwing_protocol::request::{ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, Request};
 use gullwing_protocol::seal_tag::SealTag;
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::time::Epoch;
@@ -23,7 +23,9 @@ use gullwing_protocol::token::{IssuerKeyId, Token};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, ResponseEntry};
 use gullwing_transport::datagram::{Ticket, TicketSlot};
 use gullwing_transport::link::{Link, LinkProtocol, Network, SessionOptions};
-use gullwing_transport::onion::{ClientChannel, DestinationLayer, MiddleLayer, OnionError, RequestBatch, pack_entries};
+use gullwing_transport::onion::{
+    ClientChannel, DestinationLayer, EphemeralKey, MiddleLayer, OnionError, RequestBatch, pack_entries,
+};
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 use tokio::time::{sleep, timeout};
@@ -104,8 +106,10 @@ impl<'a> CircuitProbe<'a> {
 
     async fn exchange_requests(&self, mut link: Link, circuit: &mut Circuit, middle: &RelayEntry) -> io::Result<()> {
         let mut responders = BTreeSet::new();
-        for _ in 0..TRANSMISSION_COUNT {
-            let cells = self.seal_requests(circuit, middle).map_err(io::Error::other)?;
+        for index in 0..TRANSMISSION_COUNT {
+            // As in a routine poll, only the first attempt is a chain.
+            let is_chained = index == 0 && self.direction == Direction::Receive;
+            let cells = self.seal_requests(circuit, middle, is_chained).map_err(io::Error::other)?;
             let exchange_cells = async {
                 link.sink.send_all(&mut futures::stream::iter(cells.iter().map(Cell::encode).map(Ok))).await?;
                 while 2 * responders.len() <= self.destinations.len() {
@@ -142,22 +146,25 @@ impl<'a> CircuitProbe<'a> {
     }
 
     fn create_circuit(&self, middle: &RelayEntry, rng: &mut StdRng) -> Result<Circuit, OnionError> {
+        let key = EphemeralKey::generate(rng);
         let create_channel = |relay: &&RelayEntry| {
-            ClientChannel::new(&relay.node.onion_key, rng).map(|channel| (Destination::Relay(relay.index), channel))
+            ClientChannel::with_key(&relay.node, &key).map(|channel| (Destination::Relay(relay.index), channel))
         };
         let destinations = self.destinations.iter().map(create_channel).collect::<Result<_, _>>()?;
-        Ok(Circuit {
-            tag: CircuitTag(rng.random()),
-            middle: ClientChannel::new(&middle.node.onion_key, rng)?,
-            destinations,
-        })
+        Ok(Circuit { tag: CircuitTag(rng.random()), middle: ClientChannel::new(&middle.node, rng)?, destinations })
     }
 
-    fn seal_requests(&self, circuit: &mut Circuit, middle: &RelayEntry) -> Result<Vec<Cell>, OnionError> {
+    fn seal_requests(
+        &self,
+        circuit: &mut Circuit,
+        middle: &RelayEntry,
+        is_chained: bool,
+    ) -> Result<Vec<Cell>, OnionError> {
         let (mut batch, mut forwards) = (RequestBatch::default(), Vec::new());
         for (rank, (destination, channel)) in circuit.destinations.iter_mut().enumerate() {
-            let (_, layer) = channel.seal_batched_request(&self.build_request(rank, channel.binding()), &mut batch)?;
-            forwards.push(Forward::new(*destination, layer));
+            let (_, layer) =
+                channel.seal_batched_request(&self.build_request(rank, channel.binding()).abbreviate(), &mut batch)?;
+            forwards.push(Forward { destination: *destination, is_chained, layer });
         }
         let seal_cell = |entries| {
             Ok(Cell::ToGuard {
@@ -173,10 +180,10 @@ impl<'a> CircuitProbe<'a> {
         match self.direction {
             Direction::Send => Request::Put(Box::new(self.build_unpaid_fragment(rank as u8))),
             Direction::Receive => Request::Fetch {
-                authorization: self.key.sign_authorization(&self.destinations[rank].node.id, &binding),
+                authorization: self.key.sign_authorization(&binding),
                 start: TokenPrefix::MIN,
                 last_byte: u8::MAX,
-                limit: 1,
+                limit: FIRST_PAGE_LENGTH,
                 lease_s: 0,
                 cover: CoverRequest::default(),
                 form: FragmentForm::Compact,

@@ -46,9 +46,9 @@ pub(crate) fn submit_authorized_request(
     rank: u8,
     build_request: impl Fn(MailboxAuthorization) -> Request + Send + Sync + 'static,
 ) -> Option<RequestId> {
-    let (key, relay_id) = (plan.key.clone(), plan.directory.get_relay(relay)?.node.id);
+    let key = plan.directory.get_relay(relay).map(|_| plan.key.clone())?;
     Some(exchange.submit_with_rank(Destination::Relay(relay), rank, move |binding| {
-        build_request(key.sign_authorization(&relay_id, &binding))
+        build_request(key.sign_authorization(&binding))
     }))
 }
 

@@ -32,8 +32,8 @@ fn build_subscription(authorization: MailboxAuthorization, push_delays: &[Durati
 async fn flood_relay(target: &Target, storage: &RelayEntry) {
     let mut circuit = target.open_circuit(Direction::Receive, storage).await;
     for _ in 0..REQUESTS_PER_CONNECTION {
-        circuit.middle_channel = ClientChannel::new(&circuit.middle.node.onion_key, &mut rand::rng()).unwrap();
-        circuit.storage_channel = ClientChannel::new(&storage.node.onion_key, &mut rand::rng()).unwrap();
+        circuit.middle_channel = ClientChannel::new(&circuit.middle.node, &mut rand::rng()).unwrap();
+        circuit.storage_channel = ClientChannel::new(&storage.node, &mut rand::rng()).unwrap();
         let authorization = circuit.sign_authorization(&target.create_mailbox().key);
         circuit.send_request(&build_subscription(authorization, &[Duration::from_secs(10); 4])).await;
         // The next cell may be a push on an earlier channel, whose keys are gone.
