@@ -6,7 +6,7 @@
 //! | The guard is unresponsive | Nobody | Through the next guard |
 //! | A relay shed the cell, or the cell with the shared prefix may be lost | Nobody | At the timeout |
 //! | The middle responded to other requests, or reported a failure | The destination | One timeout after `Late` |
-//! | The same for a chained request, of which the middle sends a notice | The chain | At once, without a chain. `Late` if another relay has responded |
+//! | The same for a chained request, of which the middle sends a notice | The chain | At once, without a chain. `Late` for one, or for all if a relay has responded |
 //! | The path is silent, or the guard reported a failure | The middle, and the guard as [`GuardSuspicion`] says | At once |
 //!
 //! Each attempt takes the best path that the request has used least, and waits for the window. A silent middle counts as

@@ -107,14 +107,14 @@ fn an_empty_poll_takes_one_datagram_each_way_and_a_handshake_one_more() {
 }
 
 #[test]
-fn the_responses_for_two_addresses_share_a_datagram() {
+fn two_addresses_share_a_datagram_each_way() {
     run_simulation(1, async {
         let fixture = Fixture::start(DAY - Duration::from_secs(100)).await;
-        assert_eq!(fixture.poll_mailbox(0, 0).await, [3, 2]);
-        assert_eq!(fixture.poll_mailbox(3, 0).await[1], 1);
-        assert_eq!(fixture.poll_mailbox(60, 0).await, [2, 1]);
+        assert_eq!(fixture.poll_mailbox(0, 0).await, [2, 2]);
+        assert_eq!(fixture.poll_mailbox(3, 0).await, [1, 1]);
+        assert_eq!(fixture.poll_mailbox(60, 0).await, [1, 1]);
         assert_eq!(fixture.suspend_phone().await, [0, 0]);
-        assert_eq!(fixture.poll_mailbox(120, 0).await, [2, 1]);
+        assert_eq!(fixture.poll_mailbox(120, 0).await, [1, 1]);
     });
 }
 

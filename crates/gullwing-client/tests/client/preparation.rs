@@ -39,7 +39,7 @@ async fn a_suspended_phone_opens_no_channel_in_the_rollover() {
     wait_until_minute(&network, 0).await;
     assert_eq!(count_prepared_relays(&network, &bob).await, 3);
     let ids = take_channel_ids();
-    assert!(ids.len() == 8 && ids.is_subset(&old_ids), "{} channels", ids.len());
+    assert!(ids.len() == 4 && ids.is_subset(&old_ids), "{} channels", ids.len());
 }
 
 #[tokio::test(start_paused = true)]

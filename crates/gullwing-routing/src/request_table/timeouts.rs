@@ -28,6 +28,8 @@ impl RequestTable {
 
     fn handle_timeouts(&mut self, &mut Context { now, ref mut links, ref mut circuits, .. }: &mut Context) {
         let (circuit, is_silence_ambiguous) = (&mut circuits[self.circuit_id], self.is_silence_ambiguous());
+        // One relay of a lost chain is probably silent, so one substitute accompanies the retries.
+        let mut needs_substitute = !self.requests.values().any(|request| request.is_late);
         for request in self.requests.values_mut() {
             request.resume_slow_attempt(circuit);
             let link = request.attempts.last().and_then(|attempt| links.get_link_mut(attempt.link_id));
@@ -45,10 +47,11 @@ impl RequestTable {
                         request.limit_acknowledgement_deadline(circuit, link, now);
                     }
                     let is_late = suspect == SuspectedHop::Destination
-                        || (suspect == SuspectedHop::Chain && self.has_response)
+                        || (suspect == SuspectedHop::Chain && (self.has_response || needs_substitute))
                         || (suspect == SuspectedHop::Middle && is_silence_ambiguous);
                     if is_late && request.kind != RequestKind::Acknowledgement {
                         self.events.extend(request.mark_late());
+                        needs_substitute = false;
                     }
                     if link.confirmed_position < request.attempts.last().map(|attempt| attempt.position) {
                         // The status tells a silent guard from a silent middle, and frees the attempt's reservation.
