@@ -10,6 +10,7 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::Epoch;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::{Cell, CircuitTag};
+use gullwing_transport::link::LinkProtocol;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep};
@@ -25,6 +26,10 @@ type CellLog = Arc<Mutex<Vec<(Route, Cell)>>>;
 
 /// Returns the first three holders of Bob's address, after the polls that precede his routine ones.
 async fn prepare_routine_polls(fixture: &Fixture) -> [Machine; 3] {
+    // The validator's probes are chains too.
+    fixture.world.network.add_tap(|route: Route, _: Packet<'_>, transit: &mut Transit| {
+        transit.copy_count *= u8::from(route.source != Machine::Validator || route.protocol == LinkProtocol::Ledger);
+    });
     fixture.bob.poll(PollMode::Full, TIMEOUT).await.unwrap();
     sleep(POLL_INTERVAL).await;
     let (directory, epoch) = (DirectoryView::from_genesis(&fixture.world.genesis), Epoch(0));
