@@ -13,6 +13,7 @@
 //! request can recreate a channel, so responses use random nonces and not a counter.
 
 pub(crate) mod replay;
+mod shared_id;
 mod shared_prefix;
 
 use std::marker::PhantomData;
@@ -71,6 +72,14 @@ pub trait Layer {
     type Request: BorshSerialize + BorshDeserialize;
     /// What the node sends.
     type Response: BorshSerialize + BorshDeserialize;
+
+    /// Returns a shorter form of `request`, if it has one.
+    fn abbreviate_request(_request: &Self::Request) -> Option<Self::Request> {
+        None
+    }
+
+    /// Reverses [`Self::abbreviate_request`].
+    fn restore_request(_request: &mut Self::Request) {}
 }
 
 /// The layer between the client and the middle.
@@ -79,10 +88,18 @@ pub struct MiddleLayer;
 
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 548, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 484, 544, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 536, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<ResponseEntry>;
+
+    fn abbreviate_request(forwards: &Vec<Forward>) -> Option<Vec<Forward>> {
+        shared_id::omit_channel_ids(forwards)
+    }
+
+    fn restore_request(forwards: &mut Vec<Forward>) {
+        shared_id::restore_channel_ids(forwards);
+    }
 }
 
 /// The layer between the client and a storage relay or issuer.
@@ -274,7 +291,8 @@ impl<L: Layer> ClientChannel<L> {
         let number = self.next_sequence_number;
         self.next_sequence_number = number.checked_add(1).ok_or(OnionError::Exhausted)?;
         let header: [&[u8]; 2] = [&self.id.0, &number.to_le_bytes()];
-        let key = self.keys.request_key();
+        let (key, abbreviation) = (self.keys.request_key(), L::abbreviate_request(request));
+        let request = abbreviation.as_ref().unwrap_or(request);
         let layer = match select_length(REQUEST_HEADER_LENGTH, request, L::REQUEST_LENGTHS)? {
             LEADER_LENGTH => shared_prefix::seal_request(key, number, &header, request, batch),
             length => seal_layer(key, build_nonce(number), &header, request, &[], length),
@@ -323,7 +341,7 @@ impl<L: Layer> ServerChannel<L> {
             layer[CHANNEL_ID_LENGTH..].split_first_chunk().expect("every permitted length exceeds the header");
         let number = u32::from_le_bytes(*number);
         let key = self.keys.request_key();
-        let request = match layer.len() {
+        let mut request = match layer.len() {
             length @ (LEADER_LENGTH | FOLLOWER_LENGTH) => {
                 shared_prefix::open_request(key, number, ciphertext, length == LEADER_LENGTH)?
             }
@@ -332,6 +350,7 @@ impl<L: Layer> ServerChannel<L> {
         if !self.replay_window.insert(number) {
             return Err(OnionError::Replayed);
         }
+        L::restore_request(&mut request);
         Ok((SequenceNumber(number), request))
     }
 

@@ -75,7 +75,7 @@ proptest! {
     #[test]
     fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 0..300), 0..5), index: Index, difference in 1u8..) {
         let destination = Destination::Relay(RelayIndex(1));
-        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 2 == 0, layer: payload.into() }).collect();
+        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 2 == 1, layer: payload.into() }).collect();
         let responses: Vec<_> = forwards.iter().map(|forward| ResponseEntry { destination, layer: Ok(forward.layer.clone()) }).collect();
         let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().build_descriptor(""), &mut rand::rng()).unwrap();
 

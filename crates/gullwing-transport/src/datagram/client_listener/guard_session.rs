@@ -13,6 +13,8 @@ use crate::socket::DatagramSocket;
 
 /// The part of the allowance that is kept for three challenges.
 const CHALLENGE_RESERVE_LENGTH: usize = 150;
+/// Responses that arrive within this time of a challenge get no further one. A retransmission is later.
+const MIN_CHALLENGE_INTERVAL: Duration = Duration::from_millis(100);
 /// A guard keeps an idle session 10 s longer than its client, for packets in flight.
 pub(super) const GUARD_IDLE_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_add(Duration::from_secs(10));
 
@@ -27,6 +29,7 @@ pub(super) struct GuardSession {
     allowance: usize,
     /// What exceeded `allowance`: an initial window, and a few retransmissions.
     withheld_datagrams: Vec<Vec<u8>>,
+    next_challenge_time: Instant,
 }
 
 impl GuardSession {
@@ -41,6 +44,7 @@ impl GuardSession {
             expires_at: now + GUARD_IDLE_TIMEOUT,
             allowance: 0,
             withheld_datagrams: Vec::new(),
+            next_challenge_time: now,
         }
     }
 
@@ -88,7 +92,8 @@ impl GuardSession {
                 needs_challenge = true;
             }
         }
-        if needs_challenge {
+        if needs_challenge && now >= self.next_challenge_time {
+            self.next_challenge_time = now + MIN_CHALLENGE_INTERVAL;
             let packet = self.sealed.stream.build_challenge_packet();
             let datagram = self.sealed.seal_packet(&[], &packet);
             self.try_send_datagram(socket, &datagram, 0);
