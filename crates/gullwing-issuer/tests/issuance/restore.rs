@@ -128,7 +128,7 @@ impl World {
         let node = &self.issuer.node;
         let request =
             Request::IssueTokens { voucher: voucher.secret, issuer_key_id: self.issuer.verifier.id(), blinded_tokens };
-        let mut channel = ClientChannel::<DestinationLayer>::new(&node, &mut rand::rng()).unwrap();
+        let mut channel = ClientChannel::<DestinationLayer>::new(node, &mut rand::rng()).unwrap();
         let cell = Cell::ToDestination { tag: CircuitTag(1), layer: channel.seal_request(&request).unwrap().1 };
         let address = Machine::Issuer.get_address();
         let mut link = self.relay_network.connect(node.id, &address, LinkProtocol::Cells).await.unwrap();
