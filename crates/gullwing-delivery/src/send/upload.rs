@@ -28,6 +28,8 @@ use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
 const FIRST_RELEASE_DELAY: Duration = Duration::from_secs(25);
 /// The time until each further one may.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(15);
+/// The time between the hedges of an upload that starts after the last release, with k holders of each envelope.
+const RESUMED_HEDGE_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct FragmentPosition {
@@ -75,6 +77,8 @@ pub(super) struct Upload<'a> {
     /// When each relay that is still reserved for repairs is released, the latest first.
     release_times: Vec<Instant>,
     relays_refusing_token: BTreeSet<RelayIndex>,
+    /// See [`RESUMED_HEDGE_INTERVAL`].
+    resumed_hedge_time: Option<Instant>,
     /// The relays that have refused a fragment because they have reserved another index for a repair.
     reserving_relays: BTreeSet<RelayIndex>,
     last_error: PutError,
@@ -101,12 +105,16 @@ impl<'a> Upload<'a> {
         // A time in the future is from a clock that has been corrected since.
         let first_put_time = progress.first_put_time.unwrap_or(now).min(now);
         progress.first_put_time = Some(first_put_time);
-        let release_times = (0..coding.fragment_count - coding.required_count)
+        let release_times: Vec<_> = (0..coding.fragment_count - coding.required_count)
             .rev()
             .map(|position| first_put_time + FIRST_RELEASE_DELAY + RELEASE_INTERVAL * position.into())
             .filter(|&time| time > now)
             .map(|time| Instant::now() + time.saturating_duration_since(now))
             .collect();
+        let has_enough_holders =
+            |envelope: &EnvelopeProgress| envelope.holders.iter().flatten().count() >= coding.required_count.into();
+        let resumed_hedge_time = (release_times.is_empty() && progress.envelopes.iter().all(has_enough_holders))
+            .then(|| Instant::now() + RESUMED_HEDGE_INTERVAL);
         Self {
             router,
             store,
@@ -122,6 +130,7 @@ impl<'a> Upload<'a> {
             failures: BTreeSet::new(),
             unstored_puts: BTreeSet::new(),
             release_times,
+            resumed_hedge_time,
             relays_refusing_token: BTreeSet::new(),
             reserving_relays: BTreeSet::new(),
             last_error: PutError::TooFewRelays,
@@ -200,11 +209,14 @@ impl<'a> Upload<'a> {
                 return Ok(Some(event));
             }
             self.submit_missing_fragments()?;
-            let Some(&release_time) = self.release_times.last() else { return Ok(self.exchange.next_event().await) };
-            if let Ok(event) = timeout_at(release_time, self.exchange.next_event()).await {
+            let Some(hedge_time) = self.release_times.last().copied().or(self.resumed_hedge_time) else {
+                return Ok(self.exchange.next_event().await);
+            };
+            if let Ok(event) = timeout_at(hedge_time, self.exchange.next_event()).await {
                 return Ok(event);
             }
             self.release_times.pop();
+            self.resumed_hedge_time = self.resumed_hedge_time.map(|_| Instant::now() + RESUMED_HEDGE_INTERVAL);
             // The exchange does not call a put late while several silent relays owe a response. With k acknowledgements,
             // the envelope is not just waiting for a slow link.
             for put in self.puts.values_mut() {
