@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::compact::{PossessionProof, TokenPrefix};
+use crate::fragment::EnvelopeId;
 use crate::genesis::Coding;
 use crate::message::{read_body, write_body};
 use crate::receipt::Receipt;
@@ -25,9 +26,10 @@ const HEADER_LENGTH: usize = size_of::<u8>() + size_of::<u16>();
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Padding(Box<[u8; size_of::<Tombstone>() + size_of::<Receipt>()]>);
 
-impl Default for Padding {
-    fn default() -> Self {
-        Self(Box::new([0; _]))
+impl Padding {
+    /// Returns padding that starts with `id`. A middle sees which acknowledgements start alike, as those of one envelope do.
+    pub fn new(id: EnvelopeId) -> Self {
+        Self(Box::new(std::array::from_fn(|index| id.0.get(index).copied().unwrap_or(0))))
     }
 }
 

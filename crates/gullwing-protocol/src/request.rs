@@ -1,5 +1,7 @@
 //! The end-to-end messages between a client and a storage relay or issuer. Every request is idempotent.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::compact::{CompactFragment, PossessionProof, ProofNonce, TokenPrefix};
@@ -92,7 +94,10 @@ pub enum Request {
     },
     /// A [`Request::Acknowledge`] under the authorization that the relay last verified on this channel. Refused as
     /// [`Refusal::Unauthorized`] if the relay has none.
-    AcknowledgeCompact(Tombstone, Box<Receipt>),
+    AcknowledgeCompact(
+        Tombstone,
+        #[borsh(serialize_with = "write_key_first", deserialize_with = "read_key_first")] Box<Receipt>,
+    ),
     /// Has no effect. Authorized and answered like a [`Request::Acknowledge`], or without an authorization like a
     /// [`Request::AcknowledgeCompact`], so that a guard cannot recognize it by forcing a retry on another channel.
     AcknowledgeCover(Option<MailboxAuthorization>, Padding),
@@ -122,6 +127,16 @@ pub enum Request {
         /// The form of the page's fragments.
         form: FragmentForm,
     },
+}
+
+/// Writes `receipt` with its key first, which the acknowledgements of one envelope have in common like the tombstone.
+fn write_key_first(receipt: &Receipt, writer: &mut impl io::Write) -> io::Result<()> {
+    (receipt.key, receipt.index, receipt.preimage, receipt.signature).serialize(writer)
+}
+
+fn read_key_first(reader: &mut impl io::Read) -> io::Result<Box<Receipt>> {
+    let (key, index, preimage, signature) = BorshDeserialize::deserialize_reader(reader)?;
+    Ok(Box::new(Receipt { index, preimage, key, signature }))
 }
 
 impl Request {

@@ -12,8 +12,8 @@
 //! therefore only a cache: no lost cell, eviction, reconnection or restart costs a round trip. A replayed
 //! request can recreate a channel, so responses use random nonces and not a counter.
 
+mod common_part;
 pub(crate) mod replay;
-mod shared_id;
 mod shared_prefix;
 
 use std::marker::PhantomData;
@@ -33,6 +33,7 @@ use rand::CryptoRng;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
+use self::common_part::{ACKNOWLEDGEMENT_LENGTH, FETCH_LENGTH, PART_KEY_LENGTH, get_part_length};
 use self::replay::ReplayWindow;
 use self::shared_prefix::{FOLLOWER_LENGTH, LEADER_LENGTH};
 pub use self::shared_prefix::{PrefixTable, RequestBatch};
@@ -49,6 +50,8 @@ pub const MAX_SHORT_RESPONSE_LENGTH: usize = 88;
 /// The destination layer of a response with one compact fragment of the default coding. Two of them and the end of their
 /// page fit one packet.
 pub const COMPACT_FRAGMENT_RESPONSE_LENGTH: usize = 646;
+/// The most requests in one cell, which bounds the packets that it causes.
+const MAX_FORWARD_COUNT: usize = 13;
 const EXPORTER_CONTEXT: &[u8] = b"gullwing/v1/channel-keys";
 
 define_bytes_type!(
@@ -73,12 +76,7 @@ pub trait Layer {
     /// What the node sends.
     type Response: BorshSerialize + BorshDeserialize;
 
-    /// Returns a shorter form of `request`, if it has one.
-    fn abbreviate_request(_request: &Self::Request) -> Option<Self::Request> {
-        None
-    }
-
-    /// Reverses [`Self::abbreviate_request`].
+    /// Restores what [`pack_entries`] has omitted from an opened request.
     fn restore_request(_request: &mut Self::Request) {}
 }
 
@@ -88,17 +86,14 @@ pub struct MiddleLayer;
 
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[252, 448, 484, 544, 640, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[252, 354, 464, 544, 640, 932, 1212, 1244, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 536, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<ResponseEntry>;
 
-    fn abbreviate_request(forwards: &Vec<Forward>) -> Option<Vec<Forward>> {
-        shared_id::omit_channel_ids(forwards)
-    }
-
     fn restore_request(forwards: &mut Vec<Forward>) {
-        shared_id::restore_channel_ids(forwards);
+        forwards.truncate(MAX_FORWARD_COUNT);
+        common_part::restore_forwards(forwards);
     }
 }
 
@@ -108,7 +103,8 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] = &[88, 155, 184, 280, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] =
+        &[88, FETCH_LENGTH, 184, ACKNOWLEDGEMENT_LENGTH, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[
         40,
         56,
@@ -125,13 +121,25 @@ impl Layer for DestinationLayer {
 }
 
 /// An element of the list in a middle layer.
-pub trait Entry: BorshSerialize {
+pub trait Entry: BorshSerialize + Clone {
     /// The length of that layer's cleartext header.
     const HEADER_LENGTH: usize;
+    /// The most entries in a list.
+    const MAX_COUNT: usize = usize::MAX;
+
+    /// Returns its shorter form for the position after `previous`, if it has one.
+    fn abbreviate(&self, _previous: &Self) -> Option<Self> {
+        None
+    }
 }
 
 impl Entry for Forward {
     const HEADER_LENGTH: usize = REQUEST_HEADER_LENGTH;
+    const MAX_COUNT: usize = MAX_FORWARD_COUNT;
+
+    fn abbreviate(&self, previous: &Self) -> Option<Self> {
+        common_part::abbreviate_forward(self, previous)
+    }
 }
 
 impl Entry for ResponseEntry {
@@ -141,15 +149,20 @@ impl Entry for ResponseEntry {
 /// Splits `entries`, in order, into lists that each fit one middle layer.
 pub fn pack_entries<T: Entry>(entries: Vec<T>) -> impl Iterator<Item = Vec<T>> {
     let capacity = MAX_MIDDLE_LAYER_LENGTH - T::HEADER_LENGTH - LIST_PREFIX_LENGTH - TAG_LENGTH;
-    let mut entries = entries.into_iter();
+    let mut start = 0;
     std::iter::from_fn(move || {
-        let mut list_length = 0;
-        let fitting_entries = entries.as_slice().iter().take_while(|entry| {
-            list_length += borsh::object_length(entry).expect("an entry's length fits usize");
-            list_length <= capacity
-        });
-        let entry_count = fitting_entries.count().max(1);
-        Some(entries.by_ref().take(entry_count).collect::<Vec<_>>()).filter(|list| !list.is_empty())
+        let (mut list, mut list_length) = (Vec::new(), 0);
+        for (index, entry) in entries.iter().enumerate().skip(start).take(T::MAX_COUNT) {
+            let abbreviation = (index > start).then(|| entry.abbreviate(&entries[index - 1])).flatten();
+            let entry = abbreviation.unwrap_or_else(|| entry.clone());
+            list_length += borsh::object_length(&entry).expect("an entry's length fits usize");
+            if list_length > capacity && index > start {
+                break;
+            }
+            list.push(entry);
+        }
+        start += list.len();
+        Some(list).filter(|list| !list.is_empty())
     })
 }
 
@@ -255,6 +268,8 @@ impl ChannelKeys {
 pub struct ClientChannel<L> {
     id: ChannelId,
     keys: ChannelKeys,
+    /// The same on all channels with one [`EphemeralKey`], and known to no node.
+    path_secret: Zeroizing<[u8; 32]>,
     next_sequence_number: u32,
     layer: PhantomData<L>,
 }
@@ -268,7 +283,8 @@ impl<L: Layer> ClientChannel<L> {
     /// Creates the only channel to `node` with `key`.
     pub fn with_key(node: &NodeDescriptor, key: &EphemeralKey) -> Result<Self, OnionError> {
         let keys = ChannelKeys::derive::<L, ReversedKem>(&key.0, &node.onion_key.0, &node.id)?;
-        Ok(Self { id: ChannelId(key.0.public_key()), keys, next_sequence_number: 0, layer: PhantomData })
+        let path_secret = Zeroizing::new(compute_hash("gullwing/v4/path-secret", key.0.as_secret_bytes()));
+        Ok(Self { id: ChannelId(key.0.public_key()), keys, path_secret, next_sequence_number: 0, layer: PhantomData })
     }
 
     /// Returns the value that a mailbox authorization on this channel signs.
@@ -291,11 +307,14 @@ impl<L: Layer> ClientChannel<L> {
         let number = self.next_sequence_number;
         self.next_sequence_number = number.checked_add(1).ok_or(OnionError::Exhausted)?;
         let header: [&[u8]; 2] = [&self.id.0, &number.to_le_bytes()];
-        let (key, abbreviation) = (self.keys.request_key(), L::abbreviate_request(request));
-        let request = abbreviation.as_ref().unwrap_or(request);
-        let layer = match select_length(REQUEST_HEADER_LENGTH, request, L::REQUEST_LENGTHS)? {
-            LEADER_LENGTH => shared_prefix::seal_request(key, number, &header, request, batch),
-            length => seal_layer(key, build_nonce(number), &header, request, &[], length),
+        let key = self.keys.request_key();
+        let length = select_length(REQUEST_HEADER_LENGTH, request, L::REQUEST_LENGTHS)?;
+        let layer = match get_part_length(length) {
+            Some(part_length) => {
+                common_part::seal_request((key, &self.path_secret), number, &header, request, (length, part_length))
+            }
+            None if length == LEADER_LENGTH => shared_prefix::seal_request(key, number, &header, request, batch),
+            None => seal_layer(key, build_nonce(number), &header, request, &[], length),
         };
         Ok((SequenceNumber(number), layer))
     }
@@ -341,8 +360,9 @@ impl<L: Layer> ServerChannel<L> {
             layer[CHANNEL_ID_LENGTH..].split_first_chunk().expect("every permitted length exceeds the header");
         let number = u32::from_le_bytes(*number);
         let key = self.keys.request_key();
-        let mut request = match layer.len() {
-            length @ (LEADER_LENGTH | FOLLOWER_LENGTH) => {
+        let mut request = match (layer.len(), get_part_length(layer.len())) {
+            (_, Some(part_length)) => common_part::open_request(key, number, ciphertext, part_length)?,
+            (length @ (LEADER_LENGTH | FOLLOWER_LENGTH), None) => {
                 shared_prefix::open_request(key, number, ciphertext, length == LEADER_LENGTH)?
             }
             _ => open_layer(key, build_nonce(number), ciphertext, &[])?,
@@ -380,7 +400,8 @@ pub(crate) fn expand_key(key: &[u8; 32]) -> LessSafeKey {
 /// Returns the first of `lengths` that fits a layer with `content`.
 fn select_length(header_length: usize, content: &impl BorshSerialize, lengths: &[usize]) -> Result<usize, OnionError> {
     let length = header_length + borsh::object_length(content).expect("the content's length fits usize") + TAG_LENGTH;
-    lengths.iter().copied().find(|&padded| padded >= length).ok_or(OnionError::InvalidLength { length })
+    let is_sufficient = |&padded: &usize| padded >= length + get_part_length(padded).map_or(0, |_| PART_KEY_LENGTH);
+    lengths.iter().copied().find(is_sufficient).ok_or(OnionError::InvalidLength { length })
 }
 
 /// Returns a layer of `length` bytes, which ends with `associated_data`.

@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use gullwing_protocol::compact::{ProofNonce, TokenPrefix};
 use gullwing_protocol::cover::{CoverRequest, Padding};
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::request::{FragmentForm, Refusal, Request, Response, ServedFragment};
@@ -52,7 +53,7 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
     target.open_circuit(Direction::Receive, &mailbox.storage).await.fetch_fragments(&mailbox.key).await;
     let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
     assert_eq!(
-        circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::default())).await,
+        circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::new(EnvelopeId([1; _])))).await,
         Ok(Response::Refused(Refusal::Unauthorized))
     );
     let (authorization, cover) =
@@ -86,7 +87,7 @@ async fn pads_a_page_pushes_cover_and_deletes_nothing_for_its_acknowledgement() 
     }
     assert_eq!(expected_responses, []);
     assert_eq!(
-        circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::default())).await,
+        circuit.exchange_request(&Request::AcknowledgeCover(None, Padding::new(EnvelopeId([1; _])))).await,
         Ok(Response::Saved)
     );
     assert_eq!(circuit.fetch_page(&mailbox.key, TokenPrefix::MIN, 0).await.fragments, [fragment]);

@@ -37,7 +37,8 @@ impl Acknowledgement {
     /// Returns `None` if the relay has left the directory.
     fn submit_request(&self, exchange: &mut Exchange, plan: &Plan, form: RequestForm) -> Option<RequestId> {
         if self.is_cover() {
-            let build_request = |authorization| Request::AcknowledgeCover(authorization, Padding::default());
+            let id = self.envelope_id;
+            let build_request = move |authorization| Request::AcknowledgeCover(authorization, Padding::new(id));
             return match form {
                 RequestForm::Compact => {
                     Some(exchange.submit(Destination::Relay(self.relay), move |_| build_request(None)))
