@@ -42,11 +42,11 @@ pub(crate) fn forward_chain(context: &mut RelayContext, tag: CircuitTag, mut cha
     }
 }
 
-/// Sends the remaining requests of `chain` in parallel, and its responses to the middle. The other relays probably have
+/// Sends the remaining and the conditional requests of `chain` in parallel, and its responses to the middle. The other relays probably have
 /// fragments too, which then wait for only one further hop.
 fn split_chain(context: &mut RelayContext, tag: CircuitTag, chain: &mut Chain) {
-    let build_chain = |requests, responses| Box::new(Chain { middle: chain.middle, requests, responses });
-    for request in chain.requests.drain(..) {
+    let build_chain = |requests, responses| Box::new(Chain { responses, ..Chain::new(chain.middle, requests) });
+    for request in chain.requests.drain(..).chain(chain.conditional_requests.drain(..)) {
         forward_chain(context, tag, build_chain(vec![request], Vec::new()));
     }
     if !chain.responses.is_empty() {

@@ -55,12 +55,14 @@ impl Middle {
         let mut forwards = self.prefixes.restore_followers(handle, forwards);
         // The minimum length also bounds the fan-out of one cell.
         forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));
+        let conditional_forwards = forwards.extract_if(.., |forward| forward.is_conditional).collect();
+        let (class, request_count) = (guard.class, forwards.len());
+        let conditional_count = match class.direction {
+            Direction::Receive => self.start_chain(context, handle, &mut forwards, conditional_forwards),
+            Direction::Send => 0,
+        };
         if let Some(channel) = self.channels.get_mut(handle) {
-            channel.state.add_requests(forwards.len());
-        }
-        let class = guard.class;
-        if class.direction == Direction::Receive {
-            self.start_chain(context, handle, &mut forwards);
+            channel.state.add_requests(request_count, conditional_count);
         }
         for Forward { destination, layer, .. } in forwards {
             let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
@@ -79,11 +81,17 @@ impl Middle {
     }
 
     /// Removes the chained entries of `forwards` and sends them as a chain. An entry whose relay may be down stays, so
-    /// that it delays no other and its failure is reported.
-    fn start_chain(&mut self, context: &mut RelayContext, handle: ChannelHandle, forwards: &mut Vec<Forward>) {
-        let Some(own) = context.get_own_entry() else { return };
+    /// that it delays no other and its failure is reported. Returns how many of `conditional_forwards` the chain carries.
+    fn start_chain(
+        &mut self,
+        context: &mut RelayContext,
+        handle: ChannelHandle,
+        forwards: &mut Vec<Forward>,
+        conditional_forwards: Vec<Forward>,
+    ) -> usize {
+        let Some(own) = context.get_own_entry() else { return 0 };
         let find_relay = |forward: &Forward| match forward.destination {
-            Destination::Relay(relay) if forward.is_chained => {
+            Destination::Relay(relay) if forward.is_chained || forward.is_conditional => {
                 let node = find_destination(&context.directory, forward.destination, own.class.phase)?;
                 (!context.links.is_suspected(&node.id)).then_some(relay)
             }
@@ -91,16 +99,21 @@ impl Middle {
         };
         let relays: Vec<_> = forwards.iter().filter_map(find_relay).collect();
         if !(2..=MAX_CHAIN_LENGTH).contains(&relays.len()) {
-            return;
+            return 0;
         }
         let entries = forwards.extract_if(.., |forward| find_relay(forward).is_some()).zip(&relays);
         let requests = entries.map(|(forward, &relay)| ChainEntry { relay, layer: forward.layer }).collect();
-        let chain = Box::new(Chain { middle: own.index, requests, responses: Vec::new() });
+        let build_entry = |forward: Forward| Some(ChainEntry { relay: find_relay(&forward)?, layer: forward.layer });
+        let conditional_requests: Vec<_> =
+            conditional_forwards.into_iter().filter_map(build_entry).take(MAX_CHAIN_LENGTH - relays.len()).collect();
+        let conditional_count = conditional_requests.len();
+        let chain = Box::new(Chain { conditional_requests, ..Chain::new(own.index, requests) });
         let queueing_delay = Duration::from_millis(context.admission.get_queueing_delay_ms().into());
         let round_trip_time =
             context.links.get_round_trip_time() + context.links.get_network_delay() + 2 * queueing_delay;
         self.chains.add_chain(handle, relays, round_trip_time, context.now);
         forward_chain(context, CircuitTag(handle.0), chain);
+        conditional_count
     }
 
     /// Queues a destination's `response` for a later [`Self::flush_responses`].

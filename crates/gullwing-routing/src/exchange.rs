@@ -78,6 +78,22 @@ impl Exchange {
         self.update_requests(|requests, context| requests.chain_requests(request_ids, context));
     }
 
+    /// Adds a request for a page of proofs to the next chain, which delivers it only if one of its relays has a fragment.
+    /// Those relays learn its `destination`. It causes no event unless its response is claimed.
+    pub fn submit_conditional(
+        &mut self,
+        destination: Destination,
+        build_request: impl Fn(ChannelBinding) -> Request + Send + Sync + 'static,
+    ) {
+        self.update_requests(|requests, _| requests.submit_conditional_request(destination, Box::new(build_request)));
+    }
+
+    /// Ends the conditional request to `destination`. If its response has arrived, that becomes the next events of the
+    /// returned request.
+    pub fn claim_conditional_response(&mut self, destination: Destination) -> Option<RequestId> {
+        self.update_requests(|requests, _| requests.claim_conditional_response(destination))
+    }
+
     /// Stops a request or subscription. No further event names it.
     pub fn cancel(&mut self, request_id: RequestId) {
         self.update_requests(|requests, context| requests.cancel_request(request_id, context.now));

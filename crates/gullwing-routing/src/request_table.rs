@@ -1,5 +1,6 @@
 //! The requests of one exchange, from submission to response.
 
+mod conditional;
 mod outcomes;
 mod timeouts;
 mod transmission;
@@ -12,6 +13,7 @@ use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 use tokio::time::Instant;
 
+use self::conditional::ConditionalRequest;
 use crate::budget::Priority;
 use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;
@@ -53,6 +55,7 @@ pub(crate) struct RequestTable {
     requests: BTreeMap<RequestId, RequestState>,
     /// Completed fetches with a lease, at most one per destination.
     subscriptions: BTreeMap<RequestId, RequestState>,
+    conditional_requests: Vec<(Destination, ConditionalRequest)>,
     /// The requests whose next attempt is due, by rank and age. Some may have ended since the last scan.
     due_requests: VecDeque<RequestId>,
     events: VecDeque<Event>,
@@ -80,6 +83,7 @@ impl RequestTable {
             next_request_id: 0,
             requests: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
+            conditional_requests: Vec::new(),
             due_requests: VecDeque::new(),
             events: VecDeque::new(),
             reserved_length: ReservedLength::default(),

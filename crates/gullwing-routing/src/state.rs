@@ -91,6 +91,11 @@ impl State {
                     exchanges.find_map(|exchange| Some((exchange.find_attempt(id)?, exchange)))
                 {
                     response.split_page().for_each(|part| exchange.handle_response(key, part, &mut self.context));
+                } else if let Some(request) = (self.exchanges.iter_mut())
+                    .filter(|exchange| exchange.circuit_id == circuit_id)
+                    .find_map(|exchange| exchange.find_conditional_request(id))
+                {
+                    request.record_response(response);
                 }
             }
             Outcome::Failure(path_id, destination, failure) => {

@@ -336,6 +336,8 @@ pub struct Forward {
     pub destination: Destination,
     /// Whether it may travel in a [`Chain`] with the other such entries of its cell. Ignored for an issuer.
     pub is_chained: bool,
+    /// Whether it is sent only if a relay of that chain has a fragment. It is dropped without a chain.
+    pub is_conditional: bool,
     /// The destination's layer.
     pub layer: Bytes,
 }
@@ -346,18 +348,20 @@ enum NextHop {
     Relay(RelayIndex),
     Issuer(IssuerIndex),
     ChainedRelay(RelayIndex),
+    ConditionalRelay(RelayIndex),
 }
 
 impl Forward {
     /// Returns an entry that is not chained.
     pub fn new(destination: Destination, layer: Bytes) -> Self {
-        Self { destination, is_chained: false, layer }
+        Self { destination, is_chained: false, is_conditional: false, layer }
     }
 }
 
 impl BorshSerialize for Forward {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let next_hop = match self.destination {
+            Destination::Relay(relay) if self.is_conditional => NextHop::ConditionalRelay(relay),
             Destination::Relay(relay) if self.is_chained => NextHop::ChainedRelay(relay),
             Destination::Relay(relay) => NextHop::Relay(relay),
             Destination::Issuer(issuer) => NextHop::Issuer(issuer),
@@ -372,7 +376,10 @@ impl BorshDeserialize for Forward {
             (NextHop::Relay(relay), layer) => Self::new(Destination::Relay(relay), layer),
             (NextHop::Issuer(issuer), layer) => Self::new(Destination::Issuer(issuer), layer),
             (NextHop::ChainedRelay(relay), layer) => {
-                Self { destination: Destination::Relay(relay), is_chained: true, layer }
+                Self { is_chained: true, ..Self::new(Destination::Relay(relay), layer) }
+            }
+            (NextHop::ConditionalRelay(relay), layer) => {
+                Self { is_conditional: true, ..Self::new(Destination::Relay(relay), layer) }
             }
         })
     }
@@ -395,7 +402,7 @@ mod tests {
     fn reads_the_cells_of_a_packet_and_refuses_a_truncated_one() {
         let (tag, layer) = (CircuitTag(7), Bytes::from_static(&[1; 56]));
         let entries = vec![ChainEntry { relay: RelayIndex(2), layer: layer.clone() }];
-        let chain = Box::new(Chain { middle: RelayIndex(1), requests: entries.clone(), responses: Vec::new() });
+        let chain = Box::new(Chain::new(RelayIndex(1), entries.clone()));
         let cells = [
             (Cell::FromMiddle { tag, layer: Err(ForwardFailure::Overloaded) }, true),
             (Cell::ToDestination { tag, layer: layer.clone() }, false),

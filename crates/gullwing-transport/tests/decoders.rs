@@ -55,7 +55,7 @@ proptest! {
             Cell::DirectoryRequest { since: time, first_chunk_index: 1 },
             Cell::DirectoryChunk { version: number, chunk_index: 1, chunk_count: 2, bytes: layer() },
             Cell::Peer(layer()),
-            Cell::ToChain { tag, layer: layer(), chain: Box::new(Chain { middle: RelayIndex(1), requests: entries(), responses: entries() }) },
+            Cell::ToChain { tag, layer: layer(), chain: Box::new(Chain { middle: RelayIndex(1), requests: entries(), conditional_requests: entries(), responses: entries() }) },
             Cell::FromChain { tag, responses: entries() },
         ] {
             let [changed, truncated, extended] = list_corruptions(&cell.encode(), index, difference);
@@ -73,9 +73,9 @@ proptest! {
     }
 
     #[test]
-    fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 0..300), 0..5), index: Index, difference in 1u8..) {
+    fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 180..290), 0..5), index: Index, difference in 1u8..) {
         let destination = Destination::Relay(RelayIndex(1));
-        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 2 == 1, layer: payload.into() }).collect();
+        let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 3 == 0, is_conditional: payload.len() % 3 == 1, layer: payload.into() }).collect();
         let responses: Vec<_> = forwards.iter().map(|forward| ResponseEntry { destination, layer: Ok(forward.layer.clone()) }).collect();
         let mut client = ClientChannel::<MiddleLayer>::new(&derive_secret().build_descriptor(""), &mut rand::rng()).unwrap();
 

@@ -1,10 +1,17 @@
 //! Onion layers: round trips, lengths and rejection.
 
 use bytes::Bytes;
+use gullwing_protocol::compact::ProofNonce;
+use gullwing_protocol::cover::Padding;
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey, RelayIndex};
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::genesis::Coding;
-use gullwing_protocol::request::{FragmentForm, MAX_PAYLOAD_LENGTH, Response};
-use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::mailbox::MailboxAddress;
+use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage};
+use gullwing_protocol::request::{FragmentForm, MAX_PAYLOAD_LENGTH, MailboxAuthorization, Request, Response};
+use gullwing_protocol::signature::{Signature, SigningKey};
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_transport::cell::{Cell, CircuitTag, Destination, Forward, MAX_CELL_LENGTH, ResponseEntry};
 use gullwing_transport::onion::*;
 
@@ -208,4 +215,79 @@ fn restores_no_follower_from_another_channel_or_an_evicted_prefix() {
     (0..5000).for_each(|channel| drop(table.restore_followers(channel, forwards[..1].to_vec())));
     let restored_counts = [0, 4999, 5000].map(|channel| table.restore_followers(channel, forwards[1..].to_vec()).len());
     assert_eq!(restored_counts, [0, 1, 0]);
+}
+
+fn build_acknowledgement(envelope_byte: u8, index: u8) -> Request {
+    let tombstone = Tombstone { target: TombstoneTarget([envelope_byte; _]), signature: Signature([envelope_byte; _]) };
+    let (preimage, key, signature) =
+        (ReceiptPreimage([index; _]), ReceiptKey([envelope_byte; _]), Signature([index; _]));
+    Request::AcknowledgeCompact(tombstone, Box::new(Receipt { index, preimage, key, signature }))
+}
+
+/// Sends each of `requests` to one of five relays in turn, asserts that it arrives, and returns the lengths of the cells'
+/// middle layers.
+fn measure_cell_lengths(requests: &[Request]) -> Vec<usize> {
+    let (secrets, key) = ([(); 6].map(|()| generate_secret()), EphemeralKey::generate(&mut rand::rng()));
+    let mut channels = secrets
+        .each_ref()
+        .map(|secret| ClientChannel::<DestinationLayer>::with_key(&secret.build_descriptor(""), &key).unwrap());
+    let seal_request =
+        |(index, request): (usize, _)| Forward::new(DESTINATION, channels[index % 5].seal_request(request).unwrap().1);
+    let (mut lengths, mut opened_requests) = (Vec::new(), Vec::new());
+    for entries in pack_entries(requests.iter().enumerate().map(seal_request).collect()) {
+        let (_, layer) = seal_first_request(&secrets[5], &entries);
+        lengths.push(layer.len());
+        let (_, forwards) = accept_channel::<MiddleLayer>(&secrets[5], &layer).unwrap().open_request(&layer).unwrap();
+        for Forward { layer, .. } in forwards {
+            let id = ServerChannel::<DestinationLayer>::read_channel_id(&layer).unwrap();
+            let mut server =
+                ServerChannel::<DestinationLayer>::accept(&secrets[opened_requests.len() % 5], &id).unwrap();
+            opened_requests.push(server.open_request(&layer).unwrap().1);
+        }
+    }
+    assert_eq!(opened_requests, requests);
+    lengths
+}
+
+#[test]
+fn the_acknowledgements_of_an_envelope_fit_one_datagram_and_have_the_lengths_of_cover() {
+    for (envelope_count, expected) in [(1, vec![932]), (2, vec![1244, 932]), (3, vec![1244, 1244, 932])] {
+        let list_requests = |build_request: &dyn Fn(u8, u8) -> Request| {
+            Vec::from_iter((0..5 * envelope_count).map(|index| build_request(index / 5, index % 5)))
+        };
+        let build_cover = |byte, _| Request::AcknowledgeCover(None, Padding::new(EnvelopeId([byte; _])));
+        assert_eq!(measure_cell_lengths(&list_requests(&build_acknowledgement)), expected);
+        assert_eq!(measure_cell_lengths(&list_requests(&build_cover)), expected);
+    }
+}
+
+#[test]
+fn the_requests_of_a_poll_send_their_authorization_once_and_a_cell_has_at_most_13() {
+    let authorization =
+        MailboxAuthorization { epoch: Epoch(1), address: MailboxAddress([2; _]), signature: Signature([3; _]) };
+    let build_request = |index: u8| {
+        let form = if index < 3 { FragmentForm::Compact } else { FragmentForm::Proof(ProofNonce([index; _])) };
+        Request::FetchFirstPage { authorization: authorization.clone(), min_page_length: 1, form }
+    };
+    for (request_count, expected) in [(1, vec![252]), (3, vec![354]), (5, vec![464]), (14, vec![932, 252])] {
+        assert_eq!(measure_cell_lengths(&Vec::from_iter((0..request_count).map(build_request))), expected);
+    }
+}
+
+#[test]
+fn a_common_part_is_authenticated_and_differs_between_paths() {
+    let secret = generate_secret();
+    let [layer, other_layer] = [(); 2].map(|()| {
+        let mut client =
+            ClientChannel::<DestinationLayer>::new(&secret.build_descriptor(""), &mut rand::rng()).unwrap();
+        client.seal_request(&build_acknowledgement(1, 2)).unwrap().1
+    });
+    assert_ne!(layer.last_chunk::<16>(), other_layer.last_chunk());
+    let id = ServerChannel::<DestinationLayer>::read_channel_id(&layer).unwrap();
+    let mut server = ServerChannel::<DestinationLayer>::accept(&secret, &id).unwrap();
+    for bit_index in 32 * 8..layer.len() * 8 {
+        let mut changed = layer.to_vec();
+        changed[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert_eq!(server.open_request(&changed), Err(OnionError::Unauthentic), "bit_index={bit_index}");
+    }
 }

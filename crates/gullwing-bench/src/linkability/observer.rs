@@ -332,7 +332,8 @@ impl Observer {
                 operator.observe_as_storage(tag, &layer, time_ms, &mut self.owners);
                 let trace = operator.tag_addresses.get(&tag).and_then(|subject| operator.record.get_mut(subject));
                 if let Some(trace) = trace {
-                    chain.requests.iter().chain(&chain.responses).for_each(|entry| trace.add_ciphertext(&entry.layer));
+                    let requests = chain.requests.iter().chain(&chain.conditional_requests);
+                    requests.chain(&chain.responses).for_each(|entry| trace.add_ciphertext(&entry.layer));
                 }
             }
             Cell::Peer(bytes) => operator.observe_peer_message(&bytes, time_ms),

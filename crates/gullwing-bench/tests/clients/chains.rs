@@ -165,3 +165,29 @@ fn a_middle_finds_the_holder_that_has_broken_a_chain() {
         assert!(probers.lock().contains(&middle));
     });
 }
+
+#[test]
+fn a_delivery_takes_two_requests_and_pays_every_holder_even_if_its_conditional_requests_are_dropped() {
+    for drops_conditional_requests in [false, true] {
+        run_all_seeds(async |fixture| {
+            // An address has no conditional requests in its first 2 minutes.
+            sleep(Duration::from_mins(2)).await;
+            let holders = prepare_routine_polls(&fixture).await;
+            fixture.save_text("text", TIMEOUT).await;
+            let log = record_cells(&fixture, move |route, cell| {
+                drops_conditional_requests
+                    && matches!(cell, Cell::ToChain { .. })
+                    && !holders.contains(&route.destination)
+            });
+            assert_eq!(count_deliveries(&fixture, 2000).await, 1);
+            let log = log.lock();
+            let is_request =
+                |(route, cell): &&(Route, Cell)| route.source == BOB && matches!(cell, Cell::ToGuard { .. });
+            assert_eq!(log.iter().filter(is_request).count(), 2 + usize::from(drops_conditional_requests));
+            let get_paid_holder = |(route, cell): &(Route, Cell)| {
+                matches!(cell, Cell::ToDestination { layer, .. } if layer.len() == 295).then_some(route.destination)
+            };
+            assert_eq!(BTreeSet::from_iter(log.iter().filter_map(get_paid_holder)).len(), 5);
+        });
+    }
+}

@@ -204,7 +204,8 @@ impl Nodes {
                 }
                 self.cells_until_loss = self.cells_until_loss.map(|count| count - 1);
                 let mut channel = accept_channel::<MiddleLayer>(&self.relay_secrets[middle.0 as usize], &layer);
-                let (_, forwards) = channel.open_request(&layer).unwrap();
+                let (_, mut forwards) = channel.open_request(&layer).unwrap();
+                let conditional_forwards: Vec<_> = forwards.extract_if(.., |forward| forward.is_conditional).collect();
                 let destinations = forwards.iter().map(|forward| forward.destination).collect();
                 let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
@@ -212,7 +213,7 @@ impl Nodes {
                 self.observations.push(Observation { guard, middle, destinations, is_chained, channel_ids });
                 let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
                 let seal_entries = |entries| Ok(channel.seal_response(&entries, &mut rand::rng()).unwrap());
-                self.forward_requests(middle, forwards, faults, time)
+                self.forward_requests(middle, (forwards, conditional_forwards), faults, time)
                     .into_iter()
                     .map(|(delay, entries)| {
                         (delay + faults.queueing_delay, Cell::FromGuard { tag, layer: seal_entries(entries) })
@@ -228,7 +229,7 @@ impl Nodes {
     fn forward_requests(
         &mut self,
         middle: RelayIndex,
-        forwards: Vec<Forward>,
+        (forwards, conditional_forwards): (Vec<Forward>, Vec<Forward>),
         faults: &Faults,
         time: Timestamp,
     ) -> Vec<(Duration, Vec<ResponseEntry>)> {
@@ -252,6 +253,12 @@ impl Nodes {
                 }
                 cells.extend(responses.into_iter().map(|(delay, entry)| (delay, vec![entry])));
             }
+        }
+        for forward in conditional_forwards.into_iter().filter(|_| is_split) {
+            let observation = self.observations.last_mut().unwrap();
+            observation.destinations.push(forward.destination);
+            let responses = self.forward_request(middle, forward, faults, time);
+            cells.extend(responses.into_iter().map(|(delay, entry)| (delay, vec![entry])));
         }
         cells.extend((is_lost || chain_delay > CHAIN_NOTICE_DELAY).then_some((CHAIN_NOTICE_DELAY, Vec::new())));
         cells.extend((!is_lost && !chain.is_empty()).then_some((chain_delay, chain)));

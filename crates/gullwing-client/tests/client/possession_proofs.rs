@@ -39,6 +39,19 @@ async fn a_late_proof_earns_its_receipt_without_a_request_that_cover_lacks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_envelope_that_only_the_further_holders_have_is_pending_and_costs_them_no_other_receipt() {
+    let (network, alice, bob) = create_conversation();
+    let holders = save_backlog(&alice, 2).await;
+    let lost_manifest = network.lock().nodes.fragments[&holders[0]][0].manifest.clone();
+    for relay in &holders[..3] {
+        network.lock().nodes.fragments.get_mut(relay).unwrap().retain(|other| other.manifest != lost_manifest);
+    }
+    let report = bob.run_poll(Routine).await;
+    assert_eq!((report.delivered.len(), report.pending.len()), (1, 1));
+    assert_eq!(network.lock().nodes.storage.receipts.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_holder_without_its_shards_gets_no_receipt_for_them() {
     let (network, alice, bob) = create_conversation();
     let holder = save_backlog(&alice, 60).await[4];

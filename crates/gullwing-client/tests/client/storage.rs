@@ -9,7 +9,9 @@ use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
-use gullwing_protocol::request::{FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response};
+use gullwing_protocol::request::{
+    FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, MailboxAuthorization, Refusal, Request, Response,
+};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::{Tombstone, verify_tombstone};
@@ -241,6 +243,13 @@ impl Nodes {
         }
         let calendar = self.directory.parameters().calendar;
         let status = GroupStatus::new(is_final, self.compute_repair_time(&mailbox.address), calendar, mailbox.epoch);
+        if matches!(form, FragmentForm::Proof(_)) && (1..=MAX_PROOF_PAGE_LENGTH).contains(&page.len()) {
+            let proofs = page.into_iter().filter_map(|response| match response {
+                Response::Fragment(proof) => Some(proof),
+                _ => None,
+            });
+            return vec![Response::ProofPage { proofs: proofs.collect(), next_start, status, hint_age_s }];
+        }
         let summary = Response::FetchEnd { fragment_count: page.len() as u16, next_start, status, hint_age_s };
         // The summary precedes its page, as it can after reordering.
         [summary].into_iter().chain(page).collect()

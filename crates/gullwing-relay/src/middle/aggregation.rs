@@ -11,9 +11,9 @@ use tokio::time::Instant;
 use crate::channels::ChannelHandle;
 
 /// The longest time for which a slow or silent destination delays the responses of the others. Those of a poll differ
-/// more, because each waits for the batches of two relays.
+/// more, because each waits for the batches of two relays, and those of a split chain for one more hop.
 pub(super) const SEND_HOLD_TIME: Duration = Duration::from_millis(25);
-pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(50);
+pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(80);
 /// The most fragments that fit one cell.
 const FRAGMENTS_PER_CELL: usize = 2;
 
@@ -24,11 +24,15 @@ fn is_fragment(response: &ResponseEntry) -> bool {
 
 /// The number of a channel's requests whose last response has not arrived.
 #[derive(Debug, Default)]
-pub(super) struct AwaitedCount(usize);
+pub(super) struct AwaitedCount {
+    count: usize,
+    /// The conditional requests of the last cell, which are awaited once a fragment has arrived.
+    conditional_count: usize,
+}
 
 impl AwaitedCount {
-    pub(super) fn add_requests(&mut self, request_count: usize) {
-        self.0 = self.0.saturating_add(request_count);
+    pub(super) fn add_requests(&mut self, request_count: usize, conditional_count: usize) {
+        *self = Self { count: self.count.saturating_add(request_count), conditional_count };
     }
 }
 
@@ -56,17 +60,20 @@ impl ResponseBuffer {
         now: Instant,
     ) {
         let (is_failure, ends_request) = (response.layer.is_err(), !is_fragment(&response));
-        awaited.0 = awaited.0.saturating_sub(ends_request.into());
+        awaited.count = match ends_request {
+            true => awaited.count.saturating_sub(1),
+            false => awaited.count.saturating_add(std::mem::take(&mut awaited.conditional_count)),
+        };
         let (_, responses) = match self.held.entry(handle) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert((now + self.hold_time, Vec::with_capacity(self.fragment_count))),
         };
         responses.push(response);
         let held_count = responses.iter().filter(|response| is_fragment(response)).count();
-        if is_failure || (awaited.0 == 0 && (ends_request || held_count >= self.fragment_count)) {
+        if is_failure || (awaited.count == 0 && (ends_request || held_count >= self.fragment_count)) {
             let (_, responses) = self.held.remove(&handle).expect("the reply was just added");
             self.release_responses(handle, responses);
-        } else if awaited.0 > 0 && held_count >= FRAGMENTS_PER_CELL {
+        } else if awaited.count > 0 && held_count >= FRAGMENTS_PER_CELL {
             // These fill their cells, so the short responses would cost another.
             let fragments = responses.extract_if(.., |response| is_fragment(response)).collect();
             self.release_responses(handle, fragments);
@@ -102,7 +109,11 @@ mod tests {
 
     /// Returns how many responses, with the length classes `length_indexes`, are due after `delay`.
     fn count_due_responses(request_count: usize, length_indexes: &[usize], delay: Duration) -> usize {
-        let (mut buffer, mut awaited, now) = (ResponseBuffer::new(5), AwaitedCount(request_count), Instant::now());
+        count_awaited_responses(AwaitedCount { count: request_count, conditional_count: 0 }, length_indexes, delay)
+    }
+
+    fn count_awaited_responses(mut awaited: AwaitedCount, length_indexes: &[usize], delay: Duration) -> usize {
+        let (mut buffer, now) = (ResponseBuffer::new(5), Instant::now());
         for &index in length_indexes {
             let layer = Ok(vec![0; [MAX_SHORT_RESPONSE_LENGTH, COMPACT_FRAGMENT_RESPONSE_LENGTH][index]].into());
             let response = ResponseEntry { destination: Destination::Relay(RelayIndex(0)), layer };
@@ -119,6 +130,14 @@ mod tests {
         assert_eq!(count_due_responses(3, &[0, 1, 0, 1], Duration::ZERO), 2);
         assert_eq!(count_due_responses(3, &[0, 1, 0, 0], Duration::ZERO), 4);
         assert_eq!(count_due_responses(3, &[0, 0], SEND_HOLD_TIME), 2);
+    }
+
+    #[test]
+    fn awaits_conditional_requests_only_after_a_fragment() {
+        for (length_indexes, expected_count) in [(&[0, 0][..], 2), (&[1, 0, 0, 0], 0), (&[1, 0, 0, 0, 0], 5)] {
+            let awaited = AwaitedCount { count: 2, conditional_count: 2 };
+            assert_eq!(count_awaited_responses(awaited, length_indexes, Duration::ZERO), expected_count);
+        }
     }
 
     #[test]

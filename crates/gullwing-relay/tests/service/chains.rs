@@ -50,7 +50,7 @@ async fn refuses_a_chain_that_no_honest_relay_sends() {
         let cell = Cell::ToChain {
             tag: TAG,
             layer: Default::default(),
-            chain: Box::new(Chain { middle, requests, responses }),
+            chain: Box::new(Chain { responses, ..Chain::new(middle, requests) }),
         };
         link.sink.send(cell.encode()).await.unwrap();
         let expected = Cell::FromDestination { tag: TAG, layer: Err(ForwardFailure::Unreachable) };
@@ -69,7 +69,7 @@ async fn a_chain_that_names_another_middle_diverts_no_push() {
     let mut link = connect_as(&mut network, thief, &mailbox.storage).await;
     let request = circuit.build_fetch(&mailbox.key, TokenPrefix::MIN, 0);
     let (_, layer) = circuit.storage_channel.seal_request(&request).unwrap();
-    let chain = Box::new(Chain { middle: thief.index, requests: Vec::new(), responses: Vec::new() });
+    let chain = Box::new(Chain::new(thief.index, Vec::new()));
     link.sink.send(Cell::ToChain { tag: TAG, layer, chain }.encode()).await.unwrap();
     assert!(matches!(receive_response(&mut link).await, Cell::FromChain { .. }));
     let fragment = network.target.store_envelope(&mailbox).await.fragments.remove(0);

@@ -113,6 +113,9 @@ impl RequestTable {
 
     /// Sends `batch` in as few cells as possible, and records each attempt's cell.
     fn send_batch(&mut self, mut batch: Batch, link_id: LinkId, context: &mut Context) -> Result<(), RoutingError> {
+        let is_chain = batch.forwards.last().is_some_and(|(_, forward)| forward.is_chained);
+        let conditional_forwards =
+            if is_chain { self.seal_conditional_requests(batch.path_id, context) } else { Vec::new() };
         context.record_contact(batch.path_id.middle, RelayContact::Middle(self.circuit_id.key));
         let link = context.links.get_link_mut(link_id).expect("a selected link exists");
         let path = context.circuits[self.circuit_id].get_path(batch.path_id).expect("a sealed request has a path");
@@ -127,7 +130,8 @@ impl RequestTable {
         if link.window.has_grouped_puts {
             batch.forwards.chunk_by_mut(|_, (_, next)| next.is_abbreviated()).for_each(|puts| puts.rotate_left(1));
         }
-        let (request_ids, forwards): (Vec<_>, Vec<_>) = batch.forwards.into_iter().unzip();
+        let (request_ids, mut forwards): (Vec<_>, Vec<_>) = batch.forwards.into_iter().unzip();
+        forwards.extend(conditional_forwards);
         let mut request_ids = request_ids.iter();
         for entries in pack_entries(forwards) {
             let entry_ids = request_ids.by_ref().take(entries.len());
@@ -214,7 +218,7 @@ impl RequestTable {
         let (sequence_number, layer) = channel.seal_batched_request(&content.abbreviate(), &mut batch.prefix)?;
         let chain_length = std::mem::replace(&mut request.chain_length, 1);
         let id = AttemptId { sequence_number, destination, path_id };
-        let forward = Forward { destination, is_chained: chain_length > 1, layer };
+        let forward = Forward { is_chained: chain_length > 1, ..Forward::new(destination, layer) };
         let leader = batch.forwards.iter().rfind(|(_, other)| !other.is_abbreviated());
         let reserved_length = forward.layer.len() + SHORT_RESPONSE_LENGTH + request.kind.estimate_page_length();
         request.transmit_time = None;

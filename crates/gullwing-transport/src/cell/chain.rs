@@ -33,15 +33,23 @@ pub struct Chain {
     pub middle: RelayIndex,
     /// Those of the later relays, in order.
     pub requests: Vec<ChainEntry>,
+    /// Those that the first relay with a fragment sends, and that are dropped if there is none.
+    pub conditional_requests: Vec<ChainEntry>,
     /// Those of the earlier relays.
     pub responses: Vec<ChainEntry>,
 }
 
 impl Chain {
+    /// Returns a chain that has only `requests`.
+    pub fn new(middle: RelayIndex, requests: Vec<ChainEntry>) -> Self {
+        Self { middle, requests, conditional_requests: Vec::new(), responses: Vec::new() }
+    }
+
     /// Returns whether an honest relay can have sent it. That bounds the packets which one cell causes.
     pub fn is_valid(&self) -> bool {
-        self.requests.len() + self.responses.len() < MAX_CHAIN_LENGTH
-            && self.requests.iter().all(|entry| DestinationLayer::REQUEST_LENGTHS.contains(&entry.layer.len()))
+        let mut requests = self.requests.iter().chain(&self.conditional_requests);
+        requests.clone().count() + self.responses.len() < MAX_CHAIN_LENGTH
+            && requests.all(|entry| DestinationLayer::REQUEST_LENGTHS.contains(&entry.layer.len()))
             && self.responses.iter().all(|entry| entry.layer.len() <= MAX_SHORT_RESPONSE_LENGTH)
     }
 }

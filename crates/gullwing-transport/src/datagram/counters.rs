@@ -171,11 +171,7 @@ mod tests {
     fn counts_each_packet_under_its_first_cell_and_each_further_circuit_as_saved() {
         let (counters, layer) = (DatagramCounters::default(), Bytes::from_static(&[0; 16]));
         let to_middle = |tag| Cell::ToMiddle { tag: CircuitTag(tag), layer: layer.clone() };
-        let chain = Box::new(Chain {
-            middle: gullwing_protocol::directory::RelayIndex(0),
-            requests: Vec::new(),
-            responses: Vec::new(),
-        });
+        let chain = Box::new(Chain::new(gullwing_protocol::directory::RelayIndex(0), Vec::new()));
         let to_chain = |tag| Cell::ToChain { tag: CircuitTag(tag), layer: layer.clone(), chain: chain.clone() };
         for (cells, delivery) in [
             (vec![to_middle(1)], Delivery::Urgent),

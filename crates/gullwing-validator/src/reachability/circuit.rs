@@ -44,7 +44,9 @@ pub(super) struct CircuitProbe<'a> {
     direction: Direction,
     key: EpochKey,
     group: PlacementGroup,
+    /// The first n relays. Those from `request_count` on get only the conditional requests of a poll.
     destinations: Vec<&'a RelayEntry>,
+    request_count: usize,
     uses_tcp: bool,
 }
 
@@ -70,14 +72,15 @@ impl<'a> CircuitProbe<'a> {
         let (key, parameters) =
             (MailboxSecret::generate(rng).derive_epoch_key(view.network_id(), epoch), view.parameters());
         let group = compute_placement_group(epoch, &key.address(), parameters.group_count);
-        let destination_count = match direction {
+        let request_count = match direction {
             Direction::Send => parameters.coding.fragment_count,
             Direction::Receive => parameters.coding.required_count,
         };
         let placement = view.get_placement(epoch, group);
         let relays = placement.preference_list.iter().filter_map(|&index| view.get_relay(index));
-        let destinations = relays.take(destination_count.into()).collect();
-        Self { view, direction, key, group, destinations, uses_tcp: rng.random_bool(TCP_PROBABILITY) }
+        let destinations: Vec<_> = relays.take(parameters.coding.fragment_count.into()).collect();
+        let request_count = destinations.len().min(request_count.into());
+        Self { view, direction, key, group, destinations, request_count, uses_tcp: rng.random_bool(TCP_PROBABILITY) }
     }
 
     /// Succeeds if most destinations respond through `guard` and `middle`, and do so again on a resumed connection.
@@ -112,7 +115,7 @@ impl<'a> CircuitProbe<'a> {
             let cells = self.seal_requests(circuit, middle, is_chained).map_err(io::Error::other)?;
             let exchange_cells = async {
                 link.sink.send_all(&mut futures::stream::iter(cells.iter().map(Cell::encode).map(Ok))).await?;
-                while 2 * responders.len() <= self.destinations.len() {
+                while 2 * responders.len() <= self.request_count {
                     let frame = link.stream.try_next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
                     if let Cell::FromGuard { layer: Ok(layer), .. } = Cell::decode(&frame)? {
                         responders.extend(circuit.list_responders(&layer));
@@ -164,7 +167,10 @@ impl<'a> CircuitProbe<'a> {
         for (rank, (destination, channel)) in circuit.destinations.iter_mut().enumerate() {
             let (_, layer) =
                 channel.seal_batched_request(&self.build_request(rank, channel.binding()).abbreviate(), &mut batch)?;
-            forwards.push(Forward { destination: *destination, is_chained, layer });
+            let is_conditional = rank >= self.request_count;
+            if is_chained || !is_conditional {
+                forwards.push(Forward { is_chained, is_conditional, ..Forward::new(*destination, layer) });
+            }
         }
         let seal_cell = |entries| {
             Ok(Cell::ToGuard {

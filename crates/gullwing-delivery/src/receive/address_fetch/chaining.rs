@@ -1,7 +1,12 @@
 //! The polls whose first requests travel from holder to holder (`journal/holder-chains.md`).
 
+use gullwing_protocol::compact::{ProofNonce, TokenPrefix};
+use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm, Request};
+use gullwing_transport::cell::Destination;
+use rand::RngExt as _;
+
 use super::AddressFetch;
-use super::source::SourceState;
+use super::source::{FetchSource, SourceState};
 use crate::receive::plan::Scope;
 
 impl AddressFetch<'_> {
@@ -22,6 +27,31 @@ impl AddressFetch<'_> {
         {
             let request_ids: Vec<_> = asked_sources.filter_map(|source| source.ranges.first()?.request_id).collect();
             self.exchange.chain_requests(&request_ids);
+            self.request_conditional_proofs();
+        }
+    }
+
+    /// Lets the chain ask the other first choices for their proofs if it finds a fragment, which saves a delivery one
+    /// round. Their channels are not worth a key agreement while the previous address still gets the messages.
+    fn request_conditional_proofs(&mut self) {
+        let calendar = self.plan.directory.parameters().calendar;
+        let is_new = self.plan.now + calendar.epoch_duration() < calendar.get_save_deadline(self.plan.address.epoch);
+        let is_further = |source: &FetchSource| source.is_first_choice && source.state != SourceState::Asked;
+        let is_available = |source: &FetchSource| {
+            source.state == SourceState::Unqueried && source.overlap.is_none() && source.proof_nonce.is_none()
+        };
+        if is_new || self.is_resuming() || !self.sources.iter().filter(|source| is_further(source)).all(is_available) {
+            return;
+        }
+        let mut rng = self.receiver.router().fork_rng();
+        for source in self.sources.iter_mut().filter(|source| is_further(source)) {
+            let form = FragmentForm::Proof(*source.proof_nonce.insert(ProofNonce(rng.random())));
+            let (key, cover) = (self.plan.key.clone(), source.cover.without_pushes());
+            let (start, last_byte, limit) = (TokenPrefix::MIN, u8::MAX, FIRST_PAGE_LENGTH);
+            self.exchange.submit_conditional(Destination::Relay(source.relay), move |binding| {
+                let authorization = key.sign_authorization(&binding);
+                Request::Fetch { authorization, start, last_byte, limit, lease_s: 0, cover, form }
+            });
         }
     }
 }

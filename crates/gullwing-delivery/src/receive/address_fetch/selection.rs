@@ -97,10 +97,12 @@ impl AddressFetch<'_> {
     }
 
     /// Returns whether the relays that have been asked are about to bring every envelope to k fragments. The search waits for
-    /// that, because the further holders then only need to send proofs.
+    /// that, because the further holders then only need to send proofs. Conditional ones arrive with the ends of the pages.
     pub(super) fn is_rebuilding(&self, now: Instant) -> bool {
         let is_unopened = |assembly: &Assembly| !assembly.is_opened();
-        self.assembler.iter().any(|assembly| is_unopened(assembly) && assembly.search_start.is_some())
+        let awaits_page = |source: &FetchSource| source.is_responsive() && source.page_count == 0 && !source.is_prover;
+        let is_listing = self.sources.iter().any(awaits_page);
+        self.assembler.iter().any(|assembly| (is_listing || is_unopened(assembly)) && assembly.search_start.is_some())
             && !self.plan.is_subscription()
             && !self.has_backlog()
             && self.count_missing_holders(now, self.plan.coding().required_count, is_unopened) == 0

@@ -199,8 +199,9 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
 }
 
 impl FetchSource {
-    /// Starts or restarts the listing with its first page.
+    /// Starts or restarts the listing with its first page. A restart asks for fragments.
     pub(crate) fn start_listing(&mut self, exchange: &mut Exchange) {
+        self.is_prover &= self.state == SourceState::Unqueried;
         self.cancel_requests(exchange, SourceState::Asked);
         (self.ranges, self.page_count) = (vec![TokenRange::new(self.origin, u8::MAX)], 0);
         (self.has_refused_range, self.started_at) = (false, Some(Instant::now()));
@@ -218,6 +219,15 @@ impl FetchSource {
         let Some(range) = self.ranges.get_mut(range_index) else { return };
         let (start, last_byte) = (range.start, range.last_byte);
         let form = self.proof_nonce.filter(|_| self.is_prover).map_or(self.form, FragmentForm::Proof);
+        if self.page_count == 0
+            && self.proof_nonce.is_some()
+            && let Some(request_id) = exchange.claim_conditional_response(Destination::Relay(self.relay))
+        {
+            match self.is_prover {
+                true => return range.request_id = Some(request_id),
+                false => exchange.cancel(request_id),
+            }
+        }
         let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
         // The link's window counts `limit` fragments, so a page asks for few more than it probably has.
         let expected_count = match self.page_count {
