@@ -49,6 +49,15 @@ The relays of one operator have one role, so the priority helps only on a host w
 - **A severe refusal that backs off from 1 to 2 s, doubling,** in place of 10 to 18 s. The polls' p99 in *Return* stayed at 15 s or more, and a refused device
   caused 16 refusals in place of at most 13. The fleet's overload fed on refusals and redials, so the long backoff stays.
 
+## Result
+
+The whole of `return-from-shutdown.toml` at `--scale 0.33` with `--relay-core-count 1`, once each and side by side. The second row also has that day's changes to polls and to the load generator.
+
+| Commit | Send p99 in the burst's three periods, s | Poll to delivered p50 / p99 in its last 16 s | Both p99 from 20 s after it |
+| --- | --- | --- | --- |
+| 6465691 | 2.7, 3.0, 2.1 | 2.4 / 21 s | 0.44 s, 0.85 s |
+| 87c2b47 | 0.89, 1.0, 0.89 | 4.8 / 22 s | 0.44 s, 1.1 s |
+
 ## What stands in the way
 
 The polls' target of 5 s is out of reach in *Return*. Its sends alone take about 2.5 ms each, or 0.9 of the core, unless they wait long enough to be batched.

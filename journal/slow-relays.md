@@ -26,6 +26,18 @@ The first send after that takes 430 to 455 ms, because it has the old status. Th
 **Wrong guess.** 3 of 24 seeds first failed, and I blamed a session that opened during the delay and took it for distance. The test had delayed the middle of a validator's probe.
 A new session now inherits the peer's shortest round trip anyway.
 
+On real processes, `recovery/slow-relays.toml` ran once with 6465691 and once with this change, side by side on four cores each. The second also has that day's other changes, among
+them the client's hedge past a slow guard. The table has send to saved, p50 / p99 in ms.
+
+| Slow relays, of 90 | Period | Before | After |
+| --- | --- | --- | --- |
+| Three, as in the file | The first 5 s | 418 / 733 | 414 / 715 |
+| | The next 35 s | 296 / 725 | 270 / 440 |
+| Six, one of each class | The first 5 s | 419 / 884 | 417 / 719 |
+| | The next 35 s | 422 / 2,263 | 288 / 726 |
+
+The last row's tail is probably the slow guard's. Detection takes about 2 s (calculated), so a shorter stall is not avoided.
+
 The price is that a fragment goes to a lower rank, which its recipient must search for.
 
 ## Stalls of all relays at once

@@ -98,3 +98,7 @@ lost, and the client backed off at each new middle. The full poll that follows f
 Load is the mean of one minute, and single intervals of 10 s are up to 1.4 times that. From a queue of 0.5 s the model also doubles every TCP frame. Together these fill the link
 at 70%. Relays' retries are then under 3% of it. The rest is devices' dials in the first 20 s, polls and pushes that carry the same fragments, and a validator's
 repeated address probes, in bursts of 70 to 160 kbit/s. At 90%, the sends of the outage alone need about 45 s of the spare capacity (calculated).
+
+After the changes for blocked UDP and slow relays, seeds 1 and 2 had 58 to 96% of the calls in each minute at 70% load, and seeds 1 to 3 had 20 to 71% at 90%. **The target is still missed, and the relays'
+retries are not what fills the link.** In the first 40 s at 70% load (seed 1), the relays' dials, hellos, probes and statuses were 7% of its bytes and the devices' dials 11%. Requests between relays also grow before any timeout of a
+relay: at 50% load and a queue of 0.4 s they were up to 350 kbit/s, against 130 to 280 without one. That is probably devices' hedges and searches for envelopes that are still arriving. It was not traced.

@@ -118,3 +118,22 @@ the duration of the relay's handshakes, to 13 s. Only a unit test covers this, a
 - That system calls or Tokio separate the relay from the floor.
 - That huge pages would remove the cost of first accesses, as they do half of it in the bare forwarder.
 - That the first paired result of the block cache, 8%, was above the noise.
+
+## The rollover window
+
+A profile of 30 relays at 1,560 polls and 87 sends a second, with `--unshared-packets`, before the changes that made polls cheaper (1789a82). It is one run of 15 s on a busy machine.
+
+| Work | Share of the relays' samples | Can it go? |
+| --- | --- | --- |
+| X25519, Ed25519, hashes and AEAD | 33% | Only with fewer operations per poll |
+| Sending packets, and interrupts | 15% | Only with fewer packets. `sendmmsg` would save the system call's entry, an estimated 2 points |
+| Receiving, `epoll` and pauses | 7% | Only with longer pauses |
+| Writes and `fdatasync` with its thread | 9% | An estimated 1 point with `fdatasync` on the event loop, which a slow disk would then stall |
+| Allocation and copies | 9% | In part |
+| All else | 27% | No function has over 1% |
+
+The first four rows are the floor of that protocol, so the relay was within a factor of 1.6 of it. The relays that forward sends had 8% of the samples, so their 14 wake-ups per send were left as they are.
+Two machines of the fleet had the same flat profile, with 3% more for [placements and scans of the directory](slow-relays.md#stalls-of-all-relays-at-once). The scans are gone, and that gain was not measured.
+
+**Wrong guess: the allocator returns memory and faults it in again.** With `MIMALLOC_PURGE_DELAY=-1`, the relays had 30,100 page faults in the window in place of 34,800, and the same CPU time, in one pair of runs.
+The faults come from growth.
