@@ -27,6 +27,9 @@ its own additions. Of 1,539 test names, 105 were gone and 123 had another body.
 | Settlement reads the balances again until they agree around the query of the relays | Right. It removes a race of the checker, and compares the same amounts |
 | The relay fixture starts a promoted member with an intact store | Right. Every earlier storage test also passes without that |
 
+Another model then made two of those stricter. After a rollback, the deadline of a recoverable part starts with the first poll of the drain that can close its epoch. A deferred
+repair has 80 to 90 s. One that honest relays cannot start within 90 s of the last fault is not checked, as at a67b550.
+
 **`check_late_confirmations`** of the testers' history checker is wrong as claimed: it expects a reply to confirm a message whose only delivery so far a rollback had undone. Exempting recipients
 with a rollback would be too lenient. The strict rule expects the confirmation if the recipient printed or listed the message before the reply started, at a time that does not lie between
 a copy and a rollback to it that precedes the reply. On three constructed records, that accepted the reported history, and still rejected the two in which the recipient had the message.

@@ -66,6 +66,8 @@ during its rounds only for withheld deletions.
 | `late_deletion` | 0, 0, 0 | 5, 0, 0 |
 | Relay CPU, s | 959, 965, 958 | 1,116, 1,063, 1,138 |
 
+[The latest runs](../failing-relays.md#churn) count the fetches by cause.
+
 ## After hint recovery and shared rounds
 
 The workload is still open. These runs use a copy with 36 relays, 1,200 devices and 36 messages a second, without `--settle`, on 8 cores of a busy machine. Each row is one run.

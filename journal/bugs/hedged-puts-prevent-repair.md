@@ -26,6 +26,8 @@ The client's record of a seal has one more field.
 
 **Tests.** `failed_puts_leave_two_spare_relays_for_repairs` and `a_repeated_put_of_a_committed_fragment_waits_for_no_synchronization`.
 
+A middle refuses only what it has not transmitted, so such a put [no longer waits](../failing-relays.md#sends) for a reserved relay.
+
 **Second fix.** An outage that the validators see adds a member, which leaves the list again at the return. Such members now repair after
 the listed ones. They cost one more scan each, if a defect outlasts a round. The test is
 `a_member_beyond_the_list_repairs_after_five_successive_holders_have_been_listed_again`.
