@@ -57,7 +57,8 @@ pub(super) struct Monitor {
     /// By round, modulo [`MONITOR_COUNT`].
     targets: [Vec<RelayIndex>; MONITOR_COUNT],
     round: u64,
-    round_time: Option<Instant>,
+    /// When each relay got the first scheduled probe after which no round trip has ended.
+    unmeasured_probes: BTreeMap<RelayIndex, Instant>,
     /// For the hints about silent relays, and about slow ones.
     broadcasts: [BroadcastBudget; 2],
     /// For how long each scheduled probe has been unanswered.
@@ -128,40 +129,46 @@ impl Links {
         let suspects =
             self.monitor.slow_relays.handle_tick(get_delay, directory.directory().relays.len(), self.last_tick.0);
         if self.is_overloaded() {
+            self.monitor.unmeasured_probes.clear();
             return self.monitor.pending_probes.clear();
         }
         suspects
             .iter()
             .filter_map(|&index| directory.get_relay(index))
             .for_each(|suspect| self.check_peer(&suspect.node));
+        self.suspect_late_targets(directory);
         let failed_relays = self.check_scheduled_probes(directory);
         self.send_hint(relay, failed_relays, directory);
         let round = time.0 / ROUND_INTERVAL.as_millis() as u64;
         if std::mem::replace(&mut self.monitor.round, round) != round {
-            self.suspect_late_targets(directory);
             for target in self.monitor.targets[(round % MONITOR_COUNT as u64) as usize].clone() {
                 self.monitor.pending_probes.entry(target).or_default();
+                self.monitor.unmeasured_probes.entry(target).or_insert(self.last_tick.0);
                 directory.get_relay(target).into_iter().for_each(|target| self.check_peer(&target.node));
             }
         }
     }
 
-    /// Suspects each of the monitored relays whose last round trip since the previous round was late.
+    /// Suspects each relay whose round trip after a scheduled probe was late. Each probe yields one sample, so clients'
+    /// requests do not make a hint more likely.
     fn suspect_late_targets(&mut self, directory: &DirectoryView) {
-        let now = self.last_tick.0;
-        let previous_time = self.monitor.round_time.replace(now).unwrap_or(now);
-        for target in self.monitor.targets.concat().into_iter().filter_map(|index| directory.get_relay(index)) {
-            let delay = self
-                .datagrams
-                .as_ref()
-                .and_then(|endpoint| endpoint.get_link_delay_after(&target.node.id, previous_time));
-            if delay > Some(Duration::ZERO) {
-                if !self.monitor.slow_relays.is_suspect(target.index) {
+        let mut probes = std::mem::take(&mut self.monitor.unmeasured_probes);
+        probes.retain(|&index, &mut sent_at| {
+            let Some((target, endpoint)) = directory.get_relay(index).zip(self.datagrams.as_ref()) else {
+                return false;
+            };
+            let Some(delay) = endpoint.get_link_delay_after(&target.node.id, sent_at) else {
+                return target.is_active();
+            };
+            if !delay.is_zero() {
+                if !self.monitor.slow_relays.is_suspect(index) {
                     self.check_peer(&target.node);
                 }
-                self.monitor.slow_relays.add_suspect(target.index, true, now);
+                self.monitor.slow_relays.add_suspect(index, true, self.last_tick.0);
             }
-        }
+            false
+        });
+        self.monitor.unmeasured_probes = probes;
     }
 
     /// Returns the relays whose silence needs a hint.
