@@ -1,7 +1,7 @@
 """Measures whole `gullwing` commands that send and receive a file, and that write to a group, behind a link.
 
-Each command is a new process, so its time includes the passphrase, the connection and the tokens. Prints one JSON object
-per command, and fails unless every message arrives intact.
+Each command is a new process, so its time includes the passphrase, the connection and the tokens. Prints one JSON
+object per command, and fails unless every message arrives intact.
 """
 
 import argparse
