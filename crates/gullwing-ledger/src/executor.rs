@@ -41,7 +41,8 @@ impl Executor for ThreadExecutor {
         let run_worker = || std::iter::from_fn(take_index).for_each(task);
         thread::scope(|scope| {
             for _ in 1..task_count.min(self.thread_count.get()) {
-                scope.spawn(run_worker);
+                // If a thread cannot be started, the others run its tasks.
+                thread::Builder::new().spawn_scoped(scope, run_worker).ok();
             }
             run_worker();
         });
