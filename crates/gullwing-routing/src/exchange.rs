@@ -88,10 +88,14 @@ impl Exchange {
         self.update_requests(|requests, _| requests.submit_conditional_request(destination, Box::new(build_request)));
     }
 
-    /// Ends the conditional request to `destination`. If its response has arrived, that becomes the next events of the
-    /// returned request.
-    pub fn claim_conditional_response(&mut self, destination: Destination) -> Option<RequestId> {
-        self.update_requests(|requests, _| requests.claim_conditional_response(destination))
+    /// Ends the conditional request to `destination`. If a page of at least `min_proof_count` proofs has answered it, that
+    /// becomes the next events of the returned request.
+    pub fn claim_conditional_response(
+        &mut self,
+        destination: Destination,
+        min_proof_count: usize,
+    ) -> Option<RequestId> {
+        self.update_requests(|requests, _| requests.claim_conditional_response(destination, min_proof_count))
     }
 
     /// Stops a request or subscription. No further event names it.

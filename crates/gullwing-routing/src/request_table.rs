@@ -13,7 +13,7 @@ use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 use tokio::time::Instant;
 
-use self::conditional::ConditionalRequest;
+pub(crate) use self::conditional::ConditionalRequest;
 use crate::budget::Priority;
 use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;

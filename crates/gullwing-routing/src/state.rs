@@ -12,7 +12,7 @@ use crate::circuit_id::CircuitId;
 use crate::clock::ClockReading;
 use crate::context::Context;
 use crate::guard_link::LinkId;
-use crate::request_table::{ExchangeId, RequestTable};
+use crate::request_table::{ConditionalRequest, ExchangeId, RequestTable};
 
 pub(crate) struct State {
     pub context: Context,
@@ -95,7 +95,7 @@ impl State {
                     .filter(|exchange| exchange.circuit_id == circuit_id)
                     .find_map(|exchange| exchange.find_conditional_request(id))
                 {
-                    request.record_response(response);
+                    *request = ConditionalRequest::Answered(Box::new(response));
                 }
             }
             Outcome::Failure(path_id, destination, failure) => {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Routine};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
@@ -49,6 +50,23 @@ async fn an_envelope_that_only_the_further_holders_have_is_pending_and_costs_the
     let report = bob.run_poll(Routine).await;
     assert_eq!((report.delivered.len(), report.pending.len()), (1, 1));
     assert_eq!(network.lock().nodes.storage.receipts.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_further_holder_whose_put_arrives_just_after_the_chain_gets_its_receipt() {
+    for count in [1, 2] {
+        let (network, alice, bob) = create_conversation();
+        let holder = save_backlog(&alice, count).await[3];
+        let late_fragment = Mutex::new(network.lock().nodes.fragments.get_mut(&holder).unwrap().pop());
+        let shared_network = network.clone();
+        bob.set_event_handler(move |_| {
+            shared_network.lock().nodes.fragments.get_mut(&holder).unwrap().extend(late_fragment.lock().take());
+        });
+        assert_eq!(bob.run_poll(Routine).await.delivered.len(), count);
+        assert_acknowledged(&network, count);
+        // The first three, both conditional requests, and the repetition of one.
+        assert_eq!(network.lock().nodes.storage.fetch_count, 6);
+    }
 }
 
 #[tokio::test(start_paused = true)]

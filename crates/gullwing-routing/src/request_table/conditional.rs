@@ -51,9 +51,14 @@ impl RequestTable {
         })
     }
 
-    pub fn claim_conditional_response(&mut self, destination: Destination) -> Option<RequestId> {
+    pub fn claim_conditional_response(
+        &mut self,
+        destination: Destination,
+        min_proof_count: usize,
+    ) -> Option<RequestId> {
         let (_, request) = self.conditional_requests.extract_if(.., |(other, _)| *other == destination).next()?;
         let ConditionalRequest::Answered(response) = request else { return None };
+        matches!(&*response, Response::ProofPage { proofs, .. } if proofs.len() >= min_proof_count).then_some(())?;
         let request_id = RequestId(self.next_request_id);
         self.next_request_id += 1;
         self.events.extend(response.split_page().map(|response| {
@@ -64,14 +69,5 @@ impl RequestTable {
             Event { request_id, destination, kind }
         }));
         Some(request_id)
-    }
-}
-
-impl ConditionalRequest {
-    /// Keeps `response` if it is a whole page.
-    pub fn record_response(&mut self, response: Response) {
-        if matches!(response, Response::ProofPage { .. } | Response::FetchEnd { fragment_count: 0, .. }) {
-            *self = Self::Answered(Box::new(response));
-        }
     }
 }

@@ -145,6 +145,9 @@ impl AddressFetch<'_> {
             let best = unqueried.min_by_key(|source| (source.is_silent, !source.is_first_choice, source.overlap));
             let Some(source) = best else { break };
             source.start_listing(&mut self.exchange);
+            if source.proof_nonce.is_some() {
+                source.claim_conditional_page(&mut self.exchange, self.assembler.iter().count());
+            }
         }
     }
 

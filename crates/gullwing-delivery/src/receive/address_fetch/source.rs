@@ -207,6 +207,14 @@ impl FetchSource {
         (self.has_refused_range, self.started_at) = (false, Some(Instant::now()));
     }
 
+    /// Takes the response to its conditional request as the first page of a listing that has just started, unless that lacks
+    /// one of `envelope_count` proofs. The put of such an envelope may have been on its way, so the relay is asked again.
+    pub(crate) fn claim_conditional_page(&mut self, exchange: &mut Exchange, envelope_count: usize) {
+        let min_proof_count = if self.is_prover { envelope_count } else { usize::MAX };
+        self.ranges[0].request_id =
+            exchange.claim_conditional_response(Destination::Relay(self.relay), min_proof_count);
+    }
+
     fn cancel_requests(&mut self, exchange: &mut Exchange, state: SourceState) {
         self.ranges.drain(..).filter_map(|range| range.request_id).for_each(|id| exchange.cancel(id));
         std::mem::take(&mut self.lookups).into_values().for_each(|(id, _)| exchange.cancel(id));
@@ -219,15 +227,6 @@ impl FetchSource {
         let Some(range) = self.ranges.get_mut(range_index) else { return };
         let (start, last_byte) = (range.start, range.last_byte);
         let form = self.proof_nonce.filter(|_| self.is_prover).map_or(self.form, FragmentForm::Proof);
-        if self.page_count == 0
-            && self.proof_nonce.is_some()
-            && let Some(request_id) = exchange.claim_conditional_response(Destination::Relay(self.relay))
-        {
-            match self.is_prover {
-                true => return range.request_id = Some(request_id),
-                false => exchange.cancel(request_id),
-            }
-        }
         let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
         // The link's window counts `limit` fragments, so a page asks for few more than it probably has.
         let expected_count = match self.page_count {
