@@ -2,6 +2,7 @@
 
 mod clients;
 mod congestion;
+mod corking;
 mod node;
 mod path;
 mod resumption;
