@@ -84,3 +84,6 @@ Both kinds of dial now [wait longer](../docs/relay-links.md#failure-detection) i
 
 The forwarders open their sessions when the guards change, an hour before the rollover, and a session lasted exactly an hour. About a million would have ended in the 40 s before the rollover
 (calculated), which no workload shows, because monotonic clocks do not run fast. A session now lasts 45 to 60 minutes.
+
+500 relays on four contended cores were starved from their start, with and without these changes and those for blocked UDP. Sends had a p99 of 18 s against 16 s, in one pair of runs. With the changes the relays
+had 49,000 open files in place of 36,000, and most of that difference arose in the setup. The likely cause is that a first dial now waits for the budget and is no longer skipped. It was not traced.
