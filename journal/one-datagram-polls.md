@@ -46,7 +46,7 @@ request, the second address, the close, and the acknowledgements of deliveries.
 | 93227bb9 | Pushed updates, corked responses, the client's wait, no close | 132,000 | Not run alone |
 | | The same with chains and proofs from other work | 125,400 | 130,000 |
 | 80670ed9 | The address proof, and a full cell waits for the next | 122,000 | 124,500 |
-| c5e39543 and others | Two requests fit one datagram; one round less per delivery | 102,700 | Not run |
+| c5e39543 and others | Two requests fit one datagram; one round less per delivery | 102,700 | 102,400 |
 
 The parts of one commit were not run separately. The census separates them by kind: the address proof removed 2,400 challenges and about 2,200 acknowledgements
 on the used network, and the waiting cell about 1,200 segments in the cold window.
@@ -55,7 +55,7 @@ With 1% loss and seeds 1 and 2, `bandwidth` went from 0.527 and 0.604 MB to 0.46
 for the active one, at 80670ed9. That includes the proofs of other work. The idle phone's datagrams fell from about 1,200 to 800.
 
 `rollover-lossy.toml` kept the sends' p99: 541 ms before, and 537 ms at 93227bb9. **Its polls miss 1.5 s before and after,** with 2,020 and 2,222 ms. That commit
-already has chains. Of twelve slow deliveries that I read, one had lost its request on the device's link, one a response there, and the others a cell between relays.
+already has chains, and 6d468a6b had 534 and 2,189 ms. Of twelve slow deliveries that I read, one had lost its request on the device's link, one a response there, and the others a cell between relays.
 
 ## Choices
 
@@ -70,6 +70,8 @@ already has chains. Of twelve slow deliveries that I read, one had lost its requ
 
 A guard now keeps a suspended client's IP address for 100 s, where a close removed it at once. A relay of one address can delay another address's empty
 response by up to that request's own timeout, and so raise that circuit's estimate of the round trip. A poll already keeps any operator from serving both.
+`linkability --population rollover --skip-controls` has real sessions, two addresses and operators that delay cells. With 2 seeds at 6d468a6b, no attempt was above chance.
+It has no attacker that aims at this delay.
 
 ## What failed
 
@@ -78,6 +80,8 @@ response by up to that request's own timeout, and so raise that circuit's estima
 - **A subscription beside a download from the spare guard** fetched the update twice. The byte budget's test found that.
 - **An implicit status on a send's link** was retransmitted, because the request's parity crossed it and started its timer. The same had always happened to a response
   that crossed the next request. Neither packet starts that timer now.
+- **The last run on the used network** had a p99 of 7 s for sends and 18 s for polls in the minute before the window. Guards acknowledged at once, and 214 commits took over
+  400 ms on a disk that a test suite was using. Its window had 425 ms for sends. It was not repeated.
 
 ## The change of guards
 
