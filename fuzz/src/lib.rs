@@ -52,7 +52,7 @@ mod validator {
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_consensus::{MAX_PAYLOAD_LENGTH, Status, ThresholdSignature, ValidatorKey};
-use gullwing_issuer::VoucherId;
+use gullwing_issuer::{VoucherId, VoucherTerms};
 use gullwing_protocol::hash::encode_value;
 use gullwing_validator::ValidatorError;
 

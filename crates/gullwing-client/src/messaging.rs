@@ -18,6 +18,7 @@ pub(crate) mod group_changes;
 pub(crate) mod headers;
 mod legacy_moves;
 pub(crate) mod lifecycle;
+pub(crate) mod link_vouchers;
 pub(crate) mod links;
 pub(crate) mod members;
 pub(crate) mod messages;

@@ -80,7 +80,7 @@ impl TokenError {
     pub fn is_retriable(&self) -> bool {
         match self {
             Self::NoVoucher { .. } | Self::VoucherExhausted { .. } | Self::UnknownIssuer | Self::Store(_) => false,
-            Self::Refused(refusal) => *refusal != Refusal::UnknownVoucher,
+            Self::Refused(refusal) => !matches!(refusal, Refusal::UnknownVoucher | Refusal::VoucherExpired),
             Self::NoIssuerKey(_)
             | Self::IssuerSuspended
             | Self::MalformedResponse
@@ -288,7 +288,10 @@ impl TokenWallet {
             .await
             {
                 Err(TokenError::Refused(
-                    Refusal::VoucherExhausted | Refusal::UnknownIssuerKey | Refusal::TokenExpired,
+                    Refusal::VoucherExhausted
+                    | Refusal::AllowanceExhausted
+                    | Refusal::UnknownIssuerKey
+                    | Refusal::TokenExpired,
                 )) if round_number < MAX_ROUND_COUNT => {}
                 result => return result,
             }
@@ -322,7 +325,10 @@ impl TokenWallet {
         for &(voucher, _) in vouchers.iter().filter(|(_, quota)| *quota == Some(0)) {
             let target_count = get_target_count(sum_quotas(&quotas));
             let is_needed = sum_quotas(&quotas) < (target_count - self.count_tokens(target_count)?) as u64;
-            quotas.push((voucher, if is_needed { self.fetch_quota(voucher).await.unwrap_or(0) } else { 0 }));
+            match if is_needed { self.fetch_quota(voucher).await } else { Ok(0) } {
+                Err(error @ TokenError::Refused(Refusal::AllowanceExhausted)) => first_error = Some(error),
+                result => quotas.push((voucher, result.unwrap_or(0))),
+            }
         }
         let remaining_count = sum_quotas(&quotas);
         // Read before the stock, into which another process moves a batch's tokens.

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::time::Epoch;
-use serde::Serialize;
 
 use super::archive::Segment;
-use crate::VoucherId;
+use crate::{VoucherId, VoucherTerms};
 
 /// The entries of `spent_counts` for debits whose vouchers are unknown. No secret has either hash.
 const LOST_ID: VoucherId = VoucherId([0; 32]);
@@ -49,6 +48,8 @@ pub(crate) enum Change {
     PublishedRevocation { voucher_id: VoucherId, token_count: u64 },
     /// The validators' debit log has a later state of a voucher than these accounts.
     Recovery(VoucherState),
+    /// A voucher with an allowance makes its first debit of the calendar's `epoch`.
+    AllowanceStart { voucher_id: VoucherId, epoch: Epoch },
 }
 
 /// What is known of one voucher. Neither field ever decreases, so two states merge in any order.
@@ -60,7 +61,7 @@ pub(crate) struct VoucherState {
 }
 
 /// The totals of one key.
-#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeyUsage {
     pub(crate) signed_token_count: u64,
     pub(crate) escrowed_token_count: u64,
@@ -91,6 +92,9 @@ pub(crate) struct Accounts {
     pub(crate) network_id: Option<NetworkId>,
     /// Each key's generations of digests that precede its `recent_digests`, oldest first.
     archives: BTreeMap<Epoch, Vec<Arc<Segment>>>,
+    /// The epoch of each voucher's last allowance, and its spent count before it. A snapshot has it last.
+    #[borsh(skip)]
+    pub(crate) allowances: BTreeMap<VoucherId, (Epoch, u64)>,
     /// The sum of `spent_counts`.
     #[borsh(skip)]
     debited_count: u64,
@@ -168,6 +172,9 @@ impl Accounts {
                 self.add_debits(*id, moved_count);
                 self.add_lost_debits(*id, token_count - moved_count);
             }
+            Change::AllowanceStart { voucher_id, epoch } => {
+                self.allowances.insert(*voucher_id, (*epoch, self.get_spent_count(voucher_id)));
+            }
             Change::WriteOff => {
                 let lost_count = self.spent_counts.remove(&LOST_ID).unwrap_or(0);
                 self.debited_count -= lost_count;
@@ -181,6 +188,23 @@ impl Accounts {
             Change::Confirmation => self.unconfirmed_runs.clear(),
             Change::Admission { network_id } => self.network_id = Some(*network_id),
         }
+    }
+
+    /// Returns what the voucher had spent before its allowance of `epoch`, if that has started.
+    pub(crate) fn get_allowance_start(&self, voucher_id: &VoucherId, epoch: Epoch) -> Option<u64> {
+        self.allowances.get(voucher_id).filter(|(other, _)| *other == epoch).map(|&(_, spent_count)| spent_count)
+    }
+
+    /// Returns the rest of the voucher's allowance for `epoch`, if `terms` have one.
+    pub(crate) fn count_allowed_tokens(
+        &self,
+        voucher_id: &VoucherId,
+        terms: &VoucherTerms,
+        epoch: Epoch,
+    ) -> Option<u64> {
+        let start_count = self.get_allowance_start(voucher_id, epoch);
+        let drawn_count = start_count.map_or(0, |count| self.get_spent_count(voucher_id).saturating_sub(count));
+        Some(terms.daily_token_count?.saturating_sub(drawn_count))
     }
 
     pub(crate) fn is_revoked(&self, voucher_id: &VoucherId) -> bool {

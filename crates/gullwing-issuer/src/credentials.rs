@@ -5,9 +5,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::VoucherSecret;
 use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_protocol::voucher::Voucher;
+use serde::{Deserialize, Serialize};
 
 use crate::IssuerError;
 
@@ -22,11 +24,39 @@ impl From<&VoucherSecret> for VoucherId {
     }
 }
 
+impl From<&Voucher> for VoucherId {
+    fn from(voucher: &Voucher) -> Self {
+        (&voucher.secret).into()
+    }
+}
+
+/// The limits of a voucher's use.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoucherTerms {
+    /// The quota: the number of tokens in total.
+    pub token_count: u64,
+    /// The allowance: the most tokens in one epoch.
+    pub daily_token_count: Option<u64>,
+    /// The time from which it draws no token.
+    pub expires_at: Option<Timestamp>,
+}
+
+impl VoucherTerms {
+    /// Returns the terms with no limit besides `token_count`.
+    pub fn from_quota(token_count: u64) -> Self {
+        Self { token_count, ..Self::default() }
+    }
+
+    pub(crate) fn is_expired(&self, now: Timestamp) -> bool {
+        self.expires_at.is_some_and(|time| time <= now)
+    }
+}
+
 /// Token keys and voucher quotas. Other processes may add to them while the issuer runs.
 #[async_trait]
 pub trait Credentials: Send + Sync + 'static {
-    /// Returns the number of tokens that the voucher was created with, if it exists.
-    fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError>;
+    /// Returns the terms of the voucher, if it exists.
+    fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError>;
     /// Returns the revoked vouchers that may not be in the journal yet, each with its quota, oldest first.
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
         Ok(Vec::new())

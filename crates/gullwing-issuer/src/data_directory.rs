@@ -1,4 +1,4 @@
-//! The files of an issuer besides its identity: `token-keys/<epoch>.der`, `vouchers/<id>.toml` and the journal.
+//! The files of an issuer besides its identity: `token-keys/<epoch>.der` and the journal.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -9,71 +9,26 @@ use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKey;
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_protocol::voucher::Voucher;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{self, CONFIG_FILE_NAME, FileError, WithPath as _};
 use gullwing_runtime::volume::check_volume;
 use gullwing_transport::onion::build_descriptor;
-use serde::{Deserialize, Serialize};
 
+use crate::accounts::Accounts;
 use crate::journal;
-use crate::{Credentials, IssuerConfig, IssuerError, VoucherId};
+use crate::vouchers::{get_revocation_directory, read_revocations, read_settings};
+use crate::{Credentials, IssuerConfig, IssuerError, VoucherId, VoucherTerms};
 
 const KEY_DIRECTORY_NAME: &str = "token-keys";
-const VOUCHER_DIRECTORY_NAME: &str = "vouchers";
-const REVOCATION_DIRECTORY_NAME: &str = "revoked";
-const VOUCHER_FORMAT_VERSION: u32 = 1;
-
-#[derive(Serialize, Deserialize)]
-struct VoucherFile {
-    format_version: u32,
-    token_count: u64,
-    /// Orders the pending revocations. A voucher has none.
-    sequence: Option<u64>,
-}
+pub(crate) const VOUCHER_DIRECTORY_NAME: &str = "vouchers";
 
 fn get_key_path(data_directory: &Path, epoch: Epoch) -> PathBuf {
     data_directory.join(KEY_DIRECTORY_NAME).join(format!("{epoch}.der"))
 }
 
-fn get_voucher_path(data_directory: &Path, voucher_id: &VoucherId) -> PathBuf {
-    data_directory.join(VOUCHER_DIRECTORY_NAME).join(format!("{voucher_id}.toml"))
-}
-
-fn get_revocation_directory(data_directory: &Path) -> PathBuf {
-    data_directory.join(VOUCHER_DIRECTORY_NAME).join(REVOCATION_DIRECTORY_NAME)
-}
-
-fn read_quota(path: &Path) -> Result<Option<u64>, FileError> {
-    Ok(read_voucher_file(path)?.map(|file| file.token_count))
-}
-
-/// Returns the pending revocations, oldest first.
-fn read_revocations(data_directory: &Path) -> Result<Vec<(VoucherId, VoucherFile)>, FileError> {
-    let (directory, mut revocations) = (get_revocation_directory(data_directory), Vec::new());
-    for entry in ignore_error(directory.read_dir().with_path(&directory), ErrorKind::NotFound)?.into_iter().flatten() {
-        let entry = entry.with_path(&directory)?;
-        if let Ok(voucher_id) = entry.file_name().to_string_lossy().parse() {
-            revocations.extend(read_voucher_file(&entry.path())?.map(|file| (voucher_id, file)));
-        }
-    }
-    revocations.sort_by_key(|(_, file)| file.sequence);
-    Ok(revocations)
-}
-
-fn read_voucher_file(path: &Path) -> Result<Option<VoucherFile>, FileError> {
-    match ignore_error(files::read_toml(path), ErrorKind::NotFound)? {
-        None => Ok(None),
-        Some(file @ VoucherFile { format_version: VOUCHER_FORMAT_VERSION, .. }) => Ok(Some(file)),
-        Some(VoucherFile { format_version, .. }) => {
-            Err(FileError::invalid(path, format!("format_version={format_version}, expected {VOUCHER_FORMAT_VERSION}")))
-        }
-    }
-}
-
 /// Turns an error of `kind` into `None`.
-fn ignore_error<T>(result: Result<T, FileError>, kind: ErrorKind) -> Result<Option<T>, FileError> {
+pub(crate) fn ignore_error<T>(result: Result<T, FileError>, kind: ErrorKind) -> Result<Option<T>, FileError> {
     match result {
         Err(error) if error.cause.kind() == kind => Ok(None),
         result => result.map(Some),
@@ -98,7 +53,8 @@ pub fn describe_issuer(data_directory: &Path) -> Result<NodeDescriptor, IssuerEr
     Ok(build_descriptor(&files::read_identity(data_directory)?, &config.advertised_address))
 }
 
-pub(crate) fn read_config(data_directory: &Path) -> Result<IssuerConfig, FileError> {
+/// Reads and validates `config.toml`.
+pub fn read_config(data_directory: &Path) -> Result<IssuerConfig, FileError> {
     let path = &data_directory.join(CONFIG_FILE_NAME);
     let config: IssuerConfig = files::read_toml(path)?;
     config.validate().map_err(|error| FileError::invalid(path, error))?;
@@ -106,7 +62,7 @@ pub(crate) fn read_config(data_directory: &Path) -> Result<IssuerConfig, FileErr
 }
 
 /// Fails if a file that this process wrote to the subdirectory `name` would be unreadable or hidden for the issuer.
-fn check_subdirectory(data_directory: &Path, name: &str) -> Result<(), FileError> {
+pub(crate) fn check_subdirectory(data_directory: &Path, name: &str) -> Result<(), FileError> {
     files::check_node_owner(data_directory)?;
     check_volume(data_directory, name)
 }
@@ -132,37 +88,17 @@ pub fn create_token_key(data_directory: &Path, epoch: Epoch) -> Result<IssuerKey
     Ok(create_token_signer(data_directory, epoch)?.public_key().clone())
 }
 
-/// Creates a voucher for `token_count` tokens. A running issuer honours it at once.
-pub fn create_voucher(data_directory: &Path, token_count: u64) -> Result<Voucher, IssuerError> {
-    if token_count == 0 {
-        return Err(IssuerError::EmptyVoucher);
+/// Returns the durable accounts, also while the issuer runs.
+pub(crate) fn read_accounts(data_directory: &Path) -> Result<Accounts, FileError> {
+    let paths = [VOUCHER_DIRECTORY_NAME, files::STATE_DIRECTORY_NAME]
+        .map(|name| data_directory.join(name).join(journal::FILE_NAME));
+    for path in &paths {
+        let content = ignore_error(std::fs::read(path).with_path(path), ErrorKind::NotFound)?.unwrap_or_default();
+        if !content.is_empty() && content != journal::encode_placeholder() {
+            return journal::decode_file(&content).with_path(path);
+        }
     }
-    check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
-    let voucher = Voucher::generate(&describe_issuer(data_directory)?.id, &mut rand::rng());
-    let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count, sequence: None };
-    files::write_toml(&get_voucher_path(data_directory, &(&voucher.secret).into()), &file)?;
-    Ok(voucher)
-}
-
-/// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.
-pub fn revoke_voucher(data_directory: &Path, voucher: &Voucher) -> Result<(), IssuerError> {
-    check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
-    let voucher_id = VoucherId::from(&voucher.secret);
-    let (path, directory) = (get_voucher_path(data_directory, &voucher_id), get_revocation_directory(data_directory));
-    // A full disk or a damaged file must not prevent the revocation.
-    let record_revocation = || {
-        let Some(token_count) = read_quota(&path)? else { return Ok(()) };
-        files::create_private_directory(&directory)?;
-        let last_sequence =
-            read_revocations(data_directory).unwrap_or_default().pop().and_then(|(_, file)| file.sequence);
-        let sequence = Some(last_sequence.map_or(0, |sequence| sequence + 1));
-        let file = VoucherFile { format_version: VOUCHER_FORMAT_VERSION, token_count, sequence };
-        files::write_toml(&directory.join(voucher_id.to_string()), &file)
-    };
-    if let Err(error) = record_revocation() {
-        tracing::warn!(%error, "cannot record the revocation, so a restore from an earlier copy undoes it");
-    }
-    ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.ok_or(IssuerError::UnknownVoucher)
+    Ok(Accounts::default())
 }
 
 /// Opens the journal's directory. It is that of the vouchers, so that no quota outlives the record of its use. A
@@ -207,12 +143,12 @@ impl CredentialFiles {
 
 #[async_trait]
 impl Credentials for CredentialFiles {
-    fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError> {
-        Ok(read_quota(&get_voucher_path(&self.data_directory, voucher_id))?)
+    fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError> {
+        Ok(read_settings(&self.data_directory, voucher_id)?.map(|settings| settings.terms))
     }
 
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
-        Ok(read_revocations(&self.data_directory)?.into_iter().map(|(id, file)| (id, file.token_count)).collect())
+        Ok(read_revocations(&self.data_directory)?.into_iter().map(|(_, id, quota)| (id, quota)).collect())
     }
 
     fn remove_revocation(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {

@@ -5,6 +5,8 @@ use std::io;
 use gullwing_runtime::config::ConfigError;
 use gullwing_runtime::files::FileError;
 
+use crate::vouchers::{MAX_LABEL_LENGTH, MIN_ID_PREFIX_LENGTH};
+
 /// A failure to initialize or run an issuer.
 #[derive(Debug, thiserror::Error)]
 pub enum IssuerError {
@@ -28,10 +30,24 @@ pub enum IssuerError {
     /// The accounts could not be compared with the ledger's checkpoint.
     #[error("cannot compare vouchers/accounts with the ledger: {0}")]
     Checkpoint(String),
-    /// The voucher to revoke does not exist.
-    #[error("the voucher is already revoked, or belongs to another issuer")]
+    /// The voucher does not exist.
+    #[error("the voucher is already revoked, is mistyped, or belongs to another issuer")]
     UnknownVoucher,
-    /// A voucher was requested for no tokens.
+    /// A quota or an allowance has no tokens.
     #[error("token_count=0, expected at least 1")]
     EmptyVoucher,
+    /// A label is too long.
+    #[error("the label is too long: expected at most {MAX_LABEL_LENGTH} characters")]
+    LongLabel,
+    /// A text cannot be the start of a voucher's id.
+    #[error("invalid voucher id: expected at least {MIN_ID_PREFIX_LENGTH} hexadecimal digits")]
+    InvalidVoucherId,
+    /// Several ids have the same start.
+    #[error("the ids of {voucher_count} vouchers start with {prefix}: give more digits")]
+    AmbiguousVoucherId {
+        /// That start.
+        prefix: String,
+        /// The number of those ids.
+        voucher_count: usize,
+    },
 }

@@ -1,7 +1,7 @@
 //! The durable form of the [`Accounts`]: a snapshot followed by group-committed changes, in one file.
 //!
 //! ```text
-//! file:  "GWISSUER" | version (4) | frame(Accounts) | frame(Vec<Change>)*
+//! file:  "GWISSUER" | version (4) | frame(Accounts, allowances) | frame(Vec<Change>)*
 //! frame: length (4) | payload | checksum (32)
 //! ```
 
@@ -20,7 +20,7 @@ use crate::accounts::{Accounts, AccountsV1, Change, TokenDigest, VoucherState};
 
 pub(crate) const FILE_NAME: &str = "accounts";
 const MAGIC: [u8; 8] = *b"GWISSUER";
-/// Version 3 has the layout of version 2, and adds [`Change::Recovery`].
+/// Version 3 adds the allowances and [`Change::Recovery`].
 const FORMAT_VERSION: u32 = 3;
 const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
 /// The file is rewritten when its changes exceed the snapshot's length by this many bytes.
@@ -191,7 +191,11 @@ impl Journal {
             let mut state = self.state.lock();
             let changes = std::mem::take(&mut state.unwritten_changes);
             (
-                if open_file.is_some() { encode_frame(&changes) } else { encode_frame(&state.accounts) },
+                if open_file.is_some() {
+                    encode_frame(&changes)
+                } else {
+                    encode_frame(&(&state.accounts, &state.accounts.allowances))
+                },
                 state.change_count,
             )
         };
@@ -238,12 +242,16 @@ fn decode_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
     Some(value)
 }
 
-fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
+pub(crate) fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     let build_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, format!("{FILE_NAME}: {reason}"));
     let build_damage_error = || build_error("the file is damaged: restore it from a backup, or remove it".into());
     let snapshot = match <([u8; 8], u32)>::deserialize(&mut bytes) {
         Ok((MAGIC, 1)) => decode_frame::<AccountsV1>(&mut bytes).map(Accounts::from),
-        Ok((MAGIC, 2..=FORMAT_VERSION)) => decode_frame(&mut bytes),
+        Ok((MAGIC, 2)) => decode_frame(&mut bytes),
+        Ok((MAGIC, FORMAT_VERSION)) => decode_frame(&mut bytes).map(|(mut accounts, allowances): (Accounts, _)| {
+            accounts.allowances = allowances;
+            accounts
+        }),
         Ok((MAGIC, version)) => {
             return Err(build_error(format!("format version {version}, expected {FORMAT_VERSION}: upgrade Gullwing")));
         }

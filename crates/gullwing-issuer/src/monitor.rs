@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::accounts::KeyUsage;
 use crate::service::Service;
@@ -53,21 +53,32 @@ pub(crate) fn describe_loss(lost_count: u64) -> String {
     )
 }
 
-#[derive(Serialize)]
-struct KeyStatus {
-    epoch: Epoch,
-    #[serde(flatten)]
-    usage: KeyUsage,
+/// The use of one unexpired token key.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeyStatus {
+    /// The key's epoch.
+    pub epoch: Epoch,
+    /// The tokens that it has signed.
+    pub signed_token_count: u64,
+    /// The tokens that its escrow covers.
+    pub escrowed_token_count: u64,
 }
 
-#[derive(Serialize)]
-struct Status {
-    id: NodeId,
-    epoch: Epoch,
-    balance: i64,
-    lost_debit_count: u64,
-    ledger: LedgerHealth,
-    keys: Vec<KeyStatus>,
+/// The content of `/status`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IssuerStatus {
+    /// The issuer's identity and account.
+    pub id: NodeId,
+    /// The current epoch.
+    pub epoch: Epoch,
+    /// The units that can still be escrowed.
+    pub balance: i64,
+    /// The tokens that are withheld from every voucher.
+    pub lost_debit_count: u64,
+    /// The state of the ledger.
+    pub ledger: LedgerHealth,
+    /// The unexpired keys, oldest first.
+    pub keys: Vec<KeyStatus>,
 }
 
 impl Service {
@@ -75,9 +86,9 @@ impl Service {
         self.metrics.suspended.get() != 0
     }
 
-    fn get_status(&self) -> Status {
+    fn get_status(&self) -> IssuerStatus {
         let usage = self.journal.lock_state().accounts().list_usage();
-        Status {
+        IssuerStatus {
             id: NodeId(self.identity.public_key()),
             epoch: self.genesis.parameters.calendar.get_epoch(self.clock.now()),
             balance: self.metrics.balance.get(),
@@ -87,14 +98,21 @@ impl Service {
                 usage.keys().max().copied(),
                 self.clock.get_steady_time(),
             ),
-            keys: usage.into_iter().map(|(epoch, usage)| KeyStatus { epoch, usage }).collect(),
+            keys: usage
+                .into_iter()
+                .map(|(epoch, KeyUsage { signed_token_count, escrowed_token_count })| KeyStatus {
+                    epoch,
+                    signed_token_count,
+                    escrowed_token_count,
+                })
+                .collect(),
         }
     }
 }
 
 impl Monitor for Service {
     fn check_health(&self) -> Result<(), String> {
-        let Status { keys, lost_debit_count, .. } = self.get_status();
+        let IssuerStatus { keys, lost_debit_count, .. } = self.get_status();
         if let Some(error) = self.journal.lock_state().write_error() {
             return Err(format!("cannot write vouchers/accounts: {error}"));
         }
@@ -127,7 +145,7 @@ impl Monitor for Service {
         match keys.iter().find(|key| key.epoch == key_epoch) {
             None => Err(format!("no escrow is known for the key of epoch {key_epoch}")),
             // A client repeats a refused batch before it asks for fewer tokens.
-            Some(key) if key.usage.count_available_tokens() < MAX_TOKENS_PER_REQUEST as u64 => {
+            Some(key) if key.escrowed_token_count < key.signed_token_count + MAX_TOKENS_PER_REQUEST as u64 => {
                 Err(format!("the escrow of the key of epoch {key_epoch} is exhausted"))
             }
             Some(_) => Ok(()),

@@ -23,7 +23,7 @@ use crate::checkpoint::{RevocationChecksum, compute_revocation_checksum};
 use crate::debit_log::DebitLog;
 use crate::journal::Journal;
 use crate::monitor::{Metrics, describe_loss};
-use crate::{Credentials, IssuerError, IssuerInputs, VoucherId};
+use crate::{Credentials, IssuerError, IssuerInputs, VoucherId, VoucherTerms};
 
 /// The most tokens that one revocation debits, so that unlimited vouchers do not saturate the checkpoint.
 const MAX_REVOKED_COUNT: u64 = 1 << 44;
@@ -199,7 +199,7 @@ impl Service {
     /// Returns the error of the last voucher file that could not be read, if it still cannot.
     pub(crate) fn find_voucher_error(&self) -> Option<IssuerError> {
         let voucher_id = (*self.unreadable_voucher.lock())?;
-        self.credentials.find_quota(&voucher_id).err()
+        self.credentials.find_terms(&voucher_id).err()
     }
 
     pub(crate) async fn handle_request(&self, request: Request) -> Response {
@@ -220,15 +220,19 @@ impl Service {
         blinded_tokens: &[BlindedToken],
     ) -> Result<Response, Refusal> {
         self.caught_up.wait().await;
-        let quota = self.credentials.find_quota(&voucher_id);
-        let quota = quota.inspect_err(|_| *self.unreadable_voucher.lock() = Some(voucher_id));
-        let quota = quota.map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
+        let terms = self.credentials.find_terms(&voucher_id);
+        let terms = terms.inspect_err(|_| *self.unreadable_voucher.lock() = Some(voucher_id));
+        let terms = terms.map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
         if self.journal.lock_state().accounts().is_revoked(&voucher_id) {
             return Err(Refusal::UnknownVoucher);
         }
         if blinded_tokens.is_empty() {
-            let remaining_count =
-                quota.saturating_sub(self.journal.lock_state().accounts().get_spent_count(&voucher_id));
+            let (state, now) = (self.journal.lock_state(), self.clock.now());
+            let remaining_count = match self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, now) {
+                (0, Refusal::VoucherExhausted) => 0,
+                (0, refusal) => return Err(refusal),
+                (count, _) => count,
+            };
             return Ok(Response::Tokens { signatures: Vec::new(), remaining_count });
         }
         if self.is_suspended() {
@@ -243,7 +247,7 @@ impl Service {
         {
             return Err(Refusal::Invalid);
         }
-        let remaining_count = self.debit_voucher(voucher_id, quota, key.epoch, blinded_tokens)?;
+        let remaining_count = self.debit_voucher(voucher_id, &terms, key.epoch, blinded_tokens)?;
         // A retry also waits here, because the debit of its first attempt may not be durable yet.
         self.journal.commit_changes().await.map_err(report_storage_failure)?;
         self.debit_log.replicate_voucher(voucher_id).await.map_err(|_| Refusal::StorageFailure)?;
@@ -254,11 +258,27 @@ impl Service {
         Ok(Response::Tokens { signatures: signatures.map_err(|_| Refusal::Overloaded)?, remaining_count })
     }
 
-    /// Debits the tokens that have not been debited before, and returns the remaining quota.
+    /// Returns how many tokens the voucher can draw at `now`, and the refusal of a request for more.
+    fn count_drawable_tokens(
+        &self,
+        accounts: &Accounts,
+        voucher_id: &VoucherId,
+        terms: &VoucherTerms,
+        now: Timestamp,
+    ) -> (u64, Refusal) {
+        let unspent_count = terms.token_count.saturating_sub(accounts.get_spent_count(voucher_id));
+        match accounts.count_allowed_tokens(voucher_id, terms, self.genesis.parameters.calendar.get_epoch(now)) {
+            _ if terms.is_expired(now) => (0, Refusal::VoucherExpired),
+            Some(allowed_count) if allowed_count < unspent_count => (allowed_count, Refusal::AllowanceExhausted),
+            _ => (unspent_count, Refusal::VoucherExhausted),
+        }
+    }
+
+    /// Debits the tokens that have not been debited before, and returns how many more the voucher can draw now.
     fn debit_voucher(
         &self,
         voucher_id: VoucherId,
-        quota: u64,
+        terms: &VoucherTerms,
         epoch: Epoch,
         blinded_tokens: &[BlindedToken],
     ) -> Result<u64, Refusal> {
@@ -266,12 +286,14 @@ impl Service {
         let mut state = self.journal.remove_debited_digests(epoch, &mut digests);
         let accounts = state.accounts();
         let debit_count = digests.len() as u64;
-        let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id));
-        let remaining_count = unspent_count.checked_sub(debit_count).ok_or(Refusal::VoucherExhausted)?;
+        let (quota, now) = (terms.token_count, self.clock.now());
+        let (drawable_count, refusal) = self.count_drawable_tokens(accounts, &voucher_id, terms, now);
+        let remaining_count = drawable_count.checked_sub(debit_count).ok_or(refusal)?;
+        let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id)) - debit_count;
         // Whether the voucher has these tokens left is unknown, so the client is told to retry.
         // A lost revocation debited the quota only up to `MAX_REVOKED_COUNT`, so the excess is no evidence against one.
         let excess_count = quota.saturating_sub(MAX_REVOKED_COUNT);
-        if debit_count > 0 && remaining_count.saturating_sub(excess_count) < accounts.get_lost_count() {
+        if debit_count > 0 && unspent_count.saturating_sub(excess_count) < accounts.get_lost_count() {
             return Err(Refusal::Overloaded);
         }
         if debit_count > accounts.get_usage(epoch).count_available_tokens() {
@@ -279,6 +301,10 @@ impl Service {
             return Err(Refusal::Overloaded);
         }
         if debit_count > 0 {
+            let current_epoch = self.genesis.parameters.calendar.get_epoch(now);
+            if terms.daily_token_count.is_some() && accounts.get_allowance_start(&voucher_id, current_epoch).is_none() {
+                state.record_change(Change::AllowanceStart { voucher_id, epoch: current_epoch });
+            }
             state.record_change(Change::Debit { voucher_id, epoch, digests });
             self.metrics.issued_tokens.inc_by(debit_count);
         }

@@ -287,6 +287,7 @@ impl Ledger {
                 removed_relays,
                 &state.revocations,
                 &state.recovery,
+                &state.last_transfers,
             )),
         }
     }
@@ -306,7 +307,8 @@ impl Ledger {
             }
             SNAPSHOT_FORMAT_VERSION => {
                 let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
-                (state.removed_relays, state.revocations, state.recovery) = borsh::from_slice(bytes)?;
+                (state.removed_relays, state.revocations, state.recovery, state.last_transfers) =
+                    borsh::from_slice(bytes)?;
                 (network_id, state, directory)
             }
             format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),

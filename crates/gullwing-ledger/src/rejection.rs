@@ -91,6 +91,10 @@ pub enum Rejection {
     EscrowExceeded,
     #[error("invalid recovery quorum: {0}")]
     InvalidRecoveryQuorum(String),
+    #[error("the account's last transfer has nonce={last_nonce}: expected a greater one")]
+    StaleNonce { last_nonce: u64 },
+    #[error("a transfer needs another account and at least one unit")]
+    EmptyTransfer,
 }
 
 /// Returns `rejection` unless `condition` holds.

@@ -16,7 +16,7 @@ pub(crate) use self::credits::{CreditReport, RelayCredit};
 pub use self::query::{Answer, AnswerError, CertifiedAnswer, Query, StateReport};
 use crate::audit::{AuditFailure, Challenge};
 use crate::membership::Membership;
-use crate::transaction::{IssuerCheckpoint, Proposal, ProposalId};
+use crate::transaction::{IssuerCheckpoint, Proposal, ProposalId, Transfer};
 use crate::trie::{Commitment, Key, TrieLeaf};
 
 /// The stage of one issuer key's settlement.
@@ -191,6 +191,9 @@ pub struct BalanceReport {
     pub role: AccountRole,
     /// The number of units.
     pub balance: u64,
+    /// An account's last payment to another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_transfer: Option<Transfer>,
 }
 
 /// The part of the state that every answer includes.

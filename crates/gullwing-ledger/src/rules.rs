@@ -41,7 +41,7 @@ impl Rules {
             Action::CompleteHandOver | Action::ReportStrandedFragments { .. } | Action::RegisterAfterRestart { .. } => {
                 return self >= Self::V3;
             }
-            Action::PayRevocation(_) => return self >= Self::V4,
+            Action::PayRevocation(_) | Action::Transfer(_) => return self >= Self::V4,
             _ => false,
         };
         is_in_version_1 || self >= Self::V2

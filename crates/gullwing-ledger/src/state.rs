@@ -15,6 +15,7 @@ mod reporting;
 mod restart;
 mod revocations;
 pub(crate) mod settlement;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,7 +39,7 @@ use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
 use crate::membership::Membership;
 use crate::report::{ClaimState, Phase, RelayCredit};
 use crate::rules::Rules;
-use crate::transaction::IssuerCheckpoint;
+use crate::transaction::{IssuerCheckpoint, Transfer};
 
 /// One block takes at most an epoch divided by this from an open window. A longer gap between blocks is an outage
 /// of the validators, in which no relay could claim or answer.
@@ -74,9 +75,12 @@ pub(crate) struct State {
     /// Empty before [`Rules::V4`]. A snapshot has it after `removed_relays`.
     #[borsh(skip)]
     pub revocations: Revocations,
-    /// `None` before [`Rules::V4`]. A snapshot has it last.
+    /// `None` before [`Rules::V4`]. A snapshot has it after `revocations`.
     #[borsh(skip)]
     pub recovery: Option<RecoverySettings>,
+    /// By the payer. Empty before [`Rules::V4`]. A snapshot has it last.
+    #[borsh(skip)]
+    pub last_transfers: BTreeMap<AccountId, Transfer>,
 }
 
 impl State {
@@ -107,6 +111,7 @@ impl State {
             removed_relays: BTreeMap::new(),
             revocations: Revocations::default(),
             recovery: None,
+            last_transfers: BTreeMap::new(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),

@@ -11,7 +11,7 @@ use gullwing_protocol::signature::{AccountId, NodeId, Signature, SignatureError,
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{IssuerKey, IssuerKeyId, PossessionProof};
 use gullwing_protocol::token_signer::TokenSigner;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditResponse;
 use crate::membership::{CommitteeChange, ResharingStep};
@@ -90,6 +90,17 @@ impl Proposal {
     pub fn compute_id(&self) -> ProposalId {
         ProposalId(compute_hash("gullwing/v1/proposal", self))
     }
+}
+
+/// A payment from the signer's account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Greater than that of the signer's last transfer.
+    pub nonce: u64,
+    /// An existing account.
+    pub recipient: AccountId,
+    /// The number of units.
+    pub amount: u64,
 }
 
 /// What a transaction does.
@@ -180,6 +191,8 @@ pub enum Action {
     },
     /// Anyone submits a token towards an entry of the revocation log.
     PayRevocation(Box<RevocationPayment>),
+    /// An operator or issuer pays another.
+    Transfer(Transfer),
 }
 
 impl Action {

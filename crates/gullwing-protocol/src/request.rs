@@ -351,6 +351,12 @@ pub enum Refusal {
     /// The node cannot read or write a file, which its log names. The request may have had a partial effect.
     #[error("the node cannot access its files: its operator must check its log")]
     StorageFailure,
+    /// The voucher has drawn all that its sponsor allows in this epoch.
+    #[error("the voucher's allowance for today is used up")]
+    AllowanceExhausted,
+    /// The voucher's expiry has passed.
+    #[error("the voucher has expired")]
+    VoucherExpired,
 }
 
 impl Refusal {

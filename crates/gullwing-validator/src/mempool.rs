@@ -46,6 +46,7 @@ impl Class {
             | Action::CompleteHandOver
             | Action::ReportStrandedFragments { .. }
             | Action::FundKey { .. }
+            | Action::Transfer(_)
             | Action::Checkpoint { .. } => Self::Registry,
         }
     }

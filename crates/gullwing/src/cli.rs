@@ -11,6 +11,7 @@ mod groups;
 mod history;
 mod identity;
 mod issuer;
+mod issuer_vouchers;
 mod join;
 mod ledger;
 mod ledger_recovery;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use gullwing_issuer::{Credentials, IssuerError, VoucherId};
+use gullwing_issuer::{Credentials, IssuerError, VoucherId, VoucherTerms};
 use gullwing_protocol::genesis::Genesis;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
@@ -45,8 +45,8 @@ impl MemoryCredentials {
 
 #[async_trait]
 impl Credentials for MemoryCredentials {
-    fn find_quota(&self, voucher_id: &VoucherId) -> Result<Option<u64>, IssuerError> {
-        Ok(self.quotas.lock().get(voucher_id).copied())
+    fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError> {
+        Ok(self.quotas.lock().get(voucher_id).copied().map(VoucherTerms::from_quota))
     }
 
     fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {

@@ -69,7 +69,7 @@ impl Client {
     }
 
     /// Like [`Client::publish_mailbox`]. `voucher` becomes part of the link, and pays for senders that have no tokens.
-    /// Anyone can spend it.
+    /// Anyone can spend it. If it replaces another, each contact gets it with the next message to that contact.
     ///
     /// Changes nothing unless the issuer confirms that the link's voucher has quota left. That is `voucher`, or else the
     /// one that the mailbox was published with. Without either, it needs no network.
@@ -88,6 +88,9 @@ impl Client {
         self.store().write(|transaction| {
             let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
             let voucher = voucher.or(mailbox.voucher);
+            if mailbox.is_published && voucher != mailbox.voucher {
+                identities::record_voucher_replacement(transaction, mailbox.id, self.router().now())?;
+            }
             identities::save_mailbox(transaction, &MailboxRecord { is_published: true, voucher, ..mailbox })?;
             identities::build_link(transaction, Some(name))
         })

@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::contacts::find_contact;
 use crate::messaging::drafts::Draft;
+use crate::messaging::link_vouchers::find_queued_announcement;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::submission::{QueuedMessage, has_submission, queue_message, requeue_message, submit_message};
@@ -62,7 +63,20 @@ impl Client {
     /// Sends the enqueued message `id`, with retries, until it is saved or `timeout` has passed without a newly saved
     /// envelope. After an error the message stays in the outbox.
     pub async fn transmit_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
-        run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, compute_deadline(timeout), &Notify::new()).await
+        self.run_send(id, compute_deadline(timeout), &Notify::new()).await
+    }
+
+    /// Sends the message `id`, and then the voucher with which its recipient can answer, if that has been replaced.
+    async fn run_send(&self, id: MessageId, deadline: Instant, progress: &Notify) -> Result<SendReport, ClientError> {
+        let report = run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, progress).await?;
+        if report.status == SendStatus::Saved
+            && let Ok(Some(id)) = self.store().read(|transaction| find_queued_announcement(transaction, id))
+            && let Err(error) =
+                Box::pin(run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, progress)).await
+        {
+            tracing::warn!(%error, "the link's new voucher stays in the outbox");
+        }
+        Ok(report)
     }
 
     /// Sends `body` to the contact `name`, or to each member of the broadcast list or group `name` that is not blocked, with one
@@ -147,7 +161,7 @@ impl Client {
         deadline: Instant,
         group_progress: &Notify,
     ) -> Result<SendReport, ClientError> {
-        let result = run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, group_progress).await;
+        let result = self.run_send(id, deadline, group_progress).await;
         let Err(error) = result else { return result };
         // After a failure of the store, the relays may have the message.
         if error.kind() != ErrorKind::Storage

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::identity::{Certificate, Endorsement, IdentityId, RevocationId, SignedRoute};
 use gullwing_protocol::key_chain::AdvertisedKey;
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::voucher::Voucher;
 
@@ -47,6 +48,8 @@ pub(crate) struct ContactRecord {
     /// The fields of the added link.
     pub voucher: Option<Voucher>,
     pub is_published: bool,
+    /// The time of `voucher`, if the contact has sent it.
+    pub voucher_time: Option<Timestamp>,
     /// One per local identity. Never empty.
     pub conversations: Vec<Conversation>,
 }
@@ -113,6 +116,8 @@ pub(crate) struct Conversation {
     pub awaits_successor: bool,
     /// When the peer wrote its latest message here. The user's choice of this conversation also advances it.
     pub last_written_at: Timestamp,
+    /// The time of the local mailbox's last replaced voucher that was queued here, and that instruction.
+    pub voucher_announcement: Option<(Timestamp, MessageId)>,
 }
 
 impl Conversation {
@@ -137,6 +142,7 @@ impl Conversation {
             is_accepted: false,
             is_used: false,
             awaits_successor: false,
+            voucher_announcement: None,
             last_written_at: Timestamp(0),
         }
     }
@@ -169,6 +175,7 @@ impl ContactRecord {
             is_conflict_reported: false,
             voucher: None,
             is_published: false,
+            voucher_time: None,
             conversations: vec![conversation],
         }
     }

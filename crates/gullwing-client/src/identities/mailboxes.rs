@@ -29,6 +29,8 @@ const DEFAULT_MAILBOX: Table<(), MailboxId> = Table::backed_up("default_mailbox"
 const SUCCESSORS: Table<MailboxId, MailboxId> = Table::backed_up("mailbox_successors");
 /// The mailboxes that a lost device has, and that its recovery has omitted.
 const EXPOSED_MAILBOXES: Table<MailboxId, ()> = Table::backed_up("exposed_mailboxes");
+/// When the voucher of a published link was last replaced or added.
+const VOUCHER_REPLACEMENTS: Table<MailboxId, Timestamp> = Table::backed_up("voucher_replacements");
 /// The retired mailboxes that keep receiving, because a contact has not been told where else to write.
 const PENDING_RETIREMENTS: Table<MailboxId, PendingRetirement> = Table::backed_up("pending_retirements_v4");
 
@@ -277,6 +279,25 @@ pub(crate) fn build_link(transaction: &mut dyn Transaction, name: Option<&str>) 
     })
 }
 
+/// Records that the published link of the mailbox `id` has another voucher from `now` on. The recorded times increase.
+pub(crate) fn record_voucher_replacement(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    let time = VOUCHER_REPLACEMENTS.get(transaction, &id)?.map_or(now, |time| now.max(Timestamp(time.0 + 1)));
+    VOUCHER_REPLACEMENTS.put(transaction, &id, &time)
+}
+
+/// Returns the voucher of the mailbox `id` and the time of its replacement, if an earlier published link lacks it.
+pub(crate) fn find_replacement_voucher(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Option<(Timestamp, Voucher)>, StoreError> {
+    let Some(time) = VOUCHER_REPLACEMENTS.get(transaction, &id)? else { return Ok(None) };
+    Ok(get_mailbox(transaction, id)?.and_then(|mailbox| Some((time, mailbox.voucher?))))
+}
+
 pub(crate) fn get_successor(transaction: &mut dyn Transaction, id: MailboxId) -> Result<Option<MailboxId>, StoreError> {
     SUCCESSORS.get(transaction, &id)
 }
@@ -324,6 +345,7 @@ pub(crate) fn erase_mailbox(transaction: &mut dyn Transaction, mailbox: &Mailbox
     MAILBOX_SECRETS.delete(transaction, &mailbox.id)?;
     BINDINGS.delete(transaction, &mailbox.id)?;
     EXPOSED_MAILBOXES.delete(transaction, &mailbox.id)?;
+    VOUCHER_REPLACEMENTS.delete(transaction, &mailbox.id)?;
     MAILBOXES.delete(transaction, &mailbox.id).map(drop)
 }
 

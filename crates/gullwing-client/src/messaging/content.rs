@@ -9,6 +9,7 @@ use rand::RngExt as _;
 
 use super::file_reception::{apply_chunk, attach_file};
 use super::group_changes;
+use super::link_vouchers::adopt_voucher;
 use super::messages::{CompletedMessage, build_received_record, insert_received_message};
 use super::outbox::{OutboxRecord, Payload};
 use super::release::{MAX_WITHHOLDING_TIME, deliver_or_withhold};
@@ -193,6 +194,9 @@ fn apply_instruction(
         (Some(Instruction::Timer(setting)), None) => {
             let is_changed = timers::merge_setting(transaction, message.conversation_id, setting, router.now())?;
             Ok(is_changed.then_some(Notice::TimerChanged { seconds: setting.seconds }))
+        }
+        (Some(Instruction::LinkVoucher { time, voucher }), None) => {
+            adopt_voucher(transaction, message.conversation_id, time, voucher).map(|()| None)
         }
         _ => Ok(None),
     }

@@ -8,6 +8,7 @@ use gullwing_protocol::time::Epoch;
 use super::drafts::Draft;
 use super::file_sending::{list_unconfirmed_chunks, restart_transfer};
 use super::lifecycle::confirm_conversation;
+use super::link_vouchers::announce_voucher;
 use super::members::has_ended_membership;
 use super::outbox::{ClockReadings, OutboxRecord, Payload, open_stream, withdraw_message};
 use super::recipients::find_recipients;
@@ -150,7 +151,10 @@ pub(crate) fn queue_message(
         Some(_) if has_ended_membership(transaction, id)? => return Err(ClientError::EndedMembership(id)),
         // The user has accepted the group, and not this member.
         Some(_) => {}
-        None => check_conversation(router, transaction, message.conversation_id)?,
+        None => {
+            check_conversation(router, transaction, message.conversation_id)?;
+            announce_voucher(router, transaction, message.conversation_id)?;
+        }
     }
     confirm_conversation(transaction, message.conversation_id)?;
     if message.last_save.is_some()

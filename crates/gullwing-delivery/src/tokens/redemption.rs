@@ -198,7 +198,8 @@ impl TokenWallet {
             Response::Refused(refusal) => {
                 // After no other refusal can the issuer have debited a batch that it may still sign.
                 if !matches!(refusal, Refusal::Overloaded | Refusal::StorageFailure) {
-                    let remaining_count = (refusal == Refusal::UnknownVoucher).then_some(0);
+                    let remaining_count =
+                        matches!(refusal, Refusal::UnknownVoucher | Refusal::VoucherExpired).then_some(0);
                     outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count });
                 }
                 Err(TokenError::Refused(refusal))

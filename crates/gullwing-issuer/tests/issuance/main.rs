@@ -1,6 +1,7 @@
 //! Redeems vouchers at an issuer with real files and TLS links, while no validator runs.
 
 mod restore;
+mod terms;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::{SinkExt as _, StreamExt as _};
 use gullwing_issuer::{
-    Credentials, IssuerConfig, IssuerError, IssuerInputs, VoucherId, create_token_key, create_voucher, init_issuer,
-    load_token_signer, revoke_voucher, run_issuer, run_node,
+    Credentials, IssuerConfig, IssuerError, IssuerInputs, VoucherId, VoucherTerms, create_token_key, create_voucher,
+    init_issuer, load_token_signer, revoke_voucher, run_issuer, run_node,
 };
 use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::report::Query;
@@ -570,7 +571,7 @@ struct EmptyCredentials;
 
 #[async_trait]
 impl Credentials for EmptyCredentials {
-    fn find_quota(&self, _: &VoucherId) -> Result<Option<u64>, IssuerError> {
+    fn find_terms(&self, _: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError> {
         Ok(None)
     }
 

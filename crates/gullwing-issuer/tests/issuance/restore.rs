@@ -17,8 +17,8 @@ struct UniformCredentials(Arc<TokenSigner>);
 
 #[async_trait]
 impl Credentials for UniformCredentials {
-    fn find_quota(&self, _: &VoucherId) -> Result<Option<u64>, IssuerError> {
-        Ok(Some(QUOTA))
+    fn find_terms(&self, _: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError> {
+        Ok(Some(VoucherTerms::from_quota(QUOTA)))
     }
 
     fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {

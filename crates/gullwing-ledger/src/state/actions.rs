@@ -53,6 +53,7 @@ impl State {
                 self.committee.find_index(&signer).ok_or(Rejection::Unauthorized)?;
                 self.check_sequence(&signer, *sequence)
             }
+            Action::Transfer(transfer) => self.check_transfer(AccountId(signer.0), transfer),
             Action::Vote(proposal) => self.check_vote(&signer, proposal, parameters),
             Action::Reshare { round, step } => self.membership.check_step(&signer, *round, step, self.timestamp),
             Action::Beacon { round, .. } => self.beacon.check_round(*round),
@@ -206,6 +207,7 @@ impl State {
                 let validator_index = self.committee.find_index(&signer).expect(CHECKED);
                 self.registry.record_attestations(validator_index, changes, &mut self.beacon);
             }
+            Action::Transfer(transfer) => self.apply_transfer(account, *transfer),
             Action::Vote(proposal) => self.apply_vote(&signer, proposal),
             Action::Reshare { step, .. } => self.apply_resharing_step(signer, step),
             Action::Beacon { round, signature } => {

@@ -83,15 +83,21 @@ impl State {
     }
 
     fn report_balances(&self, parameters: &Parameters) -> Vec<BalanceReport> {
-        let treasury = ("treasury".to_owned(), AccountRole::Treasury, self.accounts.treasury);
-        let accounts = self.accounts.balances.iter().map(|(account, balance)| {
+        let build_report = |account, role, balance| BalanceReport { account, role, balance, last_transfer: None };
+        let treasury = build_report("treasury".to_owned(), AccountRole::Treasury, self.accounts.treasury);
+        let accounts = self.accounts.balances.iter().map(|(account, &balance)| {
             let is_issuer = self.issuers.values().any(|node| node.id.0 == account.0);
-            (account.to_string(), if is_issuer { AccountRole::Issuer } else { AccountRole::Operator }, *balance)
+            let role = if is_issuer { AccountRole::Issuer } else { AccountRole::Operator };
+            let last_transfer = self.last_transfers.get(account).copied();
+            BalanceReport { account: account.to_string(), role, balance, last_transfer }
         });
         let escrows =
-            self.settlements.iter().map(|(id, settlement)| (id.to_string(), AccountRole::Escrow, settlement.escrow));
-        let bonds = self.registry.relays.keys().map(|id| (id.to_string(), AccountRole::Bond, parameters.relay_bond));
-        let holdings = [treasury].into_iter().chain(accounts).chain(escrows).chain(bonds);
-        holdings.map(|(account, role, balance)| BalanceReport { account, role, balance }).collect()
+            self.settlements.iter().map(|(id, key)| build_report(id.to_string(), AccountRole::Escrow, key.escrow));
+        let bonds = self
+            .registry
+            .relays
+            .keys()
+            .map(|id| build_report(id.to_string(), AccountRole::Bond, parameters.relay_bond));
+        [treasury].into_iter().chain(accounts).chain(escrows).chain(bonds).collect()
     }
 }

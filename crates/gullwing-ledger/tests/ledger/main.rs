@@ -15,4 +15,5 @@ mod registry;
 mod restart;
 mod revocations;
 mod settlement;
+mod transfers;
 mod trie;

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{GroupUpdate, MemberReport};
 use crate::invitation::InvitationSecret;
 use crate::time::Timestamp;
+use crate::voucher::Voucher;
 
 /// The body of a [`super::MessageKind::INSTRUCTION`]. A client acknowledges and ignores one that it cannot decode. Any
 /// order of arrival has the same effect.
@@ -18,6 +19,13 @@ pub enum Instruction {
     MemberReport(MemberReport),
     /// The timer of both ends' later messages in this conversation.
     Timer(TimerSetting),
+    /// The sender's published link has another voucher. The one with the greatest time counts.
+    LinkVoucher {
+        /// When it replaced the one before.
+        time: Timestamp,
+        /// The voucher.
+        voucher: Voucher,
+    },
 }
 
 /// The greater of two settings counts, so both ends agree.

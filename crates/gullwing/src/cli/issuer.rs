@@ -1,7 +1,10 @@
 //! The `issuer` commands.
 
+use std::path::Path;
+
+use anyhow::{Context as _, ensure};
 use gullwing_issuer::{
-    create_voucher, init_issuer, publish_revocations, revoke_voucher, run_issuer, write_off_lost_debits,
+    IssuerStatus, KeyStatus, describe_issuer, init_issuer, read_config, run_issuer, write_off_lost_debits,
 };
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
@@ -9,6 +12,8 @@ use serde_json::json;
 use tokio::runtime::Builder;
 
 use super::context::{Context, block_on, run_server};
+use super::issuer_vouchers::{VoucherCommand, run_voucher_command};
+use crate::monitoring_client::{fetch_response, fetch_text};
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum IssuerCommand {
@@ -26,17 +31,10 @@ pub(super) enum IssuerCommand {
     },
     /// Sign tokens until SIGINT or SIGTERM
     Run,
-    /// Create a voucher and print its code
-    Voucher {
-        /// The number of tokens that it pays for. Each KiB of a message costs one
-        #[arg(long = "tokens", value_name = "N", default_value_t = 1000)]
-        token_count: u64,
-    },
-    /// Stop honouring a voucher
-    Revoke {
-        /// The voucher's code
-        code: String,
-    },
+    /// Show a running issuer's health, balance and token keys
+    Status,
+    #[command(flatten)]
+    Vouchers(VoucherCommand),
     /// After a restore from an old copy, let vouchers draw again the tokens that the copy does not record
     WriteOff,
 }
@@ -55,17 +53,8 @@ pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> a
                 run_issuer(data_directory, Host::default(), shutdown).await
             })?;
         }
-        IssuerCommand::Voucher { token_count } => {
-            let voucher = create_voucher(data_directory, token_count)?;
-            context.output.print_record(&json!({"voucher": voucher, "token_count": token_count}), voucher)?;
-        }
-        IssuerCommand::Revoke { code } => {
-            revoke_voucher(data_directory, &code.parse()?)?;
-            if let Err(error) = block_on(async { Ok(publish_revocations(data_directory, context.build_host()).await?) })
-            {
-                tracing::warn!(%error, "the voucher is revoked, but until the issuer runs, a restore can undo that");
-            }
-        }
+        IssuerCommand::Status => print_status(context, data_directory)?,
+        IssuerCommand::Vouchers(command) => run_voucher_command(context, data_directory, command)?,
         IssuerCommand::WriteOff => {
             let token_count =
                 block_on(async { Ok(write_off_lost_debits(data_directory, context.build_host()).await?) })?;
@@ -74,4 +63,26 @@ pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> a
         }
     }
     Ok(())
+}
+
+fn print_status(context: &Context, data_directory: &Path) -> anyhow::Result<()> {
+    let url = format!("http://{}", read_config(data_directory)?.metrics_address);
+    let text = fetch_text(&format!("{url}/status"))
+        .context("the issuer does not answer; is `gullwing issuer run` running?")?;
+    let status: IssuerStatus = serde_json::from_str(&text).with_context(|| format!("{url} is not an issuer"))?;
+    let expected_id = describe_issuer(data_directory)?.id;
+    ensure!(status.id == expected_id, "{url} belongs to issuer {}, expected {expected_id}", status.id);
+    let (code, health) = fetch_response(&format!("{url}/health"))?;
+    let mut lines = vec![
+        format!("Issuer:   {}", status.id),
+        format!("Health:   {}", health.trim_end()),
+        format!("Balance:  {} units outside escrow", status.balance),
+        format!("Epoch:    {}", status.epoch),
+    ];
+    lines.extend(status.keys.iter().map(|KeyStatus { epoch, signed_token_count, escrowed_token_count }| {
+        format!("Key:      epoch {epoch}, {signed_token_count} of {escrowed_token_count} escrowed tokens signed")
+    }));
+    let mut record = json!(status);
+    (record["is_healthy"], record["health"]) = (json!(code.is_success()), json!(health.trim_end()));
+    Ok(context.output.print_record(&record, lines.join("\n"))?)
 }

@@ -1,6 +1,7 @@
-//! The `ledger` commands, which read state that the validators have certified.
+//! The `ledger` commands, which read state that the validators have certified, or transfer units.
 
 mod committee;
+mod transfer;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,6 +38,8 @@ pub(super) enum LedgerCommand {
     Committee(NetworkFile),
     /// List the proposals that wait for more votes
     Votes(NetworkFile),
+    /// Pay units from an operator's or issuer's account to another
+    Transfer(transfer::TransferArguments),
     /// Save the certified directory, for a client whose known relays are blocked or gone
     Directory {
         #[command(flatten)]
@@ -77,6 +80,7 @@ pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand
         LedgerCommand::Balances(network) => open_reader(&network)?.print_balances().await,
         LedgerCommand::Committee(network) => open_reader(&network)?.print_committee().await,
         LedgerCommand::Votes(network) => open_reader(&network)?.print_votes().await,
+        LedgerCommand::Transfer(arguments) => open_reader(&arguments.network)?.submit_transfer(arguments).await,
         LedgerCommand::Directory { network, output_path } => open_reader(&network)?.save_directory(&output_path).await,
     }
 }

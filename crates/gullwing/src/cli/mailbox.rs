@@ -30,7 +30,7 @@ pub(super) enum MailboxCommand {
     Publish {
         /// The mailbox
         name: String,
-        /// Put this voucher in the link, for senders that have none. Anyone can spend it, so use a small one
+        /// Put this voucher in the link, for senders that have none. Anyone can spend it, so ask for one with a daily allowance
         #[arg(long, value_name = "CODE")]
         voucher: Option<String>,
     },

@@ -1,0 +1,97 @@
+//! A voucher's allowance, expiry and refill.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use gullwing_issuer::{create_voucher_with_terms, find_voucher, inspect_voucher, list_vouchers, update_voucher};
+
+use super::*;
+
+/// The system's clock plus a number of days.
+#[derive(Default)]
+struct DayClock(AtomicU32);
+
+impl Clock for DayClock {
+    fn now(&self) -> Timestamp {
+        SystemClock.now() + Duration::from_hours(24) * self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Runs `operation` while the issuer runs with its clock `day_count` days ahead.
+async fn run_on_day(issuer: &TestIssuer, day_count: u32, operation: impl Future<Output = ()>) {
+    let host = Host { clock: Arc::new(DayClock(day_count.into())), ..Host::default() };
+    let shutdown = CancellationToken::new();
+    let (result, ()) = tokio::join!(run_issuer(issuer.directory.path(), host, shutdown.clone()), async {
+        operation.await;
+        shutdown.cancel();
+    });
+    result.unwrap();
+}
+
+#[tokio::test]
+async fn an_allowance_holds_across_restarts_and_does_not_accumulate() {
+    let (issuer, terms) =
+        (TestIssuer::new(), VoucherTerms { daily_token_count: Some(3), ..VoucherTerms::from_quota(8) });
+    let (path, tokens) = (issuer.directory.path(), issuer.blind_tokens(9));
+    let voucher = create_voucher_with_terms(path, terms, None).unwrap();
+    let redeem = async |range: std::ops::Range<usize>| issuer.redeem_voucher(voucher, &tokens[range]).await;
+    run_on_day(&issuer, 0, async { assert_eq!(redeem(0..2).await, Ok(1)) }).await;
+    for _ in 0..2 {
+        run_on_day(&issuer, 0, async {
+            assert_eq!(redeem(2..3).await, Ok(0));
+            assert_eq!([redeem(3..4).await, redeem(0..0).await], [Err(Refusal::AllowanceExhausted); 2]);
+        })
+        .await;
+    }
+    let report = inspect_voucher(path, (&voucher).into()).unwrap();
+    assert_eq!((report.spent_count, report.remaining_count, report.daily_remaining_count), (3, 5, Some(0)));
+    run_on_day(&issuer, 3, async {
+        assert_eq!([redeem(3..7).await, redeem(3..6).await], [Err(Refusal::AllowanceExhausted), Ok(0)]);
+    })
+    .await;
+    run_on_day(&issuer, 4, async {
+        assert_eq!([redeem(6..9).await, redeem(6..8).await], [Err(Refusal::VoucherExhausted), Ok(0)]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_expired_voucher_completes_only_its_paid_requests_until_it_is_extended() {
+    let issuer = TestIssuer::new();
+    let (path, voucher, tokens, _node) =
+        (issuer.directory.path(), issuer.create_voucher(5), issuer.blind_tokens(2), issuer.start_node());
+    let set_expiry = |time| update_voucher(path, (&voucher).into(), |settings, _| settings.terms.expires_at = time);
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..1]).await, Ok(4));
+    assert!(set_expiry(Some(SystemClock.now() - Duration::from_secs(1))).unwrap().is_expired);
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..1]).await, Ok(0));
+    for tokens in [&tokens[..], &[]] {
+        assert_eq!(issuer.redeem_voucher(voucher, tokens).await, Err(Refusal::VoucherExpired));
+    }
+    set_expiry(None).unwrap();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens).await, Ok(3));
+}
+
+#[test]
+fn a_change_never_undoes_a_concurrent_revocation() {
+    let issuer = TestIssuer::new();
+    let path = issuer.directory.path();
+    for _ in 0..20 {
+        let voucher = issuer.create_voucher(5);
+        std::thread::scope(|scope| {
+            scope.spawn(|| revoke_voucher(path, &voucher).unwrap());
+            while update_voucher(path, (&voucher).into(), |settings, _| settings.terms.token_count += 1).is_ok() {}
+        });
+    }
+    assert!(list_vouchers(path).unwrap().is_empty());
+}
+
+#[test]
+fn lists_a_voucher_of_an_earlier_release_beside_a_damaged_one() {
+    let issuer = TestIssuer::new();
+    let (path, ids) = (issuer.directory.path(), ["1", "2"].map(|digit| "0".repeat(63) + digit));
+    for (id, content) in ids.iter().zip(["damaged", "format_version = 1\ntoken_count = 18446744073709551615\n"]) {
+        std::fs::write(path.join(format!("vouchers/{id}.toml")), content).unwrap();
+    }
+    let [Ok(report), Err(_)] = &list_vouchers(path).unwrap()[..] else { panic!("expected a report and an error") };
+    assert_eq!((report.remaining_count, report.id), (u64::MAX, find_voucher(path, &ids[1]).unwrap()));
+    assert!(matches!(find_voucher(path, &ids[1][..8]), Err(IssuerError::AmbiguousVoucherId { voucher_count: 2, .. })));
+}

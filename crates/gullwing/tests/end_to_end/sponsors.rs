@@ -1,0 +1,135 @@
+//! A sponsor manages its vouchers and its balance.
+
+use std::path::PathBuf;
+use std::process::{Output, Stdio};
+
+use gullwing::provision::Role;
+use serde_json::Value;
+
+use crate::harness::{
+    TestClient, TestNetwork, assert_error, assert_failed_send, build_command, parse_records, read_ledger, wait_until,
+};
+
+fn get_issuer_directory(network: &TestNetwork) -> PathBuf {
+    network.get_node(network.list_ids(Role::Issuer)[0]).node.data_directory.clone()
+}
+
+fn get_output(network: &TestNetwork, arguments: &[&str]) -> Output {
+    build_command().arg("--data-dir").arg(get_issuer_directory(network)).args(arguments).output().unwrap()
+}
+
+#[track_caller]
+fn run_issuer_command(network: &TestNetwork, arguments: &[&str]) -> Value {
+    parse_records(&get_output(network, &[&["--json", "issuer"], arguments].concat()), 0).pop().unwrap_or_default()
+}
+
+/// Returns a reporter who has published the mailbox `tips` with `voucher`, and a source without tokens that has its link.
+fn create_tip_line(network: &TestNetwork, voucher: &str) -> (TestClient, TestClient) {
+    let (reporter, source) = (network.create_client("reporter"), network.create_client_with_options("source", &[]));
+    reporter.run_command(&["mailbox", "create", "tips"]);
+    let records = reporter.run_command(&["mailbox", "publish", "tips", "--voucher", voucher]);
+    source.run_command(&["contact", "add", "newsroom", records[0]["link"].as_str().unwrap()]);
+    (reporter, source)
+}
+
+#[test]
+fn manages_a_voucher_without_its_code() {
+    let mut network = TestNetwork::start(&[]);
+    let created = run_issuer_command(&network, &["voucher", "--tokens", "1", "--label", "tip line"]);
+    let (id, (_, source)) =
+        (&created["id"].as_str().unwrap()[..8], create_tip_line(&network, created["voucher"].as_str().unwrap()));
+    source.send_text("newsroom", "first tip");
+    assert_failed_send(&source.get_output(&["send", "newsroom", "second tip"]), "exhausted");
+    let listed = run_issuer_command(&network, &["vouchers"]);
+    assert!(listed["label"] == "tip line" && listed["spent_count"] == 1 && listed["remaining_count"] == 0, "{listed}");
+    assert_eq!(run_issuer_command(&network, &["vouchers", created["voucher"].as_str().unwrap()]), listed);
+
+    for token_count in ["5", "5", "2"] {
+        assert_eq!(run_issuer_command(&network, &["refill", id, "--tokens", token_count])["remaining_count"], 5);
+    }
+    source.send_text("newsroom", "second tip");
+    assert_eq!(run_issuer_command(&network, &["expire", id, "--days", "0"])["is_expired"], true);
+    assert_failed_send(&source.get_output(&["send", "newsroom", "third tip"]), "the voucher has expired");
+    assert_eq!(run_issuer_command(&network, &["expire", id, "--never"])["is_expired"], false);
+    source.send_text("newsroom", "third tip");
+
+    run_issuer_command(&network, &["label", id, "a\u{1b}[2J\nb"]);
+    let text = String::from_utf8(get_output(&network, &["issuer", "vouchers", id]).stdout).unwrap();
+    assert!(text.contains("3 of 6 tokens left") && !text.trim_end().contains(char::is_control), "{text:?}");
+    for (arguments, expected_text) in [
+        (&["refill", "00000000", "--tokens", "1"][..], "is mistyped"),
+        (&["revoke", &id[..7]], "at least 8 hexadecimal digits"),
+        (&["vouchers", "tip line"], "expected a voucher's id or code"),
+        (&["limit", id, "--daily-tokens", "0"], "expected at least 1"),
+        (&["label", id, &"a".repeat(201)], "at most 200 characters"),
+    ] {
+        assert_error(&get_output(&network, &[&["issuer"], arguments].concat()), expected_text);
+    }
+    assert_eq!(get_output(&network, &["issuer", "expire", id]).status.code(), Some(2));
+    let status = run_issuer_command(&network, &["status"]);
+    assert!(status["is_healthy"] == true && status["keys"][0]["signed_token_count"].as_u64() >= Some(3), "{status}");
+
+    run_issuer_command(&network, &["revoke", id]);
+    assert_failed_send(&source.get_output(&["send", "newsroom", "fourth tip"]), "unknown");
+    network.kill_nodes(&network.list_ids(Role::Issuer));
+    assert_error(&get_output(&network, &["issuer", "status"]), "the issuer does not answer");
+    assert_ne!(run_issuer_command(&network, &["vouchers"])["id"], created["id"]);
+}
+
+#[test]
+fn a_tip_beyond_the_daily_allowance_waits_in_the_outbox() {
+    let network = TestNetwork::start(&[]);
+    let created = run_issuer_command(&network, &["voucher", "--daily-tokens", "1"]);
+    let (reporter, source) = create_tip_line(&network, created["voucher"].as_str().unwrap());
+    source.send_text("newsroom", "first tip");
+    let output = source.get_output(&["send", "newsroom", "second tip", "--timeout", "10"]);
+    assert_eq!(parse_records(&output, 3)[0]["status"], "pending");
+    assert!(format!("{output:?}").contains("allowance for today is used up"), "{output:?}");
+    run_issuer_command(&network, &["limit", created["id"].as_str().unwrap(), "--daily-tokens", "2"]);
+    wait_until("the second tip is sent", || {
+        source.get_output(&["receive"]);
+        source.run_command(&["outbox"]).is_empty()
+    });
+    assert_eq!(reporter.receive_texts(), ["first tip", "second tip"]);
+}
+
+#[test]
+fn a_source_answers_after_the_voucher_of_the_link_is_replaced() {
+    let network = TestNetwork::start(&[]);
+    let (reporter, source) = create_tip_line(&network, &network.create_voucher(1));
+    source.send_text("newsroom", "first tip");
+    let name = reporter.run_command(&["receive"])[0]["from"].as_str().unwrap().to_owned();
+    for text in ["second tip", "third tip"] {
+        reporter.run_command(&["mailbox", "publish", "tips", "--voucher", &network.create_voucher(1)]);
+        reporter.send_text(&name, "tell me more");
+        assert_eq!(source.receive_texts(), ["tell me more"]);
+        source.send_text("newsroom", text);
+        assert_eq!(reporter.receive_texts(), [text]);
+    }
+}
+
+#[test]
+fn an_interrupted_or_repeated_transfer_pays_once() {
+    let network = TestNetwork::start(&[]);
+    let operator = network.genesis.directory.relays[0].operator.to_string();
+    let build_transfer = |recipient: &str, amount: &str, nonce: &str| {
+        let mut command = build_command();
+        command.args(["--json", "ledger", "transfer", recipient, amount, "--nonce", nonce, "--network"]);
+        command.arg(network.get_network_file()).arg("--key").arg(get_issuer_directory(&network).join("identity.key"));
+        command
+    };
+    for delay_ms in (0..200).step_by(20) {
+        let mut process = build_transfer(&operator, "70", "1").stdout(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+        process.kill().and_then(|()| process.wait()).unwrap();
+    }
+    parse_records(&build_transfer(&operator, "70", "1").output().unwrap(), 0);
+    assert_eq!(parse_records(&build_transfer(&operator, "70", "1").output().unwrap(), 0)[0]["was_paid"], true);
+    assert_error(&build_transfer(&operator, "7", "1").output().unwrap(), "last transfer has nonce=1");
+    assert_error(&build_transfer(&"0".repeat(64), "7", "2").output().unwrap(), "has received no grant");
+    assert_eq!(parse_records(&build_transfer(&operator, "7", "2").output().unwrap(), 0)[0]["was_paid"], false);
+    let balances = read_ledger(&network.get_network_file(), &["balances"]);
+    assert_eq!(balances.iter().find(|entry| entry["account"] == operator).unwrap()["balance"], 77);
+    let supply = balances.iter().map(|entry| entry["balance"].as_u64().unwrap()).sum();
+    assert_eq!(Some(supply), network.genesis.compute_supply());
+}
