@@ -56,7 +56,7 @@ These save a phone nothing.
 | --- | --- |
 | Waking a device process at most every 8 ms | 9% in one run, but it adds to every measured latency and helps no phone |
 | Fewer device processes than cores | It would only batch the benchmark's wake-ups |
-| One ephemeral key and one signature for all storage relays of a circuit | 4% by calculation. RFC 9180 does not allow the reuse, and a relay that registers another's onion key would get the same AES key and nonces |
+| One ephemeral key and one signature for all storage relays of a circuit | 4% by calculation. RFC 9180 does not allow the reuse, and a relay that registers another's onion key would get the same AES key and nonces. [Built later](holder-chains.md#why-the-shared-key-is-safe), with the relay's id in the derivation |
 | Holding the first response of two addresses at the guard, for a poll of 3 datagrams | The relays of one address could then delay the other, and link them |
 | Using the time of the last routing event in `get_overlap` | Under 1%. A privacy test failed, because an idle exchange's overlaps no longer expired |
 
