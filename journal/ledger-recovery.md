@@ -27,7 +27,8 @@ watermark, so it loses blocks only with `--height`.
 
 - `UpdateCache` had no start time at a change of the settings or at a restart. Until the next change of a relay or issuer, every served update repeated the settings, and after a
   restart it was the whole directory. `ordinary_updates_do_not_grow_after_an_adoption_or_a_recovery` covers it.
-- A client replaced each guard whose greeting had a suffix of the new key, and so could not download the directory that proves that key.
+- A client must not reject a guard whose greeting has a suffix of the new key, or it finds no guard. The test of that passed without the exception, which exposed another bug: the
+  rejection of a guard with an invalid suffix or segment was an argument of `tracing::debug!`, and so ran only with debug logging. Such a guard was replaced only after a second request.
 - The certificate of directory format 2 omits the new field. Without a separate statement, anyone could have attached a quorum to an old directory.
 - A validator's own ledger client knew only the directory of the term's start, which is up to 7 days old. It would have accepted a recovery while its ledger ran.
 - A client's cache of verified versions is keyed by the version number. A refused recovery would have hidden the valid version with that number.

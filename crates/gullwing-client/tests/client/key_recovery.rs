@@ -10,10 +10,11 @@ use gullwing_protocol::key_recovery::{
     Recovery, RecoveryBasis, RecoveryKey, RecoveryQuorum, RecoveryRequest, RecoverySettings,
 };
 use gullwing_protocol::signature::{NodeId, SigningKey};
+use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 use tokio::time::sleep;
 
 use crate::device::Device;
-use crate::network::{RELAY_COUNT, TestNetwork, derive_group_secret};
+use crate::network::{DEVICE_ROUND_TRIP_TIME, RELAY_COUNT, TestNetwork, derive_group_secret};
 use crate::revocations::{CONTACT_ID, create_network};
 
 const DELAY: Duration = Duration::from_secs(6 * 3_600);
@@ -54,13 +55,16 @@ impl TestNetwork {
 async fn the_first_send_after_a_recovery_keeps_its_guard_and_learns_of_a_later_revocation() {
     let count_handshakes = async |has_recovery: bool| {
         let network = create_network(100);
+        network.lock().nodes.chunk_length = MAX_CHUNK_LENGTH;
         let device = Device::with_contact(&network, 0).await.restart();
         let basis = network.adopt_quorum();
         sleep(DELAY).await;
         let newest = if has_recovery { network.publish_recovery(&basis) } else { basis };
         sleep(Duration::from_secs(60)).await;
         network.certify_revocations(&[CONTACT_ID]);
-        device.prepare_seal().await;
+        // The greeting, the directory and the second suffix need no timeout.
+        let duration = device.prepare_seal().await;
+        assert!(duration <= 4 * DEVICE_ROUND_TRIP_TIME, "duration={duration:?}");
         assert_eq!(device.get_status(CONTACT_ID), RevocationStatus::Revoked);
         device.router.wait_for_synchronization().await;
         assert_eq!(device.restart().router.get_directory().group_key(), newest.group_key());

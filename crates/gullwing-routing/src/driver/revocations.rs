@@ -54,7 +54,8 @@ impl Shared {
                 self.state.lock().revocation_error = Some(error);
             }
             Err(error) => {
-                tracing::debug!(error = %self.reject_guard(link_id, error), "a guard's revocation log failed")
+                let error = self.reject_guard(link_id, error);
+                tracing::debug!(%error, "a guard's revocation log failed");
             }
         }
     }
