@@ -11,7 +11,7 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::device::Device;
 use crate::network::{FIRST_EPOCH, TOKEN_SIGNER, TestNetwork};
@@ -40,6 +40,32 @@ async fn a_crash_at_any_time_or_a_lost_response_costs_no_quota() {
         device.wallet.prefetch(10).await.unwrap();
         assert_eq!(get_counts(&network, &device), (10, 2), "crash_time_ms={crash_time_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumes_an_interrupted_redemption_as_fast_as_it_starts_one() {
+    let (_network, device) = create_device_with_voucher(1000);
+    let start_time = Instant::now();
+    device.wallet.prefetch(512).await.unwrap();
+    let uninterrupted_duration = start_time.elapsed();
+
+    let (network, device) = create_device_with_voucher(1000);
+    let list_batches = || device.store.read(|transaction| transaction.list_records("token_batches", usize::MAX));
+    let wait_for_batches = async {
+        while list_batches().unwrap().len() < 128 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        _ = device.wallet.prefetch(512) => panic!("fewer than 128 batches were open at once"),
+        () = wait_for_batches => {}
+    }
+    let device = device.restart();
+    let start_time = Instant::now();
+    device.wallet.prefetch(512).await.unwrap();
+    let duration = start_time.elapsed();
+    assert!(duration < 2 * uninterrupted_duration, "duration={duration:?}, uninterrupted={uninterrupted_duration:?}");
+    assert_eq!(get_counts(&network, &device), (512, 488));
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,6 +20,7 @@ use gullwing_routing::{CircuitKey, EventKind, Priority, Router, RoutingError};
 use gullwing_runtime::blocking::run_blocking;
 use gullwing_runtime::store::{StoreError, Table};
 use gullwing_transport::cell::{Destination, ForwardFailure};
+use itertools::Itertools as _;
 use rand::RngExt as _;
 use tokio::time::Instant;
 
@@ -86,7 +87,12 @@ impl TokenWallet {
     pub(super) async fn fetch_quota(&self, voucher: Voucher) -> Result<u64, TokenError> {
         let mut batches = self.store.read(|transaction| BATCHES.list(transaction))?;
         batches.retain(|(_, batch)| batch.voucher == voucher);
-        self.submit_batches(voucher, batches).await?;
+        // With the concurrency of the redemption that left them. A failure cancels no other request.
+        let chunks: Vec<Vec<_>> =
+            batches.into_iter().chunks(MAX_CONCURRENT_BATCH_COUNT).into_iter().map(Vec::from_iter).collect();
+        let submissions = stream::iter(chunks).map(|chunk| self.submit_batches(voucher, chunk));
+        let results: Vec<_> = submissions.buffer_unordered(MAX_TASK_COUNT).collect().await;
+        results.into_iter().try_for_each(|result| result.map(drop))?;
         let issuer_key_id = self.select_key(&self.router.get_directory(), voucher)?.id();
         self.submit_batches(voucher, vec![(QUOTA_BATCH_ID, Batch { voucher, issuer_key_id, tokens: Vec::new() })]).await
     }
