@@ -23,6 +23,7 @@ mod resharing;
 mod revocation_log;
 mod store;
 mod text;
+mod typed_content;
 mod validator;
 
 /// A family of decoders.
@@ -61,6 +62,7 @@ macro_rules! for_all_targets {
             revocation_log: 128,
             store: 256,
             text: 128,
+            typed_content: 256,
             validator: 64,
         }
     };
