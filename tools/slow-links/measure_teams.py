@@ -140,7 +140,6 @@ async def measure_group(setup: Setup, member_count: int, run_count: int) -> None
 
 
 async def measure_teams(arguments: argparse.Namespace) -> None:
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     binary, options = arguments.binary.resolve(), LinkOptions(arguments.kbit_s, arguments.round_trip_ms, 1 << 20, 0)
     with tempfile.TemporaryDirectory() as root, open_link(0, options) as link:
         async with start_process([binary, "localnet", "start", f"--dir={root}/network"], DEVNULL) as network:
@@ -166,7 +165,9 @@ def main() -> None:
     parser.add_argument("--member-count", type=int, default=100, help="0 omits the group")
     parser.add_argument("--kbit-s", type=float, default=50_000, help="the rate of each direction")
     parser.add_argument("--round-trip-ms", type=float, default=150, help="without queueing")
-    asyncio.run(measure_teams(parser.parse_args()))
+    arguments = parser.parse_args()
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    asyncio.run(measure_teams(arguments))
 
 
 if __name__ == "__main__":

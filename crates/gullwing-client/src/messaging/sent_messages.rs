@@ -60,7 +60,8 @@ fn describe_copy(
     let membership = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_membership());
     let is_joined = membership.map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
     let delivery = match compute_whole_delivery(router, transaction, entry, id, &sent)? {
-        DeliveryState::Confirmed if is_joined == Some(false) => DeliveryState::Unconfirmed,
+        // The device of an invitee or a former member acknowledges what it does not show.
+        DeliveryState::Confirmed if membership.is_some() && is_joined != Some(true) => DeliveryState::Unconfirmed,
         delivery => delivery,
     };
     Ok(Some(MessageCopy {

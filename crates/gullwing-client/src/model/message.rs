@@ -94,7 +94,7 @@ pub struct MessageCopy {
     pub is_pending: bool,
     /// As [`Message::is_failed`].
     pub is_failed: bool,
-    /// It is not confirmed while the member is only invited, because an invitee is not shown it.
+    /// It is confirmed only while the recipient is a member, because an invitee or a former member may not be shown it.
     pub delivery: DeliveryState,
 }
 

@@ -278,3 +278,18 @@ async fn the_members_follow_a_retirement_and_a_member_that_blocks_the_administra
     poll_users(&[&bob, &gusta]).await;
     assert_eq!(list_members(&gusta), ["carol"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_invitee_that_declines_confirms_no_message() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_users(&network);
+    gusta.create_group("team", &["bob", "carol"], TIMEOUT).await.unwrap();
+    gusta.send_message("team", b"evacuate", &CONFIRMED, TIMEOUT).await.unwrap();
+    poll_users(&[&bob, &carol]).await;
+    bob.accept_group("team", TIMEOUT).await.unwrap();
+    carol.leave_group("team", TIMEOUT).await.unwrap();
+    gusta.run_poll(Full).await;
+    let copies = gusta.list_history(Some("team")).unwrap().into_iter().flat_map(|message| message.copies);
+    let confirmed_copies = copies.filter(|copy| copy.delivery == DeliveryState::Confirmed);
+    assert_eq!(Vec::from_iter(confirmed_copies.map(|copy| copy.contact)), ["bob"]);
+}

@@ -7,7 +7,7 @@ use gullwing_client::{Client, ClientError, ClientOptions, Notice, SendStatus};
 use tokio::time::{sleep, timeout};
 
 use crate::files::{build_file, count_records, save_file};
-use crate::groups::{create_team, list_team_texts, poll_users, write_to_team};
+use crate::groups::{create_team, create_users, list_team_texts, poll_users, write_to_team};
 use crate::moves::{deliver_envelopes, get_contact, pad_text, take_envelopes};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::store::PASSPHRASE;
@@ -87,6 +87,21 @@ async fn the_timer_of_an_administrator_applies_to_the_messages_of_all_members() 
     assert_eq!([&gusta, &carol].map(list_team_texts), [["secret"]; 2]);
     sleep(HOUR).await;
     assert_eq!([&gusta, &bob, &carol].map(|user| list_texts(user).len()), [0; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_that_follows_an_invitation_applies_to_the_first_message_of_the_invitee() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_users(&network);
+    gusta.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+    gusta.set_timer("team", TIMER_SECONDS, TIMEOUT).await.unwrap();
+    bob.run_poll(Full).await;
+    bob.accept_group("team", TIMEOUT).await.unwrap();
+    write_to_team(&bob, "secret").await;
+    gusta.run_poll(Full).await;
+    assert_eq!(list_team_texts(&gusta), ["secret"]);
+    sleep(HOUR).await;
+    assert_eq!([&gusta, &bob].map(|user| list_texts(user).len()), [0; 2]);
 }
 
 #[tokio::test(start_paused = true)]

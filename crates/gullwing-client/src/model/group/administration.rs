@@ -62,6 +62,14 @@ impl Administration {
     pub(crate) fn set_timer(&mut self, seconds: Option<u32>) {
         self.version += 1;
         (self.settings.timer_seconds, self.settings_version) = (seconds, self.version);
+        // An invitee can write as soon as it accepts, which is before it gets another update.
+        self.renew_invitations();
+    }
+
+    /// Makes the next updates tell each invitee the current settings.
+    fn renew_invitations(&mut self) {
+        let invitees = self.memberships.values_mut().filter(|other| !other.is_joined && other.removed_at.is_none());
+        invitees.for_each(|membership| membership.sent_version = None);
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -83,8 +91,7 @@ impl Administration {
     pub(crate) fn set_initial_confirmations(&mut self, is_immediate: bool) {
         if std::mem::replace(&mut self.settings.confirms_immediately, is_immediate) != is_immediate {
             self.version += 1;
-            let invitees = self.memberships.values_mut().filter(|other| !other.is_joined && other.removed_at.is_none());
-            invitees.for_each(|membership| membership.sent_version = None);
+            self.renew_invitations();
         }
     }
 
