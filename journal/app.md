@@ -32,13 +32,14 @@ The price is that the list reads one record per unread message, and that a daemo
 ## Search
 
 It reads every text, 512 per transaction so that deliveries continue. An index of words would have to be encrypted, erased with each message, and able to split Chinese and Thai.
-The scan takes about 12 µs per message, and stops at the first page of matches. That is the app's slowest call on a large store, and an index is the next step if histories grow beyond 100,000.
+The scan took 12 µs per message in one run and 21 to 28 µs in three later ones, after files were added and on a busier machine; the cause was not isolated. It stops at the first page of matches. That is the app's slowest call on a large store, and an index is the next step if histories grow beyond 100,000.
 
 ## The window of messages
 
 The document has at most 100 messages, and one function loads them around whichever is in view. Opening, scrolling, jumping to a result and refreshing are that one call, so the page
 merges nothing and cannot disagree with the history's order. It needed `after` in the history query.
 
+A first run, with a linear lookup of conversations and no pause between refreshes, opened a conversation in 131 ms at the median and 195 ms at most. The two changes were not measured separately.
 Opening a conversation is bound by the browser. Its main thread takes about 12 ms of script, 21 ms of style and 25 ms of layout, without a GPU, and the store about 0.05 ms per message.
 A first render of only the visible messages should remove about half of that, and was not tried.
 
@@ -61,6 +62,8 @@ The headless tests could show neither fault. A second `gullwing ui` opens anothe
 - **A restored identity can start to receive.** A message that is fetched before `recover` is not marked as possibly forged. The app now waits for the user's answer.
 - **A tip line needs a button that polls it.** A poll right after a message shows a relay who reads the mailbox, and the follower polls within a minute anyway. The button was removed.
 - **An outage is noticed at once.** With a dead proxy, a running follower had not reported it after 30 s, because a fetch may take 120 s. Messages show that they wait, but the notice is late.
+- **A check of the JSON keeps paths from the page.** A tester, also a model, passed the file as an array, which serde accepts for a struct, and sent a local file. The daemon now checks the parsed path.
+- **The launch directory is the app's own.** It was removed with all its content, although a data directory can already have one named `app`. Now only its three files are.
 - **`contact.add` is the method for "Add contact".** Under an existing name it replaces that contact's link, so the app has `contact.create`.
 
 ## Not done

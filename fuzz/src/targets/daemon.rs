@@ -5,6 +5,7 @@ mod groups;
 #[allow(dead_code)]
 #[path = "../../../crates/gullwing/src/daemon/json_rpc.rs"]
 mod json_rpc;
+#[expect(dead_code, reason = "no input may name a path")]
 #[path = "../../../crates/gullwing/src/daemon/methods.rs"]
 mod methods;
 #[path = "../../../crates/gullwing/src/daemon/recovery.rs"]
@@ -22,11 +23,9 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     run_future(async {
         let client = open_client(&SAMPLE_RECORDS).unwrap();
         let data_directory = tempfile::tempdir().unwrap();
-        let call = json_rpc::handle_line(line, |method, mut parameters| {
+        let call = json_rpc::handle_line(line, |method, parameters| {
             // A path would let the input read and write the fuzzing machine's files.
-            parameters.remove("path");
-            parameters.get_mut("file").and_then(|file| file.as_object_mut()?.remove("path"));
-            methods::call_method(&client, data_directory.path(), method, parameters)
+            methods::call_method(&client, data_directory.path(), methods::PathAccess::Denied, method, parameters)
         });
         let Ok(Some(output)) = timeout(Duration::from_secs(60), call).await else { return false };
         for response in output.as_array().map_or(std::slice::from_ref(&output), Vec::as_slice) {

@@ -114,10 +114,9 @@ describe("files", { concurrency: true }, () => {
 
     const [{ id, from }] = await alice.run("history");
     await assert.rejects(callMethod(page, "history.export", { id, path: `${directory}/copy` }), /cannot name a path/);
-    await assert.rejects(
-      callMethod(page, "send", { name: from, file: { path: `${directory}/b.svg` } }),
-      /cannot name a path/,
-    );
+    for (const file of [{ path: `${directory}/b.svg` }, [`${directory}/b.svg`, null, null, null]]) {
+      await assert.rejects(callMethod(page, "send", { name: from, file }), /cannot name a path/);
+    }
   });
 
   test("messages disappear from both pages, and a wipe needs no passphrase", async (t) => {

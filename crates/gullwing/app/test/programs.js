@@ -32,11 +32,11 @@ export function startProgram(programArguments, variables) {
     if (done) throw new Error(`gullwing ${programArguments.join(" ")} exited with ${await exitCode}`);
     return value;
   };
-  const stop = () => {
-    child.kill();
+  const sendSignal = (signal) => {
+    child.kill(signal);
     return exitCode;
   };
-  return { readLine, stop, exitCode };
+  return { readLine, stop: () => sendSignal("SIGTERM"), kill: () => sendSignal("SIGKILL"), exitCode };
 }
 
 /**

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { findMessage, findRow, openPage, sendText, startApp, unlockApp, waitForText, waitUntil } from "./browser.js";
-import { createDirectory, createUser, startProgram } from "./programs.js";
+import { createDirectory, createUser, runCommand, startProgram } from "./programs.js";
 
 const UPGRADE_HEADERS = {
   connection: "upgrade",
@@ -122,4 +122,16 @@ test("locks the identity after its last page is closed", async (t) => {
   await page.goto("about:blank");
   await waitUntil(() => assert.ok(!fs.existsSync(`${directory}/client.db-wal`)));
   await waitForText(await openPage(t, (await startApp(t, directory)).url), "Gullwing is locked");
+});
+
+test("removes only its own files from the data directory, and a wipe removes those of a killed app", async (t) => {
+  const { directory } = await createUser();
+  fs.mkdirSync(`${directory}/app`);
+  fs.writeFileSync(`${directory}/app/notes`, "");
+  await (await startApp(t, directory)).program.stop();
+  assert.deepEqual(fs.readdirSync(`${directory}/app`), ["notes"]);
+  fs.rmSync(`${directory}/app/notes`);
+  await (await startApp(t, directory)).program.kill();
+  await runCommand(directory, ["wipe", "--yes"]);
+  assert.ok(!fs.existsSync(directory));
 });

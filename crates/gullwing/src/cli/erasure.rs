@@ -9,6 +9,7 @@ use super::context::Context;
 use super::groups::{CHANGE_TIMEOUT, report_change};
 use super::identity::{CLIENT_ROLE, open_client};
 use super::output::show_progress;
+use crate::ui::LaunchFiles;
 
 #[derive(Debug, clap::Subcommand)]
 pub(super) enum TimerCommand {
@@ -48,8 +49,9 @@ pub(super) async fn run_timer_command(context: &Context, command: TimerCommand) 
 
 pub(super) fn wipe_identity(context: &Context) -> anyhow::Result<()> {
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
+    let launch_directory = LaunchFiles::remove_stale_files(&data_directory);
     Client::wipe(&data_directory)?;
-    if data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+    if data_directory.read_dir().into_iter().flatten().flatten().any(|entry| Some(entry.path()) != launch_directory) {
         eprintln!("warning: {} has other files, which are not erased", data_directory.display());
     }
     let text = "Erased the identity. Backups, exported files and the shell's history are not erased.";

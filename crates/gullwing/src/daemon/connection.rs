@@ -13,7 +13,7 @@ use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LinesCodec, LinesCodecError};
 
 use super::json_rpc::{Parameters, RpcError, build_response, handle_line};
-use super::methods::call_method;
+use super::methods::{PathAccess, call_method};
 use super::notifications::Subscription;
 
 /// Fits a message of 64 KiB in which every byte is escaped.
@@ -80,7 +80,7 @@ async fn respond_to_line(client: Client, data_directory: Arc<Path>, line: String
     let (client, data_directory, requested_cursor) = (&client, &data_directory, &OnceLock::new());
     let dispatch_method = |method: String, parameters: Parameters| async move {
         if method != "subscribe" {
-            return call_method(client, data_directory, method, parameters).await;
+            return call_method(client, data_directory, PathAccess::Allowed, method, parameters).await;
         }
         let SubscribeParameters { cursor } =
             serde_json::from_value(parameters.into()).map_err(RpcError::from_parameter_error)?;

@@ -219,9 +219,17 @@ enum Call {
     Unknown,
 }
 
+/// Whether a caller may name the files that this process reads and writes.
+#[derive(Clone, Copy)]
+pub(crate) enum PathAccess {
+    Allowed,
+    Denied,
+}
+
 pub(crate) async fn call_method(
     client: &Client,
     data_directory: &Path,
+    path_access: PathAccess,
     method: String,
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
@@ -250,7 +258,9 @@ pub(crate) async fn call_method(
             let options = SendOptions { requests_confirmation: confirm == Some(true), idempotency_key };
             let timeout = parse_timeout(timeout)?;
             convert_reports(match (file, text.is_some() || base64.is_some()) {
-                (Some(file), false) => client.send_file(&name, &file.load_file()?, &options, timeout).await?,
+                (Some(file), false) => {
+                    client.send_file(&name, &file.load_file(path_access)?, &options, timeout).await?
+                }
                 (Some(_), true) => return Err(RpcError::from_parameter_error("file excludes text and base64")),
                 (None, _) => client.send_message(&name, &parse_body(text, base64)?, &options, timeout).await?,
             })?
@@ -258,7 +268,9 @@ pub(crate) async fn call_method(
         Call::ComputeCost { name, length } => {
             build_cost_record(client.compute_file_cost(&name, length)?, &client.get_status()?)
         }
-        Call::ExportFile { id, path: Some(path) } => client.export_file(id, check_path(&path)?).map(Value::from)?,
+        Call::ExportFile { id, path: Some(path) } => {
+            client.export_file(id, check_path(&path, path_access)?).map(Value::from)?
+        }
         Call::ExportFile { id, path: None } => json!({"base64": BASE64_STANDARD.encode(client.read_file(id)?)}),
         Call::SetTimer { name, seconds, timeout } => {
             build_change_record(&client.set_timer(&name, Some(seconds), parse_timeout(timeout)?).await?)
@@ -417,9 +429,9 @@ struct FileParameter {
 }
 
 impl FileParameter {
-    fn load_file(self) -> Result<OutgoingFile, RpcError> {
+    fn load_file(self, path_access: PathAccess) -> Result<OutgoingFile, RpcError> {
         let file = match (self.path, self.base64, &self.name) {
-            (Some(path), None, _) => OutgoingFile::read(check_path(&path)?)?,
+            (Some(path), None, _) => OutgoingFile::read(check_path(&path, path_access)?)?,
             (None, base64 @ Some(_), Some(name)) => {
                 OutgoingFile { name: name.clone(), media_type: None, content: parse_body(None, base64)? }
             }
@@ -430,8 +442,10 @@ impl FileParameter {
 }
 
 /// The caller does not know the daemon's working directory.
-fn check_path(path: &Path) -> Result<&Path, RpcError> {
-    if path.is_absolute() {
+fn check_path(path: &Path, access: PathAccess) -> Result<&Path, RpcError> {
+    if let PathAccess::Denied = access {
+        Err(RpcError::from_parameter_error("this caller cannot name a path: expected base64"))
+    } else if path.is_absolute() {
         Ok(path)
     } else {
         Err(RpcError::from_parameter_error("path is relative, expected an absolute one"))

@@ -43,6 +43,24 @@ impl LaunchFiles {
         create_private_directory(&directory).map(|()| Self { directory })
     }
 
+    /// Removes the files that a killed server has left in `data_directory`. Returns the directory of a running server's.
+    pub(crate) fn remove_stale_files(data_directory: &Path) -> Option<PathBuf> {
+        let files = Self { directory: data_directory.join(DIRECTORY_NAME) };
+        if files.has_server() {
+            return Some(files.directory);
+        }
+        files.remove_files();
+        None
+    }
+
+    /// The directory stays if the user has other files in it.
+    fn remove_files(&self) {
+        for path in [self.get_page_path(), self.get_url_path(), self.get_options_path()] {
+            _ = std::fs::remove_file(path);
+        }
+        _ = std::fs::remove_dir(&self.directory);
+    }
+
     /// Returns whether a server is running.
     pub(crate) fn has_server(&self) -> bool {
         let lock_result = lock_directory(&self.directory).map_err(std::io::Error::from);
@@ -117,6 +135,6 @@ impl LaunchCode {
 impl Drop for LaunchCode {
     fn drop(&mut self) {
         // Files that remain do not count without the lock.
-        _ = std::fs::remove_dir_all(&self.files.directory);
+        self.files.remove_files();
     }
 }

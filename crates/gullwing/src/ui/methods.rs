@@ -9,7 +9,7 @@ use gullwing_client::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::daemon::{Parameters, RpcError, call_method};
+use crate::daemon::{Parameters, PathAccess, RpcError, call_method};
 use crate::records::{
     build_contact_change_record, build_contact_record, build_group_record, build_message_record, build_missing_record,
 };
@@ -46,9 +46,6 @@ pub(super) async fn call_session_method(
     method: String,
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
-    if parameters.contains_key("path") || parameters.get("file").is_some_and(|file| file.get("path").is_some()) {
-        return Err(RpcError::from_parameter_error("a page cannot name a path: expected base64"));
-    }
     parameters.insert("method".into(), method.clone().into());
     let network_id = &client.network_id();
     Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
@@ -73,7 +70,7 @@ pub(super) async fn call_session_method(
             json!({"name": clean_name(&name)})
         }
         Call::SetVerified { name, safety_number } => client.set_verified_number(&name, safety_number)?.into(),
-        Call::Daemon => call_method(client, data_directory, method, parameters).await?,
+        Call::Daemon => call_method(client, data_directory, PathAccess::Denied, method, parameters).await?,
     })
 }
 
