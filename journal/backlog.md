@@ -104,7 +104,7 @@ the first pages bring 8 from every holder, and the tail was restarts.
 **Open.**
 
 - 5,000 messages miss the target. With a window of 40 kB to 3 MB, in place of 16 kB to 1.8 MB, the replay took 3.8 s. A real device also needs about 1 ms of CPU time per message on a
-  loaded machine. Opening envelopes on several threads was not tried.
+  loaded machine.
 - An interrupted poll downloads again the envelopes whose acknowledgements wait for a deferred relay or for a last part. Listing such an address as proofs would avoid that, and could replace the stored cursor.
 - A lost request on a link with a round trip of 750 ms stalls it for up to 4.5 s.
 - The 400 messages became slower, which was not traced.
@@ -116,3 +116,21 @@ exited 31 s after Ctrl-C. The directory and the store are now synchronized once 
 
 One per message remains, and is the floor: without it, a power loss could omit or repeat a whole batch instead of omitting one message. An unsynchronized counter would survive a kill but
 not that. The poll runs on another thread, so printing no longer stalls it. A reader that never reads still blocks the command.
+
+## Threads and a larger window did not reach 3.5 s
+
+In a profile of `backlog.toml` the recipient's thread was busy for 4 s without a pause. Opening and verifying the envelopes took 1.5 s of that, the commits 0.8 s, and signing 0.6 s. **So the guess was CPU time, and it was wrong.**
+
+| Build | Poll to delivered p99, s | Method |
+| --- | --- | --- |
+| 6d468a6b | 5.62, 5.36, 6.02 | An idle 32-core machine, without link-time optimization |
+| Envelopes are opened on four threads, and acknowledgements share their manifest's memory (`experiments/parallel-opening.patch`) | 5.66, 5.66, 5.96 | Alternated with those |
+| The same | 6.37, 6.20 | The backlog built in 13 s, on 8 cores of a busy machine |
+| Also 128 ranges and a window of 3.5 MB (`experiments/more-ranges.patch`) | 5.98 | The same, once |
+| Also a window of at least 100 kB | 6.21 | The same, once |
+
+Neither was adopted. With 128 ranges, two holders that invent a page and stall also delay a backlog by 1.2 s, which a test forbids.
+
+**What stands in the way is the session.** In the traces a fifth of the pages have arrived after 3 s, whatever the window, and the rest follow at about 3.6 MB/s, with stalls of 200 to 300 ms.
+One run dropped 40 datagrams at full socket buffers, which CUBIC would take for congestion; whose buffers was not traced. Even without a loss, a first page, a slow start from 12 segments and
+1,024 segments per round trip need about 3.6 s for the 10.5 MB (calculated). The target therefore needs a faster start of the session, before any work on the client.

@@ -23,7 +23,7 @@ rule for complete polls are unchanged, and each holder has answered before any t
 - **Five bytes** of hash fit the shortest response, 56 bytes in place of 648. A relay has one guess per envelope, for one receipt.
 - **The nonce** moves the request to the next layer length, 96 bytes more per page. The channel's authorization would have been free, but
   a relay knows it in advance for the life of the channel, and could keep only the hashes of later puts.
-- **Only later pages.** Cover never has a second page, so it needs no such form, and a single delivery is unchanged.
+- **Only later pages,** at first. [Every routine delivery](delivery-rounds.md) now uses proofs, and cover has that form too.
 - **A late proof** needs one more round trip, for the fragment, because the client no longer has the shards. A peer's tombstone can arrive in between. That
   is the existing limit for a late page, one round trip earlier.
 

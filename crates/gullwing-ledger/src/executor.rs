@@ -41,8 +41,7 @@ impl Executor for ThreadExecutor {
         let run_worker = || std::iter::from_fn(take_index).for_each(task);
         thread::scope(|scope| {
             for _ in 1..task_count.min(self.thread_count.get()) {
-                // If a thread cannot be started, the others run its tasks.
-                thread::Builder::new().spawn_scoped(scope, run_worker).ok();
+                scope.spawn(run_worker);
             }
             run_worker();
         });

@@ -1,7 +1,6 @@
 //! The keys that consecutive envelopes of one mailbox have in common.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
@@ -15,29 +14,23 @@ use crate::secret::Secret;
 /// The most cached agreements, and the most cached verifications. Each cache is emptied when it is full.
 const MAX_ENTRY_COUNT: usize = 4096;
 
-/// It is never stored, and lasts for one send or one visit. No lock is held during a curve operation, because a backlog
-/// is opened on several threads.
+/// It is never stored, and lasts for one send or one visit.
 #[derive(Default)]
 pub(crate) struct DecryptionCache {
     shared_secrets: Mutex<BTreeMap<EncryptionKey, Box<Secret>>>,
     verified_hashes: Mutex<BTreeSet<[u8; 32]>>,
-    last_key_pair: Mutex<Option<Arc<KeyPair>>>,
+    last_key_pair: Mutex<Option<Box<KeyPair>>>,
 }
 
 impl DecryptionCache {
     /// Returns whether `verify` has accepted `value` before, or does now. Each type `T` must have one such function.
     pub(crate) fn verify_once<T: BorshSerialize>(&self, value: &T, verify: impl FnOnce() -> bool) -> bool {
         let hash = compute_hash("gullwing/v4/verified-value", &(std::any::type_name::<T>(), value));
-        if self.verified_hashes.lock().contains(&hash) {
-            return true;
-        }
-        let is_valid = verify();
         let mut hashes = self.verified_hashes.lock();
         if hashes.len() == MAX_ENTRY_COUNT {
             hashes.clear();
         }
-        hashes.extend(is_valid.then_some(hash));
-        is_valid
+        hashes.contains(&hash) || (verify() && hashes.insert(hash))
     }
 
     pub(crate) fn get_or_compute_shared_secret(
@@ -45,20 +38,16 @@ impl DecryptionCache {
         peer: &EncryptionKey,
         compute: impl FnOnce() -> Secret,
     ) -> Secret {
-        if let Some(secret) = self.shared_secrets.lock().get(peer) {
-            return Secret::clone(secret);
-        }
-        let secret = compute();
         let mut secrets = self.shared_secrets.lock();
         if secrets.len() == MAX_ENTRY_COUNT {
             secrets.clear();
         }
-        Secret::clone(secrets.entry(*peer).or_insert_with(|| Box::new(secret)))
+        Secret::clone(secrets.entry(*peer).or_insert_with(|| Box::new(compute())))
     }
 
     /// Returns the first result of `open` with one of `private_keys`, starting with the key that last had one.
     pub(crate) fn try_keys<T>(&self, private_keys: &[Secret], open: impl Fn(&KeyPair) -> Option<T>) -> Option<T> {
-        let last_key_pair = self.last_key_pair.lock().clone();
+        let mut last_key_pair = self.last_key_pair.lock();
         let last_index = last_key_pair
             .as_ref()
             .and_then(|pair| private_keys.iter().position(|key| key.as_bytes().ct_eq(pair.as_secret_bytes()).into()));
@@ -66,7 +55,7 @@ impl DecryptionCache {
             let mut other_keys = private_keys.iter().enumerate().filter(|(index, _)| Some(*index) != last_index);
             other_keys.find_map(|(_, key)| {
                 let key_pair = KeyPair::new(key.clone());
-                open(&key_pair).inspect(|_| *self.last_key_pair.lock() = Some(Arc::new(key_pair)))
+                open(&key_pair).inspect(|_| *last_key_pair = Some(Box::new(key_pair)))
             })
         })
     }

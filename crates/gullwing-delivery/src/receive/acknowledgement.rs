@@ -1,12 +1,10 @@
 //! The stored tombstones and receipts that relays have yet to get.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, PublicManifest};
-use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage};
+use gullwing_protocol::receipt::{Receipt, ReceiptKey, ReceiptPreimage, ReceiptRecord};
 use gullwing_protocol::signature::Signature;
 use gullwing_protocol::token::TokenId;
 use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
@@ -31,8 +29,8 @@ pub(crate) struct Acknowledgement {
     pub relay: RelayIndex,
     pub address: AddressId,
     pub tombstone: Tombstone,
-    /// Absent if another relay was paid for the same index. The holders of an envelope share the manifest's memory.
-    pub receipt: Option<(Arc<PublicManifest>, Receipt)>,
+    /// Absent if another relay was paid for the same index.
+    pub receipt: Option<ReceiptRecord>,
     pub retry: RetrySchedule,
 }
 
@@ -44,10 +42,10 @@ impl Acknowledgement {
     }
 
     /// Adds an unsigned receipt for the fragment at `index`.
-    pub(super) fn add_receipt(&mut self, manifest: Arc<PublicManifest>, index: u8) {
+    pub(super) fn add_receipt(&mut self, manifest: &PublicManifest, index: u8) {
         let (preimage, key) = (ReceiptPreimage([0; _]), ReceiptKey([0; _]));
         let receipt = Receipt { index, preimage, key, signature: UNSIGNED };
-        self.receipt = Some((manifest, receipt));
+        self.receipt = Some(ReceiptRecord { manifest: manifest.clone(), receipt });
     }
 
     /// Returns the target of its tombstone. That of version 1 was only a token.

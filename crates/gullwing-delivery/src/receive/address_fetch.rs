@@ -8,7 +8,6 @@ mod cursor;
 mod deferred_work;
 mod failure;
 mod interrupted_searches;
-mod opening;
 mod paging;
 mod proofs;
 mod repeated_listings;
@@ -354,7 +353,8 @@ impl<'a> AddressFetch<'a> {
     fn handle_fragment(&mut self, relay: RelayIndex, fragment: Fragment) {
         let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) else { return };
         let search_start = get_search_start(&self.plan, source, fragment.manifest.public.token.compute_id().into());
-        let result = self.assembler.add_fragment(relay, fragment, &self.plan, Some(search_start));
+        let result =
+            self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok().map(Into::into));
         source.has_verified_fragment = result.is_ok();
         source.has_unknown_key |= result == Err(Rejection::UnknownIssuerKey);

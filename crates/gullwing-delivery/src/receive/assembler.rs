@@ -6,12 +6,12 @@ use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::envelope::{OpenedEnvelope, UnverifiedEnvelope};
 use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest, VerifiedFragment, verify_put};
+use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::acknowledgement::{Acknowledgement, COVER_TOKEN_ID};
-use super::plan::Plan;
 use super::progress::PendingEnvelope;
 
 /// The most verified, unopened envelopes in memory, at about 4 kB each. Past it some are dropped, and a later poll
@@ -32,16 +32,6 @@ pub(crate) enum Rejection {
     Invalid,
     /// Its token is forged, or the directory is out of date.
     UnknownIssuerKey,
-}
-
-/// Verifies `fragment` and its token.
-pub(crate) fn verify_paid_fragment(
-    fragment: Fragment,
-    directory: &DirectoryView,
-) -> Result<VerifiedFragment, Rejection> {
-    let key_id = fragment.manifest.public.token.issuer_key_id;
-    let issuer_key = directory.get_issuer_key(&key_id).ok_or(Rejection::UnknownIssuerKey)?;
-    verify_put(fragment, &issuer_key.verifier, directory.parameters()).map(Into::into).map_err(|_| Rejection::Invalid)
 }
 
 /// The fragments of one envelope that a fetch has seen.
@@ -157,26 +147,15 @@ pub(crate) struct Assembler {
 }
 
 impl Assembler {
-    /// Verifies and keeps a fragment for the address of `plan`, and returns its token id.
+    /// Verifies and keeps a fragment for the address of `key`, and returns its token id.
     ///
     /// The token is verified too, so that a relay cannot invent pending envelopes or pages at no cost.
     pub(crate) fn add_fragment(
         &mut self,
         relay: RelayIndex,
         fragment: Fragment,
-        plan: &Plan,
-        search_start: Option<Instant>,
-    ) -> Result<TokenId, Rejection> {
-        self.add_sibling(relay, fragment, None, plan, search_start)
-    }
-
-    /// Like [`Self::add_fragment`]. A `sibling` with the same manifest spares the verification of the token and the signature.
-    pub(crate) fn add_sibling(
-        &mut self,
-        relay: RelayIndex,
-        fragment: Fragment,
-        sibling: Option<&VerifiedFragment>,
-        Plan { key, directory, .. }: &Plan,
+        key: &EpochKey,
+        directory: &DirectoryView,
         search_start: Option<Instant>,
     ) -> Result<TokenId, Rejection> {
         let manifest = &fragment.manifest;
@@ -191,13 +170,14 @@ impl Assembler {
         {
             return Err(Rejection::Invalid);
         }
-        let siblings = self.assemblies.get(&(token_id.into(), id)).map(|assembly| &assembly.fragments[0]).into_iter();
-        let fragment = match siblings.chain(sibling).find(|sibling| sibling.manifest.public == manifest.public) {
-            Some(sibling) => {
-                sibling.verify_sibling(fragment, directory.parameters().coding).map_err(|_| Rejection::Invalid)?
-            }
-            None => verify_paid_fragment(fragment, directory)?,
+        let fragment = if let Some(assembly) = self.assemblies.get(&(token_id.into(), id)) {
+            assembly.fragments[0].verify_sibling(fragment, directory.parameters().coding)
+        } else {
+            let issuer_key =
+                directory.get_issuer_key(&manifest.public.token.issuer_key_id).ok_or(Rejection::UnknownIssuerKey)?;
+            verify_put(fragment, &issuer_key.verifier, directory.parameters()).map(VerifiedFragment::from)
         };
+        let fragment = fragment.map_err(|_| Rejection::Invalid)?;
 
         let assembly = self.get_or_insert_assembly(id, token_id);
         if !assembly.has_fragment(relay, fragment.index) {

@@ -1,7 +1,6 @@
 //! The transaction that turns fragments into accepted envelopes and queued acknowledgements.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
@@ -95,14 +94,12 @@ pub(crate) fn commit_assembly(
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
     }
-    let mut manifest = assembly.acknowledgements.iter().find_map(|entry| Some(entry.receipt.as_ref()?.0.clone()));
     for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
         let mut entry = Acknowledgement::new(assembly.id, relay, plan.address, assembly.token_id.into());
         if let Some(fragment) = assembly.fragments.get(position)
             && let Some(index) = record.assign_receipt(relay, fragment.index)
         {
-            let manifest = manifest.get_or_insert_with(|| Arc::new(fragment.manifest.public.clone()));
-            entry.add_receipt(Arc::clone(manifest), index);
+            entry.add_receipt(&fragment.manifest.public, index);
         }
         ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
         assembly.acknowledgements.push(entry);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gullwing_protocol::cover::Padding;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::{EnvelopeId, PublicManifest};
-use gullwing_protocol::receipt::{ReceiptRecord, ReceiptSigner};
+use gullwing_protocol::fragment::EnvelopeId;
+use gullwing_protocol::receipt::ReceiptSigner;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::tombstone::Tombstone;
@@ -27,7 +27,7 @@ const MAX_IN_FLIGHT_COUNT: usize = 2560;
 /// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of
 /// the link's window.
 const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
-/// With this many unsent acknowledgements, of about 450 bytes each, fetching pauses.
+/// With this many unsent acknowledgements, of about 900 bytes each, fetching pauses.
 const MAX_WAITING_COUNT: usize = 25_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
@@ -48,21 +48,18 @@ impl Acknowledgement {
                 }),
             };
         }
-        let request_without_authorization = self.receipt.as_ref().and_then(|(manifest, receipt)| match form {
+        let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
             RequestForm::Batch | RequestForm::Compact => {
-                Some(Request::AcknowledgeCompact(self.tombstone.clone(), receipt.clone().into()))
+                Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into()))
             }
             RequestForm::WithAuthorization => None,
-            RequestForm::WithManifest => {
-                let record = ReceiptRecord { manifest: PublicManifest::clone(manifest), receipt: receipt.clone() };
-                Some(Request::SubmitReceipt(Box::new(record)))
-            }
+            RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
         });
         if let Some(request) = request_without_authorization {
             return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
         }
         let tombstone = self.tombstone.clone();
-        let receipt = self.receipt.as_ref().map(|(_, receipt)| Box::new(receipt.clone()));
+        let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
         submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| Request::Acknowledge {
             authorization,
             tombstone: tombstone.clone(),
@@ -153,10 +150,10 @@ impl AcknowledgementQueue {
             }
         };
         entry.tombstone = tombstone.clone();
-        if let (Some((_, receipt)), Some(signer), Some(relay)) =
+        if let (Some(record), Some(signer), Some(relay)) =
             (&mut entry.receipt, signer, plan.directory.get_relay(entry.relay))
         {
-            *receipt = signer.sign_receipt(receipt.index, &relay.node.id);
+            record.receipt = signer.sign_receipt(record.receipt.index, &relay.node.id);
         }
         Ok(())
     }
@@ -211,8 +208,8 @@ impl AcknowledgementQueue {
     fn submit_batch_if_full(&mut self, exchange: &mut Exchange, batch: &mut Vec<Acknowledgement>) {
         let Some(entries) = batch.first_chunk() else { return };
         let request = Request::AcknowledgeBatch(Box::new(entries.each_ref().map(|entry| {
-            let (_, receipt) = entry.receipt.as_ref().expect("a batch has only entries with receipts");
-            (entry.tombstone.clone(), receipt.clone())
+            let record = entry.receipt.as_ref().expect("a batch has only entries with receipts");
+            (entry.tombstone.clone(), record.receipt.clone())
         })));
         let request_id = exchange.submit(Destination::Relay(batch[0].relay), move |_| request.clone());
         let entries = batch.drain(..).enumerate();

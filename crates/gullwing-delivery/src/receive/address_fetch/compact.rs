@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::{Manifest, VerifiedFragment};
+use gullwing_protocol::envelope::{UnverifiedEnvelope, open_compact_fragments};
+use gullwing_protocol::fragment::Manifest;
 use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm};
 use gullwing_routing::Exchange;
 use gullwing_runtime::store::StoreError;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
-use super::opening::open_envelopes;
 use super::paging::PAGING_WINDOW;
 use super::source::FetchSource;
 use super::{AddressFetch, get_search_start};
@@ -24,9 +24,11 @@ use crate::receive::plan::Plan;
 
 /// With more unverified envelopes in memory, the relay that has served the most falls back to the full form.
 pub(super) const MAX_UNVERIFIED_COUNT: usize = 2 * PAGING_WINDOW;
-/// The envelopes that are opened, in about 3 ms on four threads, before the link's task gets the thread. A fast link would otherwise
+/// The envelopes that are opened, in about 2 ms, before the link's task gets the thread. A fast link would otherwise
 /// overflow its socket's buffer, and the guard would take the loss for congestion.
-const ENVELOPES_PER_YIELD: usize = 32;
+const ENVELOPES_PER_YIELD: usize = 8;
+/// The most subsets of k fragments that are tried after each new fragment of an envelope: all of them up to 4 of 7.
+const MAX_SUBSET_COUNT: usize = 35;
 /// The most envelopes of one relay that are being requested again from others, and the most whose manifests it is asked
 /// for singly. It bounds what invented ones cost.
 const MAX_LOOKUP_COUNT: usize = 64;
@@ -55,34 +57,28 @@ impl AddressFetch<'_> {
 
     /// Verifies the compact fragments whose manifest is known, or can be computed from k of them.
     pub(super) async fn verify_compact_fragments(&mut self) -> Result<(), StoreError> {
-        let (mut suspect_relays, mut complete_assemblies) = (Vec::new(), Vec::new());
+        let (mut suspect_relays, mut opened_count) = (Vec::new(), 0);
         let required_count = usize::from(self.plan.coding().required_count);
-        for assembly in self.assembler.take_modified_unverified() {
-            match self.find_manifest(assembly.token_id.into())? {
-                Some(manifest) => suspect_relays.extend(self.attach_manifest(assembly, &manifest, None)),
-                None if assembly.count_indexes() < required_count => self.assembler.restore_unverified(assembly),
-                None => complete_assemblies.push(assembly),
+        for mut assembly in self.assembler.take_modified_unverified() {
+            suspect_relays.iter().for_each(|&relay| assembly.remove_relay(relay));
+            if let Some(manifest) = self.find_manifest(assembly.token_id.into())? {
+                suspect_relays.extend(self.attach_manifest(assembly, &manifest));
+                continue;
             }
-        }
-        let mut complete_assemblies = complete_assemblies.into_iter();
-        while complete_assemblies.len() > 0 {
-            let mut batch = Vec::from_iter(complete_assemblies.by_ref().take(ENVELOPES_PER_YIELD));
-            for assembly in &mut batch {
-                suspect_relays.iter().for_each(|&relay| assembly.remove_relay(relay));
+            if assembly.count_indexes() < required_count {
+                self.assembler.restore_unverified(assembly);
+                continue;
             }
-            let (results, is_long) = (open_envelopes(&batch, &self.plan), batch.len() > FIRST_PAGE_LENGTH.into());
-            for (assembly, result) in batch.into_iter().zip(results) {
-                if let Some((envelope, sibling)) = result {
-                    suspect_relays.extend(self.attach_manifest(assembly, envelope.manifest(), sibling.as_ref()));
-                    self.assembler.add_content(envelope);
-                } else {
-                    // A relay could invent any number of envelopes with several indexes.
-                    suspect_relays.extend(assembly.relays.iter().duplicates());
-                    let max_index_count = Some(required_count - 1);
-                    self.assembler.restore_unverified(Assembly { max_index_count, ..assembly });
-                }
+            if let Some(envelope) = self.open_any_subset(&assembly.compact_fragments) {
+                suspect_relays.extend(self.attach_manifest(assembly, envelope.manifest()));
+                self.assembler.add_content(envelope);
+            } else {
+                // A relay could invent any number of envelopes with several indexes.
+                suspect_relays.extend(assembly.relays.iter().duplicates());
+                self.assembler.restore_unverified(Assembly { max_index_count: Some(required_count - 1), ..assembly });
             }
-            if is_long {
+            opened_count += 1;
+            if opened_count % ENVELOPES_PER_YIELD == 0 {
                 tokio::task::yield_now().await;
             }
         }
@@ -100,17 +96,21 @@ impl AddressFetch<'_> {
         }
     }
 
+    /// Computes the manifest from k of `fragments`. The others may be forged.
+    fn open_any_subset(&self, fragments: &[CompactFragment]) -> Option<UnverifiedEnvelope> {
+        let (Plan { key, group, secrets, .. }, coding) = (&self.plan, self.plan.coding());
+        let mut subsets = fragments.iter().cloned().combinations(coding.required_count.into()).take(MAX_SUBSET_COUNT);
+        subsets.find_map(|subset| {
+            open_compact_fragments(&subset, coding, key, *group, &secrets.secret, &secrets.key_chain)
+        })
+    }
+
     /// Verifies each fragment of `assembly` as if it had come with `manifest`. Returns the relays of those that fail.
-    fn attach_manifest(
-        &mut self,
-        assembly: Assembly,
-        manifest: &Manifest,
-        sibling: Option<&VerifiedFragment>,
-    ) -> Vec<RelayIndex> {
-        let mut suspect_relays = Vec::new();
+    fn attach_manifest(&mut self, assembly: Assembly, manifest: &Manifest) -> Vec<RelayIndex> {
+        let (Plan { key, directory, .. }, mut suspect_relays) = (&self.plan, Vec::new());
         for (relay, fragment) in assembly.relays.into_iter().zip(assembly.compact_fragments) {
             let is_valid = fragment.attach_manifest(manifest, self.plan.coding()).is_some_and(|fragment| {
-                self.assembler.add_sibling(relay, fragment, sibling, &self.plan, assembly.search_start).is_ok()
+                self.assembler.add_fragment(relay, fragment, key, directory, assembly.search_start).is_ok()
             });
             if let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) {
                 source.has_verified_fragment = is_valid;

@@ -99,8 +99,9 @@ impl AddressFetch<'_> {
         if let Some((siblings, nonce)) = siblings.or(self.finished_envelopes.get(&prefix)).zip(source.proof_nonce) {
             let fragment = proof.rebuild_fragment(nonce, siblings, coding);
             self.sources[index].proofs.remove(&prefix);
+            let (key, directory) = (&self.plan.key, &self.plan.directory);
             return fragment
-                .is_some_and(|fragment| self.assembler.add_fragment(relay, fragment, &self.plan, None).is_ok());
+                .is_some_and(|fragment| self.assembler.add_fragment(relay, fragment, key, directory, None).is_ok());
         }
         // The first k holders lack this envelope, so it needs its manifest. One listing also bounds what invented proofs cost.
         if !self.has_backlog() {

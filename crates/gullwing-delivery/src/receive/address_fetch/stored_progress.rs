@@ -11,7 +11,7 @@ use super::source::SourceState;
 use crate::inbox::ReceiveEvent;
 use crate::receive::cover;
 use crate::receive::envelopes::{discard_seals, is_envelope_committed};
-use crate::receive::plan::Scope;
+use crate::receive::plan::{Plan, Scope};
 use crate::receive::progress::{FetchState, PendingEnvelope, Query, QueryResult};
 use crate::receive::retry_schedule::RetrySchedule;
 use crate::receive::superseded::record_pending_envelopes;
@@ -22,12 +22,14 @@ const MAX_STORED_PENDING_COUNT: usize = 256;
 
 impl AddressFetch<'_> {
     pub(super) fn load_pending_fragments(&mut self) {
-        let (progress, search_start) = (&self.plan.progress, self.plan.is_exhaustive.then(Instant::now));
-        let envelopes = progress.pending.iter().filter(|_| !progress.is_closed);
-        for (relay, fragment) in Vec::from_iter(envelopes.flat_map(|envelope| envelope.0.clone())) {
+        let Plan { progress, key, directory, is_exhaustive, .. } = &mut self.plan;
+        let search_start = is_exhaustive.then(Instant::now);
+        for (relay, fragment) in
+            progress.pending.iter().filter(|_| !progress.is_closed).flat_map(|envelope| envelope.0.clone())
+        {
             // The fragment is rejected if this directory lacks its issuer key. It must then be fetched again.
-            if self.assembler.add_fragment(relay, fragment, &self.plan, search_start).is_err() {
-                self.plan.progress.final_relays.remove(&relay);
+            if self.assembler.add_fragment(relay, fragment, key, directory, search_start).is_err() {
+                progress.final_relays.remove(&relay);
             }
         }
     }
