@@ -73,7 +73,9 @@ proptest! {
     }
 
     #[test]
-    fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 180..290), 0..5), index: Index, difference in 1u8..) {
+    fn opens_only_intact_layers(payloads in vec(vec(any::<u8>(), 0..300), 0..5), index: Index, difference in 1u8..) {
+        // The middle expands these pairs as abbreviations. Neither 46 nor 134 is in `DestinationLayer::REQUEST_LENGTHS`.
+        prop_assume!(!payloads.windows(2).any(|pair| matches!((pair[0].len(), pair[1].len()), (179, 46) | (295, 134))));
         let destination = Destination::Relay(RelayIndex(1));
         let forwards: Vec<_> = payloads.into_iter().map(|payload| Forward { destination, is_chained: payload.len() % 3 == 0, is_conditional: payload.len() % 3 == 1, layer: payload.into() }).collect();
         let responses: Vec<_> = forwards.iter().map(|forward| ResponseEntry { destination, layer: Ok(forward.layer.clone()) }).collect();

@@ -136,13 +136,19 @@ async fn a_long_response_needs_no_further_round_trip_only_with_the_proof_for_the
 
 #[tokio::test(start_paused = true)]
 async fn a_long_response_survives_the_loss_of_any_two_datagrams_and_keeps_the_session_open() {
-    for loss_mask in (0..256_u64).filter(|mask| mask.count_ones() <= 2) {
+    let loss_masks = (0..256_u64).filter(|mask| mask.count_ones() <= 2);
+    for (loss_mask, is_new_address) in loss_masks.flat_map(|mask| [(mask, false), (mask, true)]) {
         let (path, _guard, session) = start_idle_session().await;
-        path.0.lock().client_address = OTHER_ADDRESS.into();
+        if is_new_address {
+            path.0.lock().client_address = OTHER_ADDRESS.into();
+        }
         let mut session = resume_session(&path, session).await;
         path.0.lock().filter = build_loss_filter(loss_mask);
         let duration = download_frames(&mut session.link, 1 + loss_mask as u16 % 5).await.unwrap();
-        assert!(duration <= ROUND_TRIP_TIME * (2 + 4 * loss_mask.count_ones()), "loss_mask={loss_mask}: {duration:?}");
+        assert!(
+            duration <= ROUND_TRIP_TIME * (2 + 4 * loss_mask.count_ones()),
+            "loss_mask={loss_mask}, is_new_address={is_new_address}: {duration:?}"
+        );
         assert!(timeout(Duration::from_secs(60), session.link.stream.next()).await.is_err());
         path.0.lock().filter = build_loss_filter(0);
         assert_eq!(check_echo(&mut session.link, 1, 9).await.unwrap(), ROUND_TRIP_TIME);
