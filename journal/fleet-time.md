@@ -70,3 +70,63 @@ Only this size showed the following:
 - With the median machine only 43% busy, the p99 was already 656 ms. A send through one slow machine waits for seconds.
 
 **Wrong guess:** that the window saturates the fleet from its first second, as it did on four-core machines. So fewer packets are not enough: a slow guard must also cause less work, and a slow relay one hedge.
+
+## The rehearsal
+
+`fleet.toml --scale 0.08` on 20 four-core machines each, for 6d468a6b and for the control 5404910, once and at the same time. The machines had equal loads, and the control's were 8% slower.
+Both saved and delivered all 431,042 messages without a violation.
+
+| In the window | 5404910 | 6d468a6b |
+| --- | --- | --- |
+| Send to saved: p50, p99 and p99.9, ms | 438, 1,158, 2,712 | 397, 785, 1,029 |
+| Poll to delivered in the whole run, p99 in ms | 1,443 | 1,735 |
+| Packets between machines, k/s | 302 | 201 |
+| Relay and device CPU, s | 773 and 945 | 738 and 873 |
+| The median and the busiest machine | 69% and 98% busy | 64% and 99% |
+
+**The target of 650 ms was missed, and the control did not collapse, so this predicts little.** The busiest machines were those from which the hypervisor withheld 25 to 48%.
+The newer build's generator also gives polls a lower priority, which favours its sends. One of its deliveries took 61 s, which was not traced.
+
+## After the changes
+
+The same workload and size at 6d468a6b, with [chains](holder-chains.md), [one datagram per poll](one-datagram-polls.md), shorter deliveries and the avoidance of slow relays. **It was worse.** The machines were other ones:
+the hypervisor withheld three times as much, and their speeds ranged from 0.33 to 1.41 of the median. The load followed the speed to the power of 1.5, in place of 0.8. So the two runs do not measure the changes.
+
+I released the machines while the coordinator was still writing its report, so there is no p99 of the whole window and no count of violations. The series survived. Three machines, which were saturated, stopped reporting during or after the window.
+When the records ended, 8,014 messages were unsaved, and 58,252 saved ones undelivered. Both include those machines' missing records.
+
+| | Before | After |
+| --- | --- | --- |
+| Send to saved, the window's median second: p50 and p99 | 0.62 and 3.3 s | 0.85 and 16 s |
+| Seconds until half, 90% and all of the machines had ended their polls | 91, 95, 120 | 92, 103, 120 |
+| The same for their sends | 83, 105, 119 | 90, 117, 120 |
+| Percent of the cores, until 90% had finished: computing | 35 | 36 |
+| Sending | 35 | 34 |
+| Withheld by the hypervisor; its maximum | 4; 22 | 12; 65 |
+| Waiting for the disk | 2 | 1 |
+| Waiting for requests or responses | 24 | 17 |
+| The median machine in the first 5 s, and 20 s later | 66 and 76% busy | 74 and 88% |
+| Relay and device CPU in the window, s | 13,000 and 17,900 | 14,400 and 16,500 |
+
+The last machines again had no more work than the others. They were 3 to 9% idle against 13%, and their polls started 9 to 60 s late.
+
+| Thousand packets a second | Before: first 5 s | 40 s later | After: first 5 s | 40 s later |
+| --- | --- | --- | --- | --- |
+| Devices and receive guards | 948 | 2,039 | 678 | 1,757 |
+| Polls: guards and middles | 710 | 967 | 650 | 822 |
+| Polls: middles and storage, with chains | 1,506 | 1,715 | 1,217 | 1,478 |
+| Sends | 265 | 505 | 315 | 558 |
+| Acknowledgements and probes between relays | 21 | 91 | 111 | 510 |
+| Replication | 32 | 116 | 26 | 119 |
+| New sessions of polls, which are not packets | 54 | 93 | 58 | 131 |
+
+## What stands in the way
+
+1. **The overload still feeds itself.** Packets between devices and receive guards still grow 2.6-fold, and sessions more than double, while the polls stay constant. The changes cut the cost of a poll that succeeds, and not that of a late one.
+2. **The changes added a new feedback.** Acknowledgements and probes between relays grew five-fold. One counter has both, so the cause is not shown. By calculation, each relay in a hint about slow ones costs
+   5,000 packets, because 333 guards probe it four times in two sessions. The links of a chain also need acknowledgements of their own, and 19,000 to 49,000 chains a second were late.
+3. **CPU time did not follow the packets.** Relays and devices need about 400 cores in the window's first seconds, and the tunnels and delays 250. That leaves no reserve on a host that withholds a fifth of its cores.
+4. **A send touches about eight machines,** so one saturated machine of 125 delays 6% of the sends. Even at 49% busy, the p99 of single seconds was 560 to 820 ms.
+5. Established TCP sockets still grow, to 1.2 million before the rollover.
+
+A 32-core run shows none of 1, 2 and 5. Not tried: a profile-guided build, no devices on the slowest machines, and `fleet.toml` itself, whose apps more often have tickets and circuits.
