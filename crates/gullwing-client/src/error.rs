@@ -86,6 +86,12 @@ pub enum ClientError {
     /// Another party administers this group.
     #[error("only the administrator can change group {0:?}")]
     NotAdministrator(String),
+    /// The member list of this group is from a revoked device.
+    #[error(
+        "the member list of group {0:?} is from a revoked device: receive the administrator's new list first. If none \
+         arrives, exchange your new links with the administrator"
+    )]
+    RevokedAdministrator(String),
     /// This group has reached a limit.
     #[error(
         "group {0:?} is full: the limits are {MAX_GROUP_SIZE} members, and {MAX_MEMBERSHIP_COUNT} invitations in all"
@@ -269,6 +275,7 @@ impl ClientError {
             Self::BlockedContact(_)
             | Self::NotMember { .. }
             | Self::NotAdministrator(_)
+            | Self::RevokedAdministrator(_)
             | Self::EmptyGroup(_)
             | Self::MixedIdentities(_)
             | Self::EndedMembership(_)

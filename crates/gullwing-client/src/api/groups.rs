@@ -10,7 +10,7 @@ use crate::contacts::{self, find_contact, suggestions};
 use crate::groups::{self, GroupRecord, find_group};
 use crate::messaging::deletion::delete_thread;
 use crate::messaging::group_changes::GroupChanges;
-use crate::messaging::members::{find_member, is_party};
+use crate::messaging::members::{find_member, is_administrator_revoked, is_party};
 use crate::messaging::{recipients, routes};
 use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Role};
 use crate::names::{self, Namespace};
@@ -27,7 +27,7 @@ pub struct Group {
     pub state: GroupState,
     /// The administrator's name, unless that is the user.
     pub administrator: Option<String>,
-    /// Whether a revoked device has written the member list, so that its thief may have added members.
+    /// Whether a revoked device has written the member list, so that its thief may have added members. Sends are refused.
     pub is_administrator_revoked: bool,
     /// The other members, with the administrator. An invitee knows only the administrator.
     pub members: Vec<GroupMember>,
@@ -58,17 +58,13 @@ pub(super) fn get_administration(group: &mut GroupRecord) -> Result<&mut Adminis
 
 pub(super) fn build_group(transaction: &mut dyn Transaction, group: GroupRecord) -> Result<Group, StoreError> {
     let (state, mut members, mut administrator) = (group.role.get_state(), Vec::new(), None);
-    let (mut is_administrator_revoked, mut confirms_immediately) = (false, group.confirms_immediately);
+    let is_administrator_revoked = is_administrator_revoked(transaction, &group)?;
+    let mut confirms_immediately = group.confirms_immediately;
     for party in group.role.list_parties().into_iter().filter(|party| party.removed_at.is_none()) {
         let contact = find_member(transaction, &group, &party)?.map(|(contact, _)| contact);
         if let (ADMINISTRATOR_ID, Role::Member(participation)) = (party.id, &group.role) {
             administrator = Some(contact.as_ref().map(|contact| contact.name.clone()).unwrap_or_default());
             confirms_immediately |= state == GroupState::Invited && participation.settings().confirms_immediately;
-            if let Some(contact) = &contact {
-                let generation = contact.get_shared_state().certificate().generation();
-                is_administrator_revoked = routes::is_contact_revoked(transaction, contact)?
-                    || participation.get_generation().max(1) < generation;
-            }
         } else if state != GroupState::Member {
             continue;
         }

@@ -160,13 +160,21 @@ pub(super) fn report_refused_file(
 ) -> Result<(), StoreError> {
     let id =
         MessageId(compute_truncated_hash("gullwing/v4/refused-file", &(message.contact.id, message.received.epoch)));
+    insert_notice(router, transaction, message, (id, None), Notice::FileRefused, events)
+}
+
+/// Adds `notice` about `message` to the history under an `id` of its own, unless that was delivered before.
+pub(super) fn insert_notice(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: &CompletedMessage<'_>,
+    (id, group_id): (MessageId, Option<GroupId>),
+    notice: Notice,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
     if !is_message_delivered(transaction, id)? {
         record_delivered_id(transaction, id)?;
-        let record = HistoryRecord {
-            notice: Some(Notice::FileRefused),
-            group_id: None,
-            ..build_received_record(router, message)
-        };
+        let record = HistoryRecord { notice: Some(notice), group_id, ..build_received_record(router, message) };
         events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &[])?));
     }
     Ok(())

@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
+use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{GroupId, GroupUpdate, Instruction, MemberReport, MembershipId, MessageId};
 use gullwing_protocol::time::Epoch;
 
-use super::content::queue_instruction;
+use super::content::{insert_notice, queue_instruction};
 use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
 use super::messages::CompletedMessage;
 use super::outbox::sample_reaction_delay;
@@ -191,8 +192,19 @@ pub(super) fn apply_update(
     let seconds = group.role.settings().timer_seconds;
     match (previous, group.role.get_state()) {
         (Some((GroupState::Member, parties)), GroupState::Member) => {
-            Ok(describe_member_changes(transaction, &group, &parties)?
-                .or((seconds != previous_timer).then_some(Notice::TimerChanged { seconds })))
+            if seconds != previous_timer {
+                // The message's own id is for the notice of the members, which the same update can change.
+                let id = MessageId(compute_truncated_hash("gullwing/v4/timer-notice", &message.id));
+                insert_notice(
+                    router,
+                    transaction,
+                    message,
+                    (id, Some(group.id)),
+                    Notice::TimerChanged { seconds },
+                    events,
+                )?;
+            }
+            describe_member_changes(transaction, &group, &parties)
         }
         (Some((previous_state, _)), state) if previous_state == state => Ok(None),
         (_, GroupState::Invited) => Ok(Some(Notice::GroupInvitation)),

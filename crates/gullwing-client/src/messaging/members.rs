@@ -9,7 +9,7 @@ use crate::contacts::{self, ContactRecord, SenderKey, suggestions};
 use crate::groups::{self, GroupRecord};
 use crate::history::HistoryRecord;
 use crate::model::event::Event;
-use crate::model::group::{GroupState, Party};
+use crate::model::group::{GroupState, Party, Role};
 use crate::model::ids::LocalIdentityId;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -146,6 +146,19 @@ pub(crate) fn has_ended_membership(transaction: &mut dyn Transaction, id: Messag
     membership.map_or(Ok(false), |membership| Ok(groups::find_recipient(transaction, membership)?.is_none()))
 }
 
+/// Returns whether a device that has since been revoked wrote the member list of `group`.
+pub(crate) fn is_administrator_revoked(
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+) -> Result<bool, StoreError> {
+    let Role::Member(participation) = &group.role else { return Ok(false) };
+    let Some((contact, _)) = find_member(transaction, group, &participation.list_parties()[0])? else {
+        return Ok(false);
+    };
+    let generation = contact.get_shared_state().certificate().generation();
+    Ok(routes::is_contact_revoked(transaction, &contact)? || participation.get_generation().max(1) < generation)
+}
+
 /// Returns the unblocked parties to which a message of `group` goes, each with its contact and conversation.
 pub(crate) fn list_writable_members(
     transaction: &mut dyn Transaction,
@@ -153,6 +166,10 @@ pub(crate) fn list_writable_members(
 ) -> Result<Vec<(MembershipId, ContactRecord, usize)>, ClientError> {
     if group.role.get_state() != GroupState::Member {
         return Err(ClientError::NotMember { name: group.name.clone(), state: group.role.get_state() });
+    }
+    // The list may have a thief's additions, or lack the removals of the administrator's new device.
+    if is_administrator_revoked(transaction, group)? {
+        return Err(ClientError::RevokedAdministrator(group.name.clone()));
     }
     let mut members: Vec<(_, ContactRecord, _)> = Vec::new();
     for party in group.role.list_recipients() {

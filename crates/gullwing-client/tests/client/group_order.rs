@@ -38,10 +38,18 @@ fn refill_tokens(user: &User) {
 
 /// A step may be impossible in the state that its user has.
 fn check_result<T>(result: Result<T, ClientError>) {
-    use ClientError::{EmptyGroup, NotMember, UnknownContact, UnknownGroup, UnknownMember};
+    use ClientError::{EmptyGroup, NotMember, RevokedAdministrator, UnknownContact, UnknownGroup, UnknownMember};
     if let Err(error) = result {
         assert!(
-            matches!(error, NotMember { .. } | UnknownGroup(_) | UnknownMember(_) | UnknownContact(_) | EmptyGroup(_)),
+            matches!(
+                error,
+                NotMember { .. }
+                    | UnknownGroup(_)
+                    | UnknownMember(_)
+                    | UnknownContact(_)
+                    | EmptyGroup(_)
+                    | RevokedAdministrator(_)
+            ),
             "{error}"
         );
     }

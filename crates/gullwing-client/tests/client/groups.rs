@@ -293,3 +293,50 @@ async fn an_invitee_that_declines_confirms_no_message() {
     let confirmed_copies = copies.filter(|copy| copy.delivery == DeliveryState::Confirmed);
     assert_eq!(Vec::from_iter(confirmed_copies.map(|copy| copy.contact)), ["bob"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_recovers_after_its_administrator_writes_only_once_it_has_the_new_list() {
+    let network = TestNetwork::new();
+    let [lost_administrator, lost_device, carol] = create_team(&network).await;
+    let backup = lost_device.copy_identity(20);
+    lost_administrator.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    let gusta = lost_administrator.copy_identity(21).recover_identity(&get_code(0), 22).await;
+    gusta.mint_tokens(10);
+    poll_users(&[&gusta, &lost_device]).await;
+    let bob = backup.recover_identity(&get_code(1), 23).await;
+    bob.mint_tokens(10);
+    poll_users(&[&bob, &gusta, &bob]).await;
+    let result = bob.send_message("team", b"text", &SendOptions::default(), TIMEOUT).await;
+    assert!(matches!(result, Err(ClientError::RevokedAdministrator(_))), "{result:?}");
+
+    bob.add_contact("gusta", &gusta.get_link(None).unwrap()).unwrap();
+    gusta.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    poll_users(&[&bob, &gusta, &bob]).await;
+    assert_eq!(write_to_team(&bob, "text").await, 1);
+    carol.run_poll(Full).await;
+    assert!(!carol.list_contacts().unwrap().iter().any(|other| has_mailbox(other, &bob.get_link(None).unwrap())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_that_changes_the_members_and_the_timer_has_both_notices() {
+    let network = TestNetwork::new();
+    let [lost_device, bob, carol] = create_users(&network);
+    lost_device.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+    let backup = lost_device.copy_identity(20);
+    lost_device.add_group_member("team", "carol", TIMEOUT).await.unwrap();
+    lost_device.set_timer("team", Some(600), TIMEOUT).await.unwrap();
+    for user in [&bob, &carol] {
+        user.run_poll(Full).await;
+        user.accept_group("team", TIMEOUT).await.unwrap();
+    }
+    poll_users(&[&lost_device, &bob]).await;
+    let gusta = backup.restore_identity(21);
+    gusta.confirm_contact_list().unwrap();
+    gusta.mint_tokens(10);
+    gusta.run_poll(Full).await;
+    let notices = Vec::from_iter(bob.run_poll(Full).await.delivered.into_iter().flat_map(|other| other.message.notice));
+    assert!(
+        matches!(notices[..], [Notice::TimerChanged { seconds: None }, Notice::MembersChanged { .. }]),
+        "{notices:?}"
+    );
+}

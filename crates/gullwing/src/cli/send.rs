@@ -64,9 +64,6 @@ pub(super) async fn send_message(context: &Context, arguments: SendArguments) ->
         let name = format_name(&contact.name);
         eprintln!("warning: two parties claim to be {name}: confirm the link with `gullwing contact add`");
     }
-    if client.list_groups(Some(&arguments.name)).is_ok_and(|groups| groups[0].is_administrator_revoked) {
-        eprintln!("warning: a revoked device wrote this group's member list: check it with `gullwing group show`");
-    }
     let (name, timeout) = (&arguments.name, arguments.wait.timeout);
     let options = SendOptions { requests_confirmation: arguments.confirm, idempotency_key: None };
     let reports = if let Some(path) = &arguments.file {
