@@ -60,6 +60,9 @@ depends on that recipient's public key. Nobody has reviewed this use.
 | Suspect the relay whose response is missing | By reading: a liar could invent responses, and cost honest holders their receipts | Only an unchained request makes a relay suspect |
 | Only repeat the three requests | With one silent holder, a delivery took 1,656 ms | One substitute accompanies them |
 | A response is not repeated after a session's reset | The last holder's session to a restarted middle swallowed the chain, and an idle phone's bytes rose by a quarter in `bandwidth` | Only a middle's responses are not repeated |
+| Any response replaces the notice | Found by a reviewer, like the next two: a liar answered just before the deadline, the middle held that, and the client left its guard | Only a cell that has left counts |
+| Only a chain cell keeps a channel's route | The liar can send the others' layers in an ordinary cell, and divert their pushes | No fetch without a lease changes the route |
+| An overloaded relay always tells the middle | A liar can overload it with the victim's tag. It can also get a sealed "not a candidate" from every other holder, and so fail the poll | Only the middle's own cell is refused, and a client ignores that refusal in a chain |
 | A request cell of 548 bytes | Two did not fit a datagram beside the directory subscription | The key is sent once |
 
 A wrong guess was that the chain would be free in latency. Its timeout has two more hops, so every failure of a guard or middle is noticed one round trip between relays later.

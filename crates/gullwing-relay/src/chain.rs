@@ -3,7 +3,7 @@
 //! A relay that cannot be reached is skipped. The client then repeats that request by itself.
 
 use bytes::Bytes;
-use gullwing_protocol::directory::{Direction, RelayEntry};
+use gullwing_protocol::directory::{Direction, RelayEntry, RelayIndex};
 use gullwing_transport::cell::{Cell, Chain, ChainEntry, CircuitTag};
 use gullwing_transport::onion::MAX_SHORT_RESPONSE_LENGTH;
 
@@ -71,6 +71,11 @@ pub(crate) struct OpenChain {
 impl OpenChain {
     pub(crate) fn new(tag: CircuitTag, chain: Box<Chain>) -> Self {
         Self { tag, chain, is_split: false }
+    }
+
+    /// Returns the route of an unchained request that has not arrived on its channel's route.
+    pub(crate) fn for_single_request(tag: CircuitTag, middle: RelayIndex) -> Self {
+        Self { tag, chain: Box::new(Chain::new(middle, Vec::new())), is_split: true }
     }
 
     /// Sends a response that the chain does not carry.

@@ -20,7 +20,7 @@ pub(crate) struct ChannelHandle(pub(crate) u64);
 /// One channel, with the role's `state` for it.
 pub(crate) struct Channel<L, S> {
     keys: ServerChannel<L>,
-    /// The previous hop of the latest request, and its tag there. Responses follow this route.
+    /// The previous hop of the latest request that has set it, and its tag there. Responses follow this route.
     route: (NodeId, CircuitTag),
     pub(crate) state: S,
 }
@@ -28,6 +28,10 @@ pub(crate) struct Channel<L, S> {
 impl<L: Layer, S> Channel<L, S> {
     pub(crate) fn previous_hop(&self) -> &NodeId {
         &self.route.0
+    }
+
+    pub(crate) fn has_route(&self, peer: NodeId, tag: CircuitTag) -> bool {
+        self.route == (peer, tag)
     }
 
     pub(crate) fn binding(&self) -> ChannelBinding {
@@ -48,14 +52,18 @@ impl<L: Layer, S: Default> Channels<L, S> {
         Self { role, handle_key: rng.random(), cache: FairCache::new() }
     }
 
-    /// Opens `request` from the relay `peer`, creating its channel if that is not cached.
+    /// Opens `request` from the relay `peer`, creating its channel if that is not cached. If `sets_route` holds for its
+    /// content, the later responses of that channel follow it.
     pub(crate) fn open_request(
         &mut self,
         context: &RelayContext,
         peer: NodeId,
         request: &SealedRequest,
+        sets_route: impl FnOnce(&L::Request) -> bool,
     ) -> Option<(ChannelHandle, SequenceNumber, L::Request)> {
-        self.open_layer(context, peer, request).inspect_err(|_| _ = context.metrics.invalid_cells.inc()).ok()
+        self.open_layer(context, peer, request, sets_route)
+            .inspect_err(|_| _ = context.metrics.invalid_cells.inc())
+            .ok()
     }
 
     fn open_layer(
@@ -63,14 +71,14 @@ impl<L: Layer, S: Default> Channels<L, S> {
         context: &RelayContext,
         peer: NodeId,
         request: &SealedRequest,
+        sets_route: impl FnOnce(&L::Request) -> bool,
     ) -> Result<(ChannelHandle, SequenceNumber, L::Request), OnionError> {
         let id = ServerChannel::<L>::read_channel_id(&request.layer)?;
         let handle = ChannelHandle(SipHasher24::new_with_key(&self.handle_key).hash(&id.0));
         let route = (peer, request.tag);
         if let Some(channel) = self.cache.get_mut(&handle) {
             let (number, content) = channel.keys.open_request(&request.layer)?;
-            // A relay of a chain names the middle, and must not divert the responses to other requests.
-            if request.chain.is_none() {
+            if sets_route(&content) {
                 channel.route = route;
             }
             return Ok((handle, number, content));

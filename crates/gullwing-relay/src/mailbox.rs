@@ -141,7 +141,12 @@ impl MailboxService {
         time: Timestamp,
     ) -> Option<(RequestId, Result<Operation, Refusal>)> {
         let middle = context.directory.get_relay(sealed.chain.as_ref().map_or(sealed.peer, |chain| chain.middle))?;
-        let (handle, number, request) = self.channels.open_request(context, middle.node.id, &sealed)?;
+        // A relay of a chain has the others' fetches, and can send them in any cell. It must not divert their pushes.
+        let sets_route = |request: &Request| {
+            sealed.chain.is_none()
+                && !matches!(request, Request::Fetch { lease_s: 0, .. } | Request::FetchFirstPage { .. })
+        };
+        let (handle, number, request) = self.channels.open_request(context, middle.node.id, &sealed, sets_route)?;
         let admission = self.check_admission(&request);
         let channel = self.channels.get_mut(handle)?;
         let operation = admission.and_then(|()| {
@@ -156,7 +161,11 @@ impl MailboxService {
             checker.prepare_operation(request)
         });
         let id = RequestId { channel: handle, number };
-        self.chains.extend(sealed.chain.map(|chain| (id, OpenChain::new(sealed.tag, chain))));
+        if let Some(chain) = sealed.chain {
+            self.chains.insert(id, OpenChain::new(sealed.tag, chain));
+        } else if !channel.has_route(middle.node.id, sealed.tag) {
+            self.chains.insert(id, OpenChain::for_single_request(sealed.tag, middle.index));
+        }
         Some((id, operation))
     }
 

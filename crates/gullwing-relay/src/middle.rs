@@ -47,7 +47,7 @@ impl Middle {
         let Some(guard) = context.directory.get_relay(request.peer).filter(|_| (context.is_forwarding)()) else {
             return;
         };
-        let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request) else {
+        let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request, |_| true) else {
             return;
         };
         self.responses.hold_time =
@@ -136,6 +136,7 @@ impl Middle {
     pub(crate) fn flush_responses(&mut self, context: &mut RelayContext) {
         while let Some(action) = self.chains.pop_due_action(context.now) {
             match action {
+                ChainAction::SendNotice(handle) if self.responses.release_channel(handle) => {}
                 ChainAction::SendNotice(handle) => {
                     context.metrics.late_chains.inc();
                     self.channels.send_response(context, handle, &Vec::new());
@@ -154,6 +155,7 @@ impl Middle {
             responses.sort_by_key(|response| Reverse(response.layer.as_ref().map_or(0, |layer| layer.len())));
             for list in pack_entries(responses) {
                 self.channels.send_response(context, handle, &list);
+                self.chains.record_output(handle);
             }
         }
     }

@@ -135,6 +135,26 @@ fn a_holder_that_drops_chains_moves_the_circuit_to_no_other_middle_or_guard() {
 }
 
 #[test]
+fn a_holder_that_drops_a_chain_and_responds_just_before_the_notice_moves_no_circuit() {
+    run_all_seeds(async |mut fixture| {
+        let liar = prepare_routine_polls(&fixture).await[0];
+        assert_eq!(count_deliveries(&fixture, 2000).await, 0);
+        fixture.save_text("text", TIMEOUT).await;
+        sleep(POLL_INTERVAL).await;
+        let log = record_cells(&fixture, move |route, cell| route.source == liar && is_chain_cell(cell));
+        let delay = Duration::from_millis(fixture.world.fork_rng().random_range(130..165));
+        fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            transit.delay += delay * u32::from(route.source == liar && !packet.list_frames().is_empty());
+        });
+        assert_eq!(count_deliveries(&fixture, 4000).await, 1);
+        let guards = BTreeSet::from_iter(
+            log.lock().iter().filter(|(route, _)| route.source == BOB).map(|(route, _)| route.destination),
+        );
+        assert_eq!(guards.len(), 1, "guards={guards:?}");
+    });
+}
+
+#[test]
 fn a_poll_completes_although_holders_cannot_reach_each_other() {
     run_all_seeds(async |fixture| {
         let holders = prepare_routine_polls(&fixture).await;

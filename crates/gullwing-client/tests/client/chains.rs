@@ -47,9 +47,10 @@ async fn chains_only_the_top_three_relays_of_a_routine_poll() {
 
 #[tokio::test(start_paused = true)]
 async fn a_forged_chain_and_a_second_liar_hide_no_message_and_cost_no_honest_holder_its_receipts() {
-    for (forger, liar) in iproduct!(0..3, 0..5).filter(|(forger, liar)| forger != liar) {
+    for (forger, liar, is_refused) in iproduct!(0..3, 0..5, [false, true]).filter(|(forger, liar, _)| forger != liar) {
         let (network, alice, bob, holders) = create_used_conversation().await;
         network.lock().faults.chain_forger = Some(holders[forger]);
+        network.lock().faults.is_chain_refused = is_refused;
         network.set_storage_fault(&[holders[forger], holders[liar]], StorageFault::ReturnsEmptyPages);
         for (index, text) in ["second", "third"].into_iter().enumerate() {
             sleep(POLL_INTERVAL).await;

@@ -72,6 +72,8 @@ pub struct Faults {
     pub storage_delays: BTreeMap<RelayIndex, Duration>,
     /// A storage relay that passes no chain on, and returns invented responses for the other relays.
     pub chain_forger: Option<RelayIndex>,
+    /// Whether it returns their authentic refusals instead, which it gets by asking them in its own role.
+    pub is_chain_refused: bool,
     /// Relays that drop everything.
     pub silent_relays: BTreeSet<RelayIndex>,
     /// The pairs of relays of which the first cannot reach the second.

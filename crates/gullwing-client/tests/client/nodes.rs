@@ -240,7 +240,16 @@ impl Nodes {
         for forward in forwards {
             let (destination, is_carried) = (forward.destination, forward.is_chained && !is_split);
             if forward.is_chained && is_forged && Some(destination) != forger {
-                chain.push(ResponseEntry { destination, layer: Ok(vec![0; 56].into()) });
+                let Destination::Relay(relay) = destination else { panic!("a client chained {destination:?}") };
+                let mut channel =
+                    accept_channel::<DestinationLayer>(&self.relay_secrets[relay.0 as usize], &forward.layer);
+                let refusal =
+                    (channel.open_request(&forward.layer).unwrap().0, Response::Refused(Refusal::NotCandidate));
+                let layer = channel.seal_response(&refusal, &mut rand::rng()).unwrap();
+                chain.push(ResponseEntry {
+                    destination,
+                    layer: Ok(if faults.is_chain_refused { layer } else { vec![0; 56].into() }),
+                });
             } else if !(is_carried && is_lost) {
                 let mut responses = self.forward_request(middle, forward, faults, time);
                 is_split |= is_carried && responses.len() > 1;

@@ -262,7 +262,10 @@ fn refuse_request(context: &mut RelayContext, request: SealedRequest) {
     context.metrics.count_refusal(ForwardFailure::Overloaded);
     let refusal = request.role.build_response(request.tag, Err(ForwardFailure::Overloaded));
     if let Some(chain) = request.chain {
-        send_to_middle(context, &chain, refusal);
+        // Another holder can provoke a refusal, and would make the client suspect this relay.
+        if request.peer == chain.middle {
+            send_to_middle(context, &chain, refusal);
+        }
         forward_chain(context, request.tag, chain);
     } else if let Some(peer) = context.directory.get_relay(request.peer).map(|relay| relay.node.id) {
         context.send_response(&peer, refusal);

@@ -80,6 +80,14 @@ impl ResponseBuffer {
         }
     }
 
+    /// Makes the responses of `handle` due at once, and returns whether it has any.
+    pub(super) fn release_channel(&mut self, handle: ChannelHandle) -> bool {
+        if let Some((_, responses)) = self.held.remove(&handle).filter(|(_, responses)| !responses.is_empty()) {
+            self.release_responses(handle, responses);
+        }
+        self.ready.contains_key(&handle)
+    }
+
     fn release_responses(&mut self, handle: ChannelHandle, responses: Vec<ResponseEntry>) {
         match self.ready.get_mut(&handle) {
             Some(ready_responses) => ready_responses.extend(responses),

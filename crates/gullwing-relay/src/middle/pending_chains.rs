@@ -23,7 +23,8 @@ const MAX_CHAIN_COUNT: usize = 65_536;
 struct PendingChain {
     deadline: Instant,
     relays: Vec<RelayIndex>,
-    has_response: bool,
+    /// Whether a cell has left for the client. A response that is still held does not count.
+    has_output: bool,
 }
 
 /// What an overdue chain requires.
@@ -58,15 +59,23 @@ impl PendingChains {
         now: Instant,
     ) {
         let deadline = now + round_trip_time * (relays.len() as u32 + 1) / 2 + BATCHING_ALLOWANCE;
-        insert_chain(&mut self.recent, handle, PendingChain { deadline, relays, has_response: false });
+        insert_chain(&mut self.recent, handle, PendingChain { deadline, relays, has_output: false });
     }
 
     pub(super) fn record_response(&mut self, handle: ChannelHandle, relay: RelayIndex) {
+        self.update_chain(handle, |chain| chain.relays.retain(|&other| other != relay));
+    }
+
+    /// Records that a cell has left for the client.
+    pub(super) fn record_output(&mut self, handle: ChannelHandle) {
+        self.update_chain(handle, |chain| chain.has_output = true);
+    }
+
+    fn update_chain(&mut self, handle: ChannelHandle, update: impl Fn(&mut PendingChain)) {
         for chains in [&mut self.recent, &mut self.late] {
             if let Some(chain) = chains.get_mut(&handle) {
-                chain.has_response = true;
-                chain.relays.retain(|&other| other != relay);
-                if chain.relays.is_empty() {
+                update(chain);
+                if chain.has_output && chain.relays.is_empty() {
                     chains.remove(&handle);
                 }
             }
@@ -81,7 +90,7 @@ impl PendingChains {
     pub(super) fn pop_due_action(&mut self, now: Instant) -> Option<ChainAction> {
         while self.recent.front().is_some_and(|(_, chain)| chain.deadline <= now) {
             let (handle, chain) = self.recent.pop_front()?;
-            let needs_notice = !chain.has_response;
+            let needs_notice = !chain.has_output;
             insert_chain(&mut self.late, handle, PendingChain { deadline: now + PROBE_DELAY, ..chain });
             if needs_notice {
                 return Some(ChainAction::SendNotice(handle));
@@ -97,12 +106,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn responses_that_are_still_held_do_not_replace_the_notice() {
+        let (handle, relays, start) = (ChannelHandle(1), [0, 1, 2].map(RelayIndex), Instant::now());
+        for response_count in 1..=relays.len() {
+            let mut chains = PendingChains::default();
+            chains.add_chain(handle, relays.to_vec(), Duration::ZERO, start);
+            relays[..response_count].iter().for_each(|&relay| chains.record_response(handle, relay));
+            assert_eq!(chains.pop_due_action(start + BATCHING_ALLOWANCE), Some(ChainAction::SendNotice(handle)));
+        }
+    }
+
+    #[test]
     fn sends_a_notice_only_without_a_response_and_probes_only_the_relays_without_one() {
         let (handle, relays, start) = (ChannelHandle(1), [0, 1, 2].map(RelayIndex), Instant::now());
         for response_count in 0..=relays.len() {
             let mut chains = PendingChains::default();
             chains.add_chain(handle, relays.to_vec(), Duration::from_millis(50), start);
             relays[..response_count].iter().for_each(|&relay| chains.record_response(handle, relay));
+            if response_count > 0 {
+                chains.record_output(handle);
+            }
             let actions =
                 [214, 215, 614, 615].map(|time_ms| chains.pop_due_action(start + Duration::from_millis(time_ms)));
             let notice = (response_count == 0).then_some(ChainAction::SendNotice(handle));

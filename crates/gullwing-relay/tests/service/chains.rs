@@ -59,7 +59,7 @@ async fn refuses_a_chain_that_no_honest_relay_sends() {
 }
 
 #[tokio::test]
-async fn a_chain_that_names_another_middle_diverts_no_push() {
+async fn a_fetch_through_another_middle_diverts_no_push() {
     let mut network = TestNetwork::start().await;
     let mailbox = network.target.create_mailbox();
     let mut circuit = network.target.open_circuit(Direction::Receive, &mailbox.storage).await;
@@ -72,6 +72,35 @@ async fn a_chain_that_names_another_middle_diverts_no_push() {
     let chain = Box::new(Chain::new(thief.index, Vec::new()));
     link.sink.send(Cell::ToChain { tag: TAG, layer, chain }.encode()).await.unwrap();
     assert!(matches!(receive_response(&mut link).await, Cell::FromChain { .. }));
+    let (_, layer) = circuit.storage_channel.seal_request(&request).unwrap();
+    link.sink.send(Cell::ToDestination { tag: TAG, layer }.encode()).await.unwrap();
+    assert!(matches!(receive_response(&mut link).await, Cell::FromDestination { .. }));
     let fragment = network.target.store_envelope(&mailbox).await.fragments.remove(0);
     assert_eq!(circuit.receive_response().await, Ok(Response::Push(ServedFragment::Full(Box::new(fragment)))));
+}
+
+#[tokio::test]
+async fn an_overloaded_relay_refuses_a_chain_only_to_a_middle_that_has_sent_it() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, directory) = (network.target.create_mailbox(), network.target.directory.clone());
+    let (storage, middle) = (&mailbox.storage, network.target.get_forwarders(Direction::Receive)[0].clone());
+    let liar =
+        directory.get_relay(directory.get_placement(network.target.epoch, mailbox.group).preference_list[1]).unwrap();
+    network
+        .restart_relay(storage, |inputs| inputs.config.bandwidth_limit_per_second = bytesize::ByteSize::kib(8))
+        .await;
+    let mut middle_link = connect_as(&mut network, &middle, storage).await;
+    middle_link.sink.send(Cell::StatusRequest.encode()).await.unwrap();
+    receive_cell(&mut middle_link).await.unwrap();
+    let mut liar_link = connect_as(&mut network, liar, storage).await;
+    // A chain that is passed on returns this entry, which shows that it was not admitted.
+    let responses = vec![ChainEntry { relay: liar.index, layer: vec![0; 40].into() }];
+    let chain = Box::new(Chain { responses, ..Chain::new(middle.index, Vec::new()) });
+    let frame = Cell::ToChain { tag: TAG, layer: vec![0; 1178].into(), chain }.encode();
+    let list_frames = || futures::stream::iter(std::iter::repeat_n(frame.clone(), 200).map(Ok));
+    liar_link.sink.send_all(&mut list_frames()).await.unwrap();
+    assert!(matches!(receive_response(&mut middle_link).await, Cell::FromChain { .. }));
+    middle_link.sink.send_all(&mut list_frames()).await.unwrap();
+    let refusal = Cell::FromDestination { tag: TAG, layer: Err(ForwardFailure::Overloaded) };
+    while receive_response(&mut middle_link).await != refusal {}
 }

@@ -1,7 +1,7 @@
 //! The handling of responses and refusals.
 
 use gullwing_protocol::genesis::Parameters;
-use gullwing_protocol::request::Response;
+use gullwing_protocol::request::{Refusal, Response};
 use gullwing_transport::cell::{Destination, ForwardFailure};
 
 use super::RequestTable;
@@ -127,6 +127,10 @@ impl RequestTable {
             self.requests.values_mut().for_each(RequestState::restart_after_silence);
         }
         let Some(request) = self.requests.get_mut(&request_id) else { return };
+        // An earlier relay of a chain gets this refusal by sending the request in a role that it does not have.
+        if response == Response::Refused(Refusal::NotCandidate) && request.attempts[attempt_index].is_chained() {
+            return;
+        }
         let is_last_attempt = attempt_index + 1 == request.attempts.len();
         let (attempt, set, now) = (&mut request.attempts[attempt_index], self.circuit_id.guard_set, context.now);
         let is_first = std::mem::replace(&mut attempt.state, AttemptState::Responding) != AttemptState::Responding;
