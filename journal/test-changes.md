@@ -112,3 +112,15 @@ A model that wrote none of these changes compared each with the test that it rep
 | a339c21a | A ticket lasts until the guards change, so it crosses midnight | Accepted |
 | 4477cc01 | The poll waits until all five departed holders are unlisted. It had once exited with 0, which the invariant allows before that | As strict, but no test polls in that interval |
 | fc9a4a34 | New: no collapse at 70 or 90% load | Not checked. Its limits were set after the results were known |
+
+## With chains, one-datagram polls and teams
+
+A model that wrote none of these changes read their diffs.
+
+| Change | Verdict |
+| --- | --- |
+| ad7e2663: the checker's deadline after a rollback, and the simulator's repair deadline | Stricter. It ends two excuses that a67b550 did not have |
+| The reserved relays, possession proofs, the retry budget's counts, sessions that end after 90 s, shared channel ids, a chain's timeout of 850 ms, and the ledger's recovery | As strict, or a consequence of the design |
+| The lossy phone's limit for sends rose from 95,000 to 99,000 bytes. A decoder's lengths were narrowed. Resumption from the same address lost its two-loss test. The units' exposure limit rose from 1.5 to 1.7 | Weaker, and restored |
+| The generator's polls have a lower priority, and follow `draw_poll_delay` | Accepted. Send latencies, and delivery tails under faults, are not comparable with those of earlier builds |
+| `the_treasury_gains_from_every_sample_however_much_escrow_is_unused` has 21 leaves and 48 seeds, for 20 and 16 | In 4 of 160 runs its random leaves gave no sample above the claim, so that it tested nothing and failed |

@@ -13,3 +13,5 @@ Models found each of these. None has a fix, so none has a cost.
   Another model found that slightly weaker, so the relay then returns to the old address, and must still get no vote.
 - Seed 7213 had `unsaved` with "no guard relay is reachable" on a build before the last fixes of version 0.4.0. It passes at 66b103de, and was not traced.
 - Two tests of `recovery` once got exit code 3 for an overdue directory, while four test suites and a build shared the machine. The guess is that the validators stalled for 46 s.
+- `delivers_a_pending_send_once_after_a_restart_and_a_rollover` once got exit code 3, "too few relays answered", with its message delivered. A run of 1,000 other processes shared the machine. It then passed 12 of 12 repeats.
+- A reduced `churn.toml` with seed 9103 had a send of 40 s and a poll of 33 s at 6d468a6b. With seed 9101 on starved cores, it had 26 `lost` and 83 late deletions, and none with enough CPU time.

@@ -54,16 +54,17 @@ fn refunds_nothing_for_receipts_that_a_reused_token_has_voided() {
 
 #[test]
 fn the_treasury_gains_from_every_sample_however_much_escrow_is_unused() {
-    let claimants = [Claimant::new(RELAY, &create_deliveries(20, 0), 0)];
+    // The leaves are random. Their count is odd, so at least one of the four buckets has more than its share.
+    let claimants = [Claimant::new(RELAY, &create_deliveries(21, 0), 0)];
     let mut max_credit = 0;
-    for beacon_seed in 0..16 {
+    for beacon_seed in 0..48 {
         let mut settlement = Settlement::new(500, 2, beacon_seed);
         settlement.settle_claims(&claimants);
         max_credit = max_credit.max(settlement.network.query_relay(RELAY).settled_credit);
         let treasury = settlement.network.query_state(Query::Summary).summary.treasury;
         assert!(treasury >= TREASURY + beacon_seed + 2, "beacon_seed={beacon_seed}");
     }
-    assert!(max_credit > 20, "no sample exceeded the claim");
+    assert!(max_credit > 21, "no sample exceeded the claim");
 }
 
 #[test]
