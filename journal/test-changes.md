@@ -121,6 +121,7 @@ A model that wrote none of these changes read their diffs.
 | --- | --- |
 | ad7e2663: the checker's deadline after a rollback, and the simulator's repair deadline | Stricter. It ends two excuses that a67b550 did not have |
 | The reserved relays, possession proofs, the retry budget's counts, sessions that end after 90 s, shared channel ids, a chain's timeout of 850 ms, and the ledger's recovery | As strict, or a consequence of the design |
-| The lossy phone's limit for sends rose from 95,000 to 99,000 bytes. A decoder's lengths were narrowed. Resumption from the same address lost its two-loss test. The units' exposure limit rose from 1.5 to 1.7 | Weaker, and restored |
+| The lossy phone's limit for sends went from 95,000 bytes on one seed to a mean of 99,000 on four | Weaker. The first seed has its limit again. The mean is 96,652, because in seed 2 a late greeting of the first guard ends its link, and five puts are repeated |
+| A decoder's lengths were narrowed. Resumption from the same address lost its two-loss test. The units' exposure limit rose from 1.5 to 1.7 | Weaker, and restored |
 | The generator's polls have a lower priority, and follow `draw_poll_delay` | Accepted. Send latencies, and delivery tails under faults, are not comparable with those of earlier builds |
 | `the_treasury_gains_from_every_sample_however_much_escrow_is_unused` has 21 leaves and 48 seeds, for 20 and 16 | In 4 of 160 runs its random leaves gave no sample above the claim, so that it tested nothing and failed |

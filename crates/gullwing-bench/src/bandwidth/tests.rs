@@ -27,6 +27,7 @@ fn a_phone_with_packet_loss_stays_within_its_byte_budget() {
     let poll_bytes = runs.iter().map(|active| active.poll_bytes).sum::<u64>() / 4;
     let send_bytes = runs.iter().map(|active| active.send_bytes).sum::<u64>() / 4;
     assert!(poll_bytes <= 79_000 && send_bytes <= 99_000, "{runs:?}");
+    assert!(runs[0].poll_bytes <= 84_500 && runs[0].send_bytes <= 95_000, "{:?}", runs[0]);
     assert_eq!(measure_active_bytes(1).bytes_by_kind, runs[0].bytes_by_kind, "the seed does not replay");
 }
 
