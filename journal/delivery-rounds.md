@@ -63,3 +63,14 @@ which cover never does. So a proof counts only once every envelope is rebuilt. T
 | Several envelopes in one acknowledgement | None | The common part is per envelope, and requests for one holder already share a packet |
 
 **What stands in the way.** Each of n holders must prove its fragment and then confirm its receipt, which is 4n packets. Only a receipt that needs no answer would go below that.
+
+## Privacy and loss
+
+`shared-guard --seed-count 24 --relay-count 24 --pair-count 20 --epoch-count 3 --population polling` paired 22.4% before and 23.6% after, against 10.1% by chance with a margin of 7 points.
+Its cover detection rose from 0.510 to 0.539, because it took five fragments for one envelope and so omitted every routine delivery. It now also compares bursts of three, and gives 0.516: 0.514 on 6,300 bursts
+of three, and 0.539 on 1,500 of five, with a standard error of 0.015. That excess was not traced. Those bursts are probably full polls and catch-ups, which these changes leave alone.
+
+`linkability` with the populations `polling` and `mailboxes`, 25 pairs, 36 relays, one seed and no controls had none of its 90 findings above chance.
+
+In single runs of `rollover-lossy.toml --scale 0.125`, the p99 from poll to delivered was 2.01 s before, 2.03 s with the proofs, and 2.43 s at 6d468a6b, which also has the chains. That of the slow devices of
+`recovery/restored-slow-link.toml` was 24.2 s before and 23.0 s at 6d468a6b.

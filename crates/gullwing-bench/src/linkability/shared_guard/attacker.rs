@@ -12,8 +12,8 @@ use crate::linkability::population::get_partner;
 
 /// The time scales of the features, from a push to an epoch.
 const RADII_S: [f64; 8] = [4.0, 15.0, 45.0, 120.0, 300.0, 700.0, 1_500.0, 3_000.0];
-/// The fragments of one envelope.
-const ENVELOPE_FRAGMENT_COUNT: usize = 5;
+/// The fragments of one envelope: k if the other holders send proofs, and n in a full or frequent poll or a push.
+const ENVELOPE_FRAGMENT_COUNTS: [usize; 2] = [3, 5];
 /// The number of samples that the estimate for a coarser description of a burst is worth.
 const PRIOR_WEIGHT: f64 = 4.0;
 const TRAINING_STEP_COUNT: usize = 400;
@@ -91,23 +91,26 @@ impl Attacker {
         })
     }
 
-    /// Returns the area under the first stage's ROC curve on the bursts of one envelope, if both kinds occur.
+    /// Returns the area under the first stage's ROC curve on the bursts of one envelope, if both kinds occur. It compares
+    /// only bursts with the same number of fragments.
     pub(super) fn measure_cover_detection<'a>(&self, records: impl Iterator<Item = &'a GuardRecord>) -> Option<f64> {
-        let (mut real, mut cover) = (Vec::new(), Vec::new());
-        for burst in records
-            .filter(|record| record.direction == Direction::Receive)
-            .flat_map(|record| record.clients.values().flatten())
-        {
-            if burst.shape.count_fragments(Direction::Receive) == ENVELOPE_FRAGMENT_COUNT {
+        let records = records.filter(|record| record.direction == Direction::Receive);
+        let bursts: Vec<_> = records.flat_map(|record| record.clients.values().flatten()).collect();
+        let (mut doubled_rank_sum, mut pair_count) = (0, 0);
+        for fragment_count in ENVELOPE_FRAGMENT_COUNTS {
+            let (mut real, mut cover) = (Vec::new(), Vec::new());
+            for burst in bursts.iter().filter(|burst| burst.shape.count_fragments(Direction::Receive) == fragment_count)
+            {
                 if burst.has_message { &mut real } else { &mut cover }
                     .push(self.estimate_probability(burst, Direction::Receive));
             }
+            cover.sort_by(f64::total_cmp);
+            let compute_doubled_rank =
+                |value| cover.partition_point(|other| other < value) + cover.partition_point(|other| other <= value);
+            doubled_rank_sum += real.iter().map(compute_doubled_rank).sum::<usize>();
+            pair_count += real.len() * cover.len();
         }
-        cover.sort_by(f64::total_cmp);
-        let compute_doubled_rank =
-            |value| cover.partition_point(|other| other < value) + cover.partition_point(|other| other <= value);
-        let pair_count = real.len() * cover.len();
-        (pair_count > 0).then(|| real.iter().map(compute_doubled_rank).sum::<usize>() as f64 / (2 * pair_count) as f64)
+        (pair_count > 0).then(|| doubled_rank_sum as f64 / (2 * pair_count) as f64)
     }
 
     fn estimate_probability(&self, burst: &Burst, direction: Direction) -> f64 {
