@@ -63,11 +63,14 @@ async fn a_forged_chain_and_a_second_liar_hide_no_message_and_cost_no_honest_hol
 
 #[tokio::test(start_paused = true)]
 async fn a_circuit_uses_no_chain_for_two_minutes_after_a_forged_one() {
-    let (network, _, bob, holders) = create_used_conversation().await;
-    network.lock().faults.chain_forger = Some(holders[2]);
-    let mut chain_counts = Vec::new();
-    for _ in 0..7 {
-        chain_counts.push(list_chains(&network, &bob, Routine).await.len());
+    for is_refused in [false, true] {
+        let (network, _, bob, holders) = create_used_conversation().await;
+        network.lock().faults.chain_forger = Some(holders[2]);
+        network.lock().faults.is_chain_refused = is_refused;
+        let mut chain_counts = Vec::new();
+        for _ in 0..7 {
+            chain_counts.push(list_chains(&network, &bob, Routine).await.len());
+        }
+        assert_eq!(chain_counts, [1, 0, 0, 0, 0, 0, 1]);
     }
-    assert_eq!(chain_counts, [1, 0, 0, 0, 0, 0, 1]);
 }
