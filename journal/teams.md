@@ -26,6 +26,10 @@ a removal to a restored administrator, and none can forge one. The price is that
 
 **A message from an unknown member is withheld,** not shown as a stranger's. The update that introduces its sender may simply arrive later.
 
+**Open: seed 69 of the property test fails.** The test runs the seeds 0 to 23. In seed 69 a member leaves, backs up and recovers before the administrator's next poll. By my reading of
+the trace, the administrator ignores the revoked device's report, and `Participation::record_restore` repeats only a report of membership. Repeating the other kind would give the new link to any
+administrator that withholds its removal, which is why it is not a one-line fix.
+
 ## Files
 
 **Chunks of 16 KiB, each a message of its own.** One message of 10 MiB would be sealed in memory, be sealed and paid again at a rollover, and be repeated whole for one lost envelope.
