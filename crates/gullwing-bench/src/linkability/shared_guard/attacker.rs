@@ -227,7 +227,7 @@ mod tests {
                 let mut burst = Burst::default();
                 (burst.start_time, burst.has_message) = (Duration::from_secs(rng.random_range(0..600)), has_message);
                 let cell = ObservedCell { offset_ms: duration_ms, is_from_client: false, length: 760 };
-                burst.shape.cells = vec![cell; ENVELOPE_FRAGMENT_COUNT];
+                burst.shape.cells = vec![cell; ENVELOPE_FRAGMENT_COUNTS[1]];
                 burst
             })
         };
