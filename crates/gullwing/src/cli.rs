@@ -207,7 +207,10 @@ fn parse_with_pasted_text() -> Option<ArgMatches> {
     let (name, command) = matches.subcommand()?;
     let (id, command) = match (name, command.subcommand()) {
         ("contact", Some(("add", command))) => ("link", command),
-        ("voucher", Some(("add", command))) | ("issuer", Some(("revoke", command))) => ("code", command),
+        ("voucher", Some(("add", command))) => ("code", command),
+        ("issuer", Some(("vouchers" | "label" | "refill" | "limit" | "expire" | "revoke", command))) => {
+            ("voucher", command)
+        }
         ("mailbox", Some(("publish", command))) => ("voucher", command),
         ("init" | "recover" | "invite", None) => ("voucher", command),
         ("join", None) => ("link", command),
