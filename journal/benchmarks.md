@@ -274,3 +274,17 @@ tokens or receipts. They had 4,096 messages in flight, against 192 here.
 
 [Performance](../docs/performance.md#version-030-against-020) has the comparison of 7ca7d34. Three runs of dc9caa6 by the same method had medians within 4% of those.
 One of its lossy runs had a send p99 of 918 ms. That was not traced, and did not recur at 7ca7d34.
+
+## The rollover window before chains
+
+Three alternated runs of `rollover-window.toml`, without a violation.
+
+| Measure | Target | 5404910 | 49ee656 |
+| --- | --- | --- | --- |
+| Packets, millions | 0.55 of 5404910 | 5.56 (5.54–5.57) | **Missed:** 5.01 (4.98–5.02), or 0.90 |
+| Relay CPU, s | 0.70 | 161 (157–166) | **Missed:** 154 (150–167), or 0.96 |
+| Device CPU, s | 0.70 | 231 (227–236) | **Missed:** 220 (216–246), or 0.95 |
+| Send to saved, p50 in ms | 270 | 267 (266–267) | 263 (263–264) |
+| Send to saved, p99 | 430 | 423 (423–423) | 424 (424–426) |
+| Send to saved, p99.9 | | 430 (430–431) | 568 (568–570) |
+| Poll to delivered in the whole run, p99 | 1,500 | 978 (971–982) | 1,114 (1,103–1,118) |
