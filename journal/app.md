@@ -66,8 +66,25 @@ The headless tests could show neither fault. A second `gullwing ui` opens anothe
 - **The launch directory is the app's own.** It was removed with all its content, although a data directory can already have one named `app`. Now only its three files are.
 - **`contact.add` is the method for "Add contact".** Under an existing name it replaces that contact's link, so the app has `contact.create`.
 
+## The QR decoder
+
+20,000 distorted and damaged codes caused no panic in `rqrr`. Freely placed finder patterns (`experiments/qr-decoder-fuzz`) failed an assertion at seed 25,917, which would have
+ended the app. Its source has further assertions that an image can reach, and a search whose length the image chooses, so a patch of that one was rejected. A child process decodes
+each image, for at most 10 s. A frame of 1,280 × 720 pixels then takes 100 to 220 ms from the page.
+
+The library missed all 25 invitations in a frame that was rotated by 0.04 rad, and none at 0.05 or 0.06. That is the likely cause of one failure of the camera's test, whose frame
+does not move. The child now tries four scales.
+
+## The coordinator's week
+
+`week.test.js` plays it, and replaces the tests of groups and tip lines. Its screenshots, and reading the screens as its user, showed these faults:
+
+- A removal turned the confirmations of earlier messages into "0 of 2 confirmed". A copy now records that a member has confirmed it.
+- The warning about a member said to open that conversation, and its button opened the list of members.
+- An administrator could ask for immediate confirmations only after the invitations had left, and had to tick each of 15 contacts.
+- A block did not say that it ends a membership, a group's waiting copies gave no reason, and a form's error stayed after its correction.
+- An arriving file was invisible. Its descriptor comes last, so each chunk now has their number, in two bytes of the former index. The page asks twice a second: an event per chunk would also reach every `receive`.
+
 ## Not done
 
-- The library has no event for a file that is arriving, so the recipient sees no progress.
-- The QR decoder runs in the program, where a panic aborts. It has not been fuzzed.
 - No screen reader, touch screen, camera or microphone was real, and no translation exists.

@@ -230,7 +230,7 @@ In the slowest run, the virtual machine's host was short of CPU.
 | `churn.toml --settle`, on four 8-core machines | 446b314, profile-guided | no violation | All 40,244 saved, 120 of them pending at the end, and 133,941 fragments credited, without a violation |
 | [`fleet-peak.toml`](scaling.md): 4 million devices, with machines failing | 62b9fc8 | p99 900 ms | **Missed:** 964 ms, without a violation |
 
-When the relays have CPU for only a third of the load, sends hold, and [deliveries](../docs/overload.md#measurements) run at 72 to 103% of
+When the relays have CPU for only a third of the load, sends hold, and [deliveries](overload.md) run at 72 to 103% of
 their rate at capacity. A machine with too little CPU for a workload also fails its deadlines, and reports `lost` and `late_deletion`.
 
 ### Bytes per phone
@@ -272,7 +272,7 @@ tokens or receipts. They had 4,096 messages in flight, against 192 here.
 
 ## The cost of the fixes since 0.2.0
 
-[Performance](../docs/performance.md#version-030-against-020) has the comparison of 7ca7d34. Three runs of dc9caa6 by the same method had medians within 4% of those.
+[Performance](earlier-figures.md#version-030-against-020) has the comparison of 7ca7d34. Three runs of dc9caa6 by the same method had medians within 4% of those.
 One of its lossy runs had a send p99 of 918 ms. That was not traced, and did not recur at 7ca7d34.
 
 ## The rollover window before chains

@@ -47,3 +47,15 @@ throughput, against the earlier guess. The two variants were not alternated here
 
 Rust compiles a future into the crate that polls it. `run_node` therefore returns a boxed one, so that the benchmark's relays
 train the code that `gullwing` links. The gain was measured only in `gullwing-bench`.
+
+## Training on a rollover
+
+The device workers used to be killed before they wrote a profile, so the client's code was optimized for size. They now exit, and the training includes a tenth of `rollover.toml` with another seed.
+One run of `rollover-window.toml --scale 0.08` each, side by side on eight cores of a busy machine, near f4fde224:
+
+| Build | Relay CPU in the window, s | Device CPU, s |
+| --- | --- | --- |
+| Plain, without LTO | 44.5 | 41.2 |
+| Profile-guided, with LTO | 35.2 | 29.6 |
+
+That is 0.79 and 0.72, and includes the gain of LTO, which I did not separate. The script took 120 core-minutes.

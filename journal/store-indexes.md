@@ -39,7 +39,7 @@ the records of unexpired envelopes, and the ids and numbers that prevent a secon
 
 ## Timing
 
-`experiments/store-scale/measure` wrote both stores with the released program, a67b550. Release builds ran alternately three times, at a load average of 30 to 85 on 32 cores. Each cell is CPU time in ms, and each
+`experiments/store-scale/measure`, which [a later tool](command-times.md) has replaced, wrote both stores with the released program, a67b550. Release builds ran alternately three times, at a load average of 30 to 85 on 32 cores. Each cell is CPU time in ms, and each
 daemon figure the median of five calls. Small is 1,000 messages and 20 contacts; large is 100,000 and 2,000.
 
 | Call | Before, small | Before, large | After, small | After, large |

@@ -26,9 +26,42 @@ a removal to a restored administrator, and none can forge one. The price is that
 
 **A message from an unknown member is withheld,** not shown as a stranger's. The update that introduces its sender may simply arrive later.
 
-**Open: seed 69 of the property test fails.** The test runs the seeds 0 to 23. In seed 69 a member leaves, backs up and recovers before the administrator's next poll. By my reading of
-the trace, the administrator ignores the revoked device's report, and `Participation::record_restore` repeats only a report of membership. Repeating the other kind would give the new link to any
-administrator that withholds its removal, which is why it is not a one-line fix.
+### Convergence after restores
+
+Seeds 69, 91 and 192 of the property test failed, and the manual listed seven cases that needed the user. Seed 91 failed only in 6 of 9 runs because the test's tokens came from an
+unseeded generator, and a token determines its envelope's id and so the order of a listing. The test also exchanged all links before its check, which hid every fault of a stale link.
+
+All had one cause: a party sent its state only when *it* knew of a change, and a restore is a change that the other side cannot see. Now each pair sends its whole state whenever either
+end has another route, and a restore tells its route to the named contacts.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| Seed 91: a member never gets its group again | Its backup had no group, so nothing made it write, and the administrator never saw the new route | The restore's message to each named contact |
+| Seeds 69 and 192: a departed member stays listed | The leave came from a device that was revoked before the administrator read it | Any answer is repeated until an update ends the membership |
+| Members that the administrator's backup lacks were not told | Their reports and messages were ignored | A dismissal, which is an ordinary removal of a membership that nobody had |
+| A restored device wrote to a removed member | Nothing held its copies | A hold until the administrator, or for the administrator another member, has answered |
+| A removal that arrived after the report of a new era was never reported | Found by the new test of the hold | It renews the report, and reports wait for the end of the poll |
+| A blocked administrator or member was not told | A block withdrew every message | What ends a membership is sealed once despite the block |
+
+| Rejected option | Why |
+| --- | --- |
+| Honouring a leave from a revoked device | Its thief could eject the recovered member |
+| Repeating a leave from the new mailbox to any administrator | One that withholds the removal would get the new link. Only a member moves its conversation, so only a named administrator gets the repeat |
+| Answering any message to an unknown group | Anyone with the link could test whether the device is online |
+| Returning the route's revision in place of `requested_at` | A long report has no room for its route, and an acknowledged route is not announced, so the hold could last forever |
+| Members that tell the dropped ones | A list arrives in parts of 20, so each member would write to up to 80 that are only not listed yet |
+| A recovered member that asks every member for the administrator | Its backup may list a removed one, which would get the new link. It asks only named members, which get that anyway |
+
+Without the exchange of links, 6 of the seeds 0 to 799 failed: a restored administrator had only the revoked link of someone who had recovered. Members now report such routes
+even if the list lacks their owner. An invitee that nobody else knows is still reached only after its next message, as any contact is, and the test lets it write one. All 800 seeds pass.
+
+An independent check on real processes then found the same faults for a copied data directory, which changes no route. A header that shows a stream's numbers as foreign, or a confirmed
+instruction as missing, now counts as a restore of that end. A member can forge that, so it starts at most two eras per epoch, and only the administrator's claim holds a member's copies.
+
+The administrator's hold is no proof: the one member that answers may itself lack the removal. Waiting for all would stop a group for one phone that is off.
+
+**An idempotency key outlives its message.** The repeat of an erased message sent nothing, but failed with "unknown message", which invites a caller to send it under a new key.
+It now reports the save. The hash of the text stays erased, because a guess could be tested against it, so only the recipient is compared.
 
 ## Files
 
@@ -51,6 +84,17 @@ I expected the overlap to save the tokens' share, and it saved nothing, because 
 
 **That change exposed a slow path.** About 5 of 58 sends to a group took 5 to 7.5 s in place of 2.5. A packet trace of one showed 5.5 s of token requests, 32 per round:
 the previous process had exited during a refill, and its open batches were completed by a single task. They now have the concurrency of a new redemption.
+
+**Memory is bounded by the fetch's queues, but not near the file's size.** Anonymous memory, sampled each second on loopback:
+
+| Command | Peak in MB |
+| --- | --- |
+| Save 10 MiB, after the key derivation (5 runs) | 53 to 76 |
+| Receive 10 MiB (2 runs) | 116 and 132 |
+| Receive 3 × 10 MiB | 160, and about 135 during the last 40 of 75 s |
+
+By my reading, the growth is the queue of acknowledgements, of which 25,000 may wait and 2,560 be in flight, beside 2,048 unopened envelopes. No heap profile confirms that, and lower limits were not
+tried: they belong to every backlog's path, whose speed they set.
 
 ## Timers
 

@@ -125,3 +125,35 @@ A model that wrote none of these changes read their diffs.
 | A decoder's lengths were narrowed. Resumption from the same address lost its two-loss test. The units' exposure limit rose from 1.5 to 1.7 | Weaker, and restored |
 | The generator's polls have a lower priority, and follow `draw_poll_delay` | Accepted. Send latencies, and delivery tails under faults, are not comparable with those of earlier builds |
 | `the_treasury_gains_from_every_sample_however_much_escrow_is_unused` has 21 leaves and 48 seeds, for 20 and 16 | In 4 of 160 runs its random leaves gave no sample above the claim, so that it tested nothing and failed |
+
+## With late relays, probation and converging groups
+
+A model that wrote none of these changes read the diffs from f4fde224 to 8e1bc8ab, and three earlier ones. It ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| c4aa192c: from the first claim window, a settle epoch lasts 10 ms per relay if that exceeds 2 s | Looser above 200 relays: at 3,000, the claim and audit windows have 60 s instead of 4 s. Accepted, since 4 s is below the 5 s that the validators need, the product has 48 hours, and no assertion changed. Such runs' credit is not comparable with earlier ones |
+| 89d13be1: exclusions of 10, 10, 80 and 240 minutes | Weaker by design: by calculation a dishonest relay is listed 0.5% of the time, for 0.1%. The flood test is unchanged and now passes |
+| 729b4213: the simulation that asserts the probation | Weaker than at 89d13be1. It has one seed instead of three, and a bound that omits the first listing and was set after the result |
+| 9e2cb23b: the second close poll asks three holders | Stricter |
+| ca56b523: `week.test.js` replaces two browser tests | Weaker. It does not assert that a removed member lacks a later message, which the client's tests do, and omits the dialog for confirmations. A tip has 150 s instead of 120 |
+| 842dccbd, 231bb04c: the tests of groups and of a deleted message's repeat | As strict or stricter. Links are exchanged only where both ends have a revoked one |
+| 5d73e575: a suspect gets two probes instead of four, a monitor's hint needs 450 ms of delays, and a late chain causes no probe | Tests that pinned a replaced mechanism |
+| 58b35ae5, 071153c6, 63f581bb: distinct message seeds, traces, and the refactored `promise-check` | No verdict changes |
+| 0ddc3243: `.ci/run` runs the simulations separately | Every test still runs, since one list gives both the skips and the filters. The app's and the upgrade tests now share the machine with the simulations |
+| 3c6350de: the cover attacker also compares bursts of three fragments | Right, since routine deliveries had left the sample. The pooled 0.516 dilutes an untraced 0.539 (standard error 0.015) on bursts of five, which has no bound of its own |
+| d504488c: `group_order.rs` accepts `RevokedAdministrator` | As strict. Only a random step may be refused, and every listed member's final send must succeed |
+| 4606ca72: the fuzz target `daemon` denies paths | Right, since an input could otherwise write any file. The parameters are still parsed, but what follows a valid path is not fuzzed |
+
+A further model read the last changes, and made two tests stricter. Nobody has checked those additions.
+
+| Change | Verdict |
+| --- | --- |
+| 729b4213: the simulation that asserts the probation | Restored: three seeds, and under 11 minutes in total. It keeps the later bound, and also bounds each listing by the trial timers |
+| ca56b523: `week.test.js` | Restored: the removed member lacks the later message, and a tip has 120 s |
+| 2da07ebc, ff9868cb, cfc3ac6e: late routine polls | They only add tests, and change no existing limit, workload or seed |
+
+## The last fixes of 0.4.0
+
+A second model read abf14569, 1d32512c, 32237f0f, eee304b1, ff8930af and 55a11481, and found no looser test and no wrong answer. It found four rules of the team checker [too loose](promise-checks-teams.md). Nobody has reviewed their stricter versions, or 0df6d565.
+Two gaps are open. A validator ignores the names of other validators that do not resolve, so one private answer can make it treat a public network as local, and probe private addresses. The balance in `relay status` is stale while the relay is unreachable.

@@ -41,13 +41,16 @@ mod issuer {
 mod validator {
     mod application;
     pub mod certification;
+    pub mod checkpoint;
     pub mod debit_logs;
     pub mod mempool;
+    pub mod metrics;
     pub mod monitor;
     pub mod reachability;
     pub mod revocation_archive;
     pub mod server;
     pub mod service;
+    pub mod startup;
 }
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -85,4 +85,4 @@ The generator lagged in all of them, so the times and violations say little, and
   nearly every group always has a silent member. No single function has over 7%.
 - A poll makes 20 to 22 fetches, where one in the rollover makes 6. It also causes about 17 key agreements, and 12 to 17 cells that a relay refuses as unreachable. Those are the next things to count by cause.
 - Wrong guess: that the fetches come from the 5-minute window for joint departures, which does not shrink with the calendar. A window of 20 s saves 6% at most. That change was not kept.
-- The five late deletions of the second row are all five fragments of one message, so no holder had its tombstone. The `lost` messages were not traced.
+- The five late deletions of the second row are all five fragments of one message, so no holder had its tombstone. That fits [a later fix](poll-timeout-leaves-delivered-fragments.md). The `lost` messages were not traced.

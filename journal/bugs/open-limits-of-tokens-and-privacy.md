@@ -13,7 +13,6 @@ Model reviews found these. Each test is expected to fail. A row or entry that na
 | A small issuer's key links addresses | See [below](#why-a-token-names-its-issuer) | `the_issuer_key_of_a_single_sender_does_not_link_two_addresses` |
 | An active guard recognizes cover | See [its entry](receive-guard-pairs-correspondents.md) | `the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message` |
 | Three false delays throttle a guard | A relay can also really delay its status, so nothing disproves a report. An attempt with a median of seven passed the test, but only moves the bound to four liars, and failed two tests because it reacts later to overload | `three_false_reports_do_not_raise_the_delay` |
-| Repeated floods unlist a relay for days | See [its entry](separate-floods-accumulate-exclusions.md) | `lists_a_relay_again_soon_after_a_second_flood` |
 | A guard recognizes probes | See [below](#why-a-guard-can-recognize-probes) | `unlists_a_guard_that_serves_only_the_address_of_the_probes` |
 
 ## Why invented traffic and token reuse stay open
@@ -54,7 +53,7 @@ makes for each put, of one among the unsuspended issuers' keys, avoids it. That 
 
 ## Cost
 
-No code changed for these. The README's rows state what each limit costs.
+No code changed for these. The threat model states what each limit costs.
 
 ## Why a reused token still pays nobody
 

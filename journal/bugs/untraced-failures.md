@@ -15,4 +15,9 @@ Models found each of these. None has a fix, so none has a cost.
 - Two tests of `recovery` once got exit code 3 for an overdue directory, while four test suites and a build shared the machine. The guess is that the validators stalled for 46 s.
 - `delivers_a_pending_send_once_after_a_restart_and_a_rollover` once got exit code 3, "too few relays answered", with its message delivered. A run of 1,000 other processes shared the machine. It then passed 12 of 12 repeats.
 - A reduced `churn.toml` with seed 9103 had a send of 40 s and a poll of 33 s at 6d468a6b. With seed 9101 on starved cores, it had 26 `lost` and 83 late deletions, and none with enough CPU time.
-- `a_version_1_move_of_a_thief_is_a_conflict_in_either_order` fails in about 1 of 300 runs: it then sees the move, but no conflict. By reading, `open_notices` draws each message seed from one random byte, so the two notices can share an id.
+
+## A restarted ledger at a load average of 300
+
+With about 300 runnable tasks on 32 cores, `a_restart_repeats_each_payment_of_the_lost_blocks_once` once timed out while it waited for the restarted validators to be healthy. None
+had panicked or logged a cause. Two other tests with short epochs failed in that run, for an expired token key and an incomplete poll. All three passed in the one run on
+a less loaded machine, with the same binary.

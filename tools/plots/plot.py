@@ -17,7 +17,7 @@ POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), r
 DRAIN_END = 120
 MAX_COST_RATIO = 1.5
 # The stages of workloads/fleet.toml, and the machine faults of its run, in seconds.
-WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (480, 540), (500, 534), 900
+WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (480, 540), (503, 538), 900
 FLEET_TARGET_P99_MS = 650
 # The same for workloads/rollover.toml.
 SMALL_WARMUP_END, SMALL_ROLLOVER_WINDOW = 15, (50, 110)
@@ -98,7 +98,7 @@ def plot_fleet() -> None:
             axes.plot([row["time_s"] for row in rows], [row[field][percentile] for row in rows], label=percentile, lw=1)
     latency_axes.axhline(FLEET_TARGET_P99_MS, color="black", linestyle=":", label="p99 target")
     latency_axes.set(ylabel="send to saved (ms)", yscale="log")
-    latency_axes.set_title("dashed: end of the warm-up, light: rollover window, dark: 6 machines down")
+    latency_axes.set_title("dashed: end of the warm-up, light: rollover window, dark: 4 machines down")
     load_axes.set(xlabel="time (s)", ylabel="machine utilization", ylim=(0, 1.02))
     latency_axes.legend(loc="upper right", ncols=3)
     load_axes.legend(loc="lower left", ncols=3)

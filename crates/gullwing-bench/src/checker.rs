@@ -30,6 +30,8 @@ use crate::workload::{EventKind, Workload};
 
 /// The number of violations of each kind that are described.
 const MAX_DESCRIPTION_COUNT: u64 = 5;
+/// A longer time from a qualifying poll to the delivery is listed in [`Verdict::slow_deliveries`].
+const MAX_NORMAL_DELIVERY_DURATION: Duration = Duration::from_secs(10);
 
 /// The stage boundaries and deadlines of a run.
 #[derive(Debug, Clone)]
@@ -107,6 +109,8 @@ pub struct Verdict {
     pub ineligible_count: u64,
     /// The first few violations of each kind, for diagnosis.
     pub descriptions: Vec<String>,
+    /// The index of each message that was delivered late, and the time from its first qualifying poll to its delivery.
+    pub slow_deliveries: Vec<(usize, Range<Time>)>,
 }
 
 impl Verdict {
@@ -139,6 +143,9 @@ pub fn check_history(history: &History, conditions: &Conditions<'_>) -> Verdict 
             let poll = qualifier.find_first_qualifying_poll(message, &polls);
             check_message(conditions.rules, message, poll, delivery.is_some(), &mut verdict);
             if let Some(delivery) = delivery {
+                let slow_poll = poll.filter(|&poll| delivery.time - poll > MAX_NORMAL_DELIVERY_DURATION);
+                let index = history.messages.element_offset(message);
+                verdict.slow_deliveries.extend(index.zip(slow_poll.map(|poll| poll..delivery.time)));
                 let envelopes = list_delivered_envelopes(message, poll, delivery);
                 if rolled_back_ids.contains(&delivery.id) {
                     // A rollback can discard unsent tombstones. The recipient signs one again only if it can rebuild the

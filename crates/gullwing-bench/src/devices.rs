@@ -125,11 +125,12 @@ impl Worker {
     }
 }
 
-/// Runs the devices that the agent assigns, until the end of the drain.
+/// Runs the devices that the agent assigns, and exits the process at the end of the drain.
 pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
     let WorkerSetup { plan, access, loads } = channel.receive_message().await?;
     enter_partition(plan.relay_core_count, false)?;
-    let poll_runtime = start_poll_thread(Duration::from_secs_f64(plan.workload.device_rtt_ms / 1e3))?;
+    let poll_runtime =
+        start_poll_thread(Duration::from_secs_f64(plan.workload.device_rtt_ms / 1e3), plan.has_idle_polls)?;
     let mint = TokenMint::new(&access)?;
     let founders = access.genesis.directory.relays.iter();
     let worker = Arc::new(Worker {
@@ -165,5 +166,7 @@ pub(crate) async fn run_worker(mut channel: Channel) -> anyhow::Result<()> {
         clock.wait_until(interval.end).await;
         channel.send_message(&Some(worker.take_records(interval.start, &mut usage))).await?;
     }
-    Ok(channel.send_message(&None::<Records>).await?)
+    channel.send_message(&None::<Records>).await?;
+    // Returning would drop this runtime, whose sockets and timers the poll thread still uses.
+    std::process::exit(0)
 }

@@ -6,6 +6,7 @@ mod delay_line;
 mod device_channel;
 mod device_counters;
 mod path;
+mod settle_speed;
 mod slow_disk;
 mod sockets;
 mod stages;
@@ -24,15 +25,13 @@ use tokio::time::Instant;
 
 pub(crate) use self::delay_line::DelayLine;
 use self::device_counters::DeviceCounters;
+use self::settle_speed::SettleSpeed;
 pub(crate) use self::sockets::EmulatedSockets;
 use self::sockets::Server;
 pub(crate) use self::stages::{RunClock, Stages, get_unix_time_us};
 use crate::plan::{Layout, RunPlan};
 use crate::timeline::{Endpoint, Timeline};
 use crate::workload::{CalendarSpeed, Event, EventKind};
-
-/// The wall-clock length of an epoch in the settle stage.
-const SETTLE_EPOCH_S: f64 = 2.0;
 
 /// One process's view of a run.
 pub(crate) struct Emulator {
@@ -48,6 +47,7 @@ pub(crate) struct Emulator {
     pub calendar_speed: CalendarSpeed,
     /// The input of the [`DelayLine`] of this process's relay.
     pub delay_line_address: OnceLock<SocketAddr>,
+    settle_speed: SettleSpeed,
     servers_by_address: HashMap<String, Server>,
     /// Each runtime delays its own datagrams, so that none waits for another.
     outbound_queues: Mutex<HashMap<runtime::Id, device_channel::OutboundQueue>>,
@@ -64,6 +64,7 @@ impl Emulator {
         Ok(Arc::new(Self {
             servers_by_address: servers.collect(),
             calendar_speed: plan.workload.get_calendar_speed(),
+            settle_speed: SettleSpeed::new(&plan),
             plan,
             timeline,
             layout,
@@ -127,13 +128,14 @@ struct EmulatedClock {
 
 impl Clock for EmulatedClock {
     fn now(&self) -> Timestamp {
-        let Emulator { plan, timeline, clock, calendar_speed, .. } = &*self.emulator;
+        let Emulator { plan, timeline, clock, calendar_speed, settle_speed, .. } = &*self.emulator;
         let Some(time) = clock.get_time(Instant::now()) else { return plan.genesis_time };
         let skew_s = timeline.sum_values(self.endpoint, EventKind::ClockSkew, time) * plan.workload.get_hour_s();
-        let settle_s = clock.get_settle_start().map_or(0.0, |start| (time - start).as_secs_f64());
-        let advance_s = settle_s * (plan.workload.day_length_s / SETTLE_EPOCH_S - 1.0);
-        let elapsed_s = calendar_speed.compute_elapsed(time).as_secs_f64();
-        Timestamp(plan.genesis_time.0.saturating_add_signed(((elapsed_s + skew_s + advance_s) * 1e3) as i64))
+        let elapsed = match clock.get_settle_start().filter(|start| *start < time) {
+            Some(start) => settle_speed.compute_elapsed(calendar_speed.compute_elapsed(start), time - start),
+            None => calendar_speed.compute_elapsed(time),
+        };
+        Timestamp(plan.genesis_time.0.saturating_add_signed(((elapsed.as_secs_f64() + skew_s) * 1e3) as i64))
     }
 }
 

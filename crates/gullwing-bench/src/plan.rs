@@ -85,6 +85,8 @@ pub(crate) struct RunPlan {
     pub has_traces: bool,
     /// Whether each circuit costs a packet of its own between relays.
     pub has_unshared_packets: bool,
+    /// Whether the devices' polls run only on idle cores.
+    pub has_idle_polls: bool,
 }
 
 impl RunPlan {
@@ -99,6 +101,7 @@ impl RunPlan {
             device_network: DeviceNetwork::default(),
             has_traces: false,
             has_unshared_packets: false,
+            has_idle_polls: false,
         }
     }
 

@@ -74,6 +74,11 @@ pub struct RunOptions {
     /// Send a packet between relays for each circuit, as among thousands of relays, where circuits rarely share one.
     #[arg(long)]
     unshared_packets: bool,
+    /// Run the devices' polls only on cores that are otherwise idle. Use it on machines that run nothing else.
+    // On busy machines with tunnels it takes about 45 ms off the p99 of sends. It is off because any other load
+    // would starve the polls (`journal/fleet-time.md`).
+    #[arg(long)]
+    idle_polls: bool,
     #[command(flatten)]
     device_network: DeviceNetwork,
     /// Inject a bug, to show that the checker detects it.
@@ -104,6 +109,7 @@ async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostE
         device_network,
         has_traces,
         has_unshared_packets: options.unshared_packets,
+        has_idle_polls: options.idle_polls,
         ..RunPlan::new(workload, hosts)
     })?;
     check_event_placement(&emulator)?;

@@ -14,12 +14,16 @@ pub mod keys;
 mod logging;
 mod recorder;
 #[cfg(test)]
+mod registration_tests;
+#[cfg(test)]
 mod retirement_tests;
 mod scenario;
 mod scenario_extensions;
 pub(crate) mod server;
 mod settlement;
 mod storage_checks;
+#[cfg(test)]
+mod transfer_tests;
 pub mod world;
 
 use std::collections::BTreeMap;

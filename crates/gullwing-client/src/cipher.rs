@@ -6,10 +6,11 @@ use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use itertools::Itertools as _;
+use rayon_core::{ThreadBuilder, ThreadPoolBuilder};
 use unicode_normalization::UnicodeNormalization as _;
 use zeroize::Zeroizing;
 
-use gullwing_runtime::store::StoreError;
+use gullwing_runtime::store::{StoreError, Value};
 
 /// The second recommended Argon2id option of RFC 9106, section 4, which a phone can run.
 const MEMORY_KIB: u32 = 64 * 1024;
@@ -37,8 +38,13 @@ impl StoreKey {
     fn from_passphrase(passphrase: &str, salt: &[u8; 16]) -> Result<Self, StoreError> {
         let parameters = Params::new(MEMORY_KIB, PASS_COUNT, LANE_COUNT, None).expect("the constants are in range");
         let mut key = Self::from_bytes([0; 32]);
-        Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters)
-            .hash_password_into(passphrase.as_bytes(), salt, key.0.as_mut())
+        let argon2 = Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters);
+        let compute_key = || argon2.hash_password_into(passphrase.as_bytes(), salt, key.0.as_mut());
+        // The lanes run in parallel. The threads of rayon's global pool would outlive this call.
+        ThreadPoolBuilder::new()
+            .num_threads(LANE_COUNT as usize)
+            .build_scoped(ThreadBuilder::run, |pool| pool.install(compute_key))
+            .map_err(|error| StoreError::Backend(format!("the threads for Argon2id: {error}").into()))?
             .map_err(|error| StoreError::Backend(format!("Argon2id: {error}").into()))?;
         Ok(key)
     }
@@ -169,7 +175,7 @@ impl Cipher {
     ) -> Result<T, StoreError> {
         let build_error = || StoreError::Corrupt("a ciphertext failed authentication".into());
         let (nonce, ciphertext) = sealed.split_first_chunk().ok_or_else(build_error)?;
-        let mut buffer = Zeroizing::new(ciphertext.to_vec());
+        let mut buffer = Value::from(ciphertext.to_vec());
         let mut plaintext: &[u8] = self
             .encryption_key
             .open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(associated_data), &mut buffer)

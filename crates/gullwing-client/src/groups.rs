@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{GroupId, MembershipId};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
-use crate::model::group::Role;
+use crate::model::group::{Party, Role};
 use crate::model::ids::{ContactId, LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{ClientError, names};
@@ -14,8 +14,8 @@ const GROUPS: Table<GroupId, GroupRecord> = Table::backed_up("groups");
 const IDS_BY_NAME: Table<String, GroupId> = Table::backed_up("groups_by_name");
 /// Separate from [`GROUPS`], so that loading a message decodes no member list.
 const NAMES: Table<GroupId, String> = Table::backed_up("group_names");
-/// The memberships of [`Role::list_recipients`], each with whether it is accepted.
-const RECIPIENTS: Table<(GroupId, MembershipId), bool> = Table::backed_up("group_recipients");
+/// The memberships of [`Role::list_recipients`].
+const RECIPIENTS: Table<(GroupId, MembershipId), Recipient> = Table::backed_up("group_recipients");
 /// The epoch from which the groups must be compared with the contacts and mailboxes.
 const SYNCHRONIZATION_EPOCH: Table<(), Epoch> = Table::backed_up("group_synchronization_epoch");
 
@@ -29,6 +29,13 @@ pub(crate) struct GroupRecord {
     pub mailbox_id: MailboxId,
     pub confirms_immediately: bool,
     pub role: Role,
+}
+
+/// The fields of a party on which a message to it depends.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Recipient {
+    pub is_joined: bool,
+    pub is_held: bool,
 }
 
 /// Returns the id under which the history lists the messages of the group `id`. No contact has it.
@@ -62,11 +69,11 @@ pub(crate) fn find_group(transaction: &mut dyn Transaction, name: &str) -> Resul
     find_by_name(transaction, name)?.ok_or_else(|| ClientError::UnknownGroup(names::normalize_name(name)))
 }
 
-/// Returns whether the user may write to `membership`, and if so whether its member has accepted.
+/// Returns the state of `membership`, if the user may write to it.
 pub(crate) fn find_recipient(
     transaction: &mut dyn Transaction,
     membership: (GroupId, MembershipId),
-) -> Result<Option<bool>, StoreError> {
+) -> Result<Option<Recipient>, StoreError> {
     RECIPIENTS.get(transaction, &membership)
 }
 
@@ -95,15 +102,18 @@ fn replace_group(
             .map(|name| IDS_BY_NAME.put(transaction, name, &id).and(NAMES.put(transaction, &id, name)))
             .transpose()?;
     }
-    let [old_entries, new_entries] = [stored.as_ref(), group].map(|group| {
-        let parties = group.into_iter().flat_map(|group| group.role.list_recipients());
-        Vec::from_iter(parties.map(|party| ((id, party.id), party.is_joined)))
-    });
+    let [old_entries, new_entries] =
+        [stored.as_ref(), group].map(|group| {
+            let parties = group.into_iter().flat_map(|group| group.role.list_recipients());
+            Vec::from_iter(parties.map(|Party { id: party_id, is_joined, is_held, .. }| {
+                ((id, party_id), Recipient { is_joined, is_held })
+            }))
+        });
     for (key, _) in old_entries.iter().filter(|entry| !new_entries.contains(entry)) {
         RECIPIENTS.delete(transaction, key)?;
     }
     let mut additions = new_entries.iter().filter(|entry| !old_entries.contains(entry));
-    additions.try_for_each(|(key, is_joined)| RECIPIENTS.put(transaction, key, is_joined))
+    additions.try_for_each(|(key, recipient)| RECIPIENTS.put(transaction, key, recipient))
 }
 
 /// Records that something on which the groups depend has changed, and needs attention from `epoch` on.
@@ -123,11 +133,11 @@ pub(crate) fn clear_synchronization(transaction: &mut dyn Transaction) -> Result
 }
 
 /// Records that another copy of the store has existed beside this one.
-pub(crate) fn record_restore(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+pub(crate) fn record_restore(transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
     for mut group in list_groups(transaction)? {
         match &mut group.role {
             Role::Administrator(administration) => administration.record_restore(),
-            Role::Member(participation) => participation.record_restore(),
+            Role::Member(participation) => participation.record_restore(now),
         }
         save_group(transaction, &group)?;
     }

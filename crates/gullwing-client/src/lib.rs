@@ -70,7 +70,7 @@ pub use gullwing_routing as routing;
 
 pub use self::api::contacts::Contact;
 pub use self::api::events::EventPage;
-pub use self::api::files::OutgoingFile;
+pub use self::api::files::{IncomingFile, OutgoingFile};
 pub use self::api::groups::{Group, GroupMember};
 pub use self::api::history::HistoryQuery;
 pub use self::api::lists::BroadcastList;

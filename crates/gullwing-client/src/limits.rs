@@ -13,3 +13,5 @@ pub(crate) const MAX_MEMBERSHIP_COUNT: usize = 2000;
 /// The bytes of files that one stranger may have on the device, and that all may have together.
 pub(crate) const MAX_STRANGER_FILE_LENGTH: u64 = 50 << 20;
 pub(crate) const MAX_TOTAL_STRANGER_FILE_LENGTH: u64 = 250 << 20;
+/// The most routes in a member's report. They fit a message beside all removals.
+pub(crate) const MAX_REPORTED_ROUTE_COUNT: usize = 20;

@@ -164,7 +164,7 @@ fn take_table<K: BorshDeserialize, V: BorshDeserialize>(
 ) -> Result<Vec<(K, V)>, StoreError> {
     let mut records = Vec::new();
     for (key, value) in transaction.list_records(name, usize::MAX)? {
-        let record = borsh::from_slice(&key).and_then(|key| Ok((key, V::deserialize(&mut value.as_slice())?)));
+        let record = borsh::from_slice(&key).and_then(|key| Ok((key, V::deserialize(&mut &*value)?)));
         records.push(record.map_err(|error| StoreError::Corrupt(format!("table {name}: {error}")))?);
         transaction.delete_record(name, &key)?;
     }

@@ -20,8 +20,16 @@ pub(crate) struct UnlistedMessage {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Audience {
     pub group_id: GroupId,
-    /// If present, the message is sealed only while this membership lasts.
+    /// The message is sealed only while this membership lasts. Absent if it ends one, which a blocked contact is told too.
     pub membership_id: Option<MembershipId>,
+    /// Whether it was confirmed while both ends were members, which the end of a membership does not undo.
+    pub is_confirmed_by_member: bool,
+}
+
+impl Audience {
+    pub(crate) fn new(group_id: GroupId, membership_id: Option<MembershipId>) -> Self {
+        Self { group_id, membership_id, is_confirmed_by_member: false }
+    }
 }
 
 /// Where the body of an [`UnlistedMessage`] is.
@@ -50,6 +58,11 @@ impl UnlistedMessage {
 
     pub(crate) fn get_membership(&self) -> Option<(GroupId, MembershipId)> {
         self.audience.and_then(|audience| Some((audience.group_id, audience.membership_id?)))
+    }
+
+    /// Returns whether this tells its recipient that either end is no longer in a group.
+    pub(crate) fn ends_membership(&self) -> bool {
+        self.audience.is_some_and(|audience| audience.membership_id.is_none())
     }
 
     pub(crate) fn save(&self, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {

@@ -23,8 +23,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
 
-pub(crate) use self::actors::Archive;
 use self::actors::{Actors, compute_max_message_length};
+use crate::archive::Archive;
 use crate::block::Block;
 use crate::execution::Executor;
 use crate::gate::VotingGate;

@@ -20,8 +20,8 @@ use futures::future::OptionFuture;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
+use crate::archive::Archive;
 use crate::block::Block;
-use crate::engine::Archive;
 use crate::progress::{Position, SharedProgress};
 use crate::snapshot::{SNAPSHOT_INTERVAL, Snapshot};
 use crate::threshold::ThresholdSigner;

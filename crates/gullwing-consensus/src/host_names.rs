@@ -22,13 +22,12 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the address of each of `addresses` that has a host name up to date. Never returns.
 pub(crate) async fn resolve_host_names(addresses: &[(PublicKey, String)], peers: &Peers, oracle: &Oracle) {
     let named = addresses.iter().filter(|(_, address)| address.parse::<SocketAddr>().is_err());
-    futures::future::join_all(named.map(|(peer, address)| follow_host_name(peer, address, peers, oracle.clone())))
-        .await;
+    futures::future::join_all(named.map(|(peer, address)| run_resolver(peer, address, peers, oracle.clone()))).await;
     std::future::pending().await
 }
 
 /// Another address closes the connection to `peer`, so `address` is resolved only while that peer is silent.
-async fn follow_host_name(peer: &PublicKey, address: &str, peers: &Peers, mut oracle: Oracle) {
+async fn run_resolver(peer: &PublicKey, address: &str, peers: &Peers, mut oracle: Oracle) {
     loop {
         match tokio::net::lookup_host(address).await {
             Ok(candidates) => {

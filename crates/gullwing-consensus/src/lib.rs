@@ -5,6 +5,7 @@
 //! A [`ResharingRound`] deals the same group key to the next committee, which runs a new engine.
 //! No commonware type appears in this API.
 
+mod archive;
 mod block;
 mod engine;
 mod execution;

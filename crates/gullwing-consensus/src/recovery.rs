@@ -20,7 +20,7 @@ use self::evidence::verify_certificate;
 use self::message::Report;
 pub(crate) use self::peers::Peers;
 use crate::Application;
-use crate::engine::Archive;
+use crate::archive::Archive;
 use crate::gate::VotingGate;
 use crate::key_share::KeyShare;
 use crate::progress::SharedProgress;
@@ -78,7 +78,7 @@ impl Recovery {
         // relies on its journal and on the votes that the quorum returned, and casts only the votes that end those views.
         let last_unsafe_view = views.certified + VOTE_LEAD;
         let is_disk_current = stored_view + VOTE_LEAD >= views.finalized;
-        let can_abstain = !is_disk_current && self.follow_chain(last_unsafe_view).await;
+        let can_abstain = !is_disk_current && self.wait_until_applied(last_unsafe_view).await;
         let first_voting_view = if can_abstain { last_unsafe_view + 1 } else { views.finalized + 1 };
         self.progress.update(|progress| {
             progress.first_voting_view = Some(first_voting_view);
@@ -110,7 +110,7 @@ impl Recovery {
     }
 
     /// Waits until a block of `view` or later is applied. Returns false if the chain stalls before that.
-    async fn follow_chain(&self, view: u64) -> bool {
+    async fn wait_until_applied(&self, view: u64) -> bool {
         loop {
             let applied_view = self.progress.get().applied.view;
             if applied_view >= view {

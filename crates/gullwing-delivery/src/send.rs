@@ -39,6 +39,8 @@ const MAX_RESEAL_COUNT: u64 = MAX_PREFETCH_COUNT;
 
 /// How often an attempt that waits for the network checks that its message is still queued.
 const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two such checks of one client. Thousands of waiting attempts would otherwise occupy the store.
+const MIN_QUEUE_CHECK_SPACING: Duration = Duration::from_millis(5);
 
 /// The reason that the last put of an attempt failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -142,17 +144,19 @@ pub struct Sender {
     router: Router,
     wallet: TokenWallet,
     store: Arc<dyn Store>,
+    /// Held for [`MIN_QUEUE_CHECK_SPACING`] after each check.
+    queue_check_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Sender {
     /// Creates a sender that pays with `wallet` and records its progress in `store`.
     pub fn new(router: Router, wallet: TokenWallet, store: Arc<dyn Store>) -> Self {
-        Self { router, wallet, store }
+        Self { router, wallet, store, queue_check_lock: Arc::default() }
     }
 
     /// Returns a sender that also spends the tokens from `link_voucher`.
     pub fn with_link_voucher(&self, link_voucher: Option<Voucher>) -> Self {
-        Self::new(self.router.clone(), self.wallet.with_link_voucher(link_voucher), self.store.clone())
+        Self { wallet: self.wallet.with_link_voucher(link_voucher), ..self.clone() }
     }
 
     /// Makes one attempt, which continues the earlier ones. It succeeds once n distinct relays have acknowledged the n
@@ -160,7 +164,9 @@ impl Sender {
     pub async fn send(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
         let watch_queue = async || loop {
             tokio::time::sleep(QUEUE_CHECK_INTERVAL).await;
+            let _guard = self.queue_check_lock.lock().await;
             self.store.read(|transaction| message.check_queued(transaction))?;
+            tokio::time::sleep(MIN_QUEUE_CHECK_SPACING).await;
         };
         loop {
             tokio::select! {
@@ -191,8 +197,8 @@ impl Sender {
     async fn upload_message(&self, message: &OutgoingMessage<'_>) -> Result<Saved, SendError> {
         let (mut reseal_count, mut allows_reseal) = (0, true);
         loop {
-            let progress = self.seal_message(message).await?;
-            match Upload::new(&self.router, &*self.store, message, progress).run(allows_reseal).await? {
+            let upload = self.start_upload(message).await?;
+            match upload.run(allows_reseal).await? {
                 UploadOutcome::Saved(saved) if confirm_epoch(&self.router, saved.epoch).await => return Ok(saved),
                 UploadOutcome::Saved(_) | UploadOutcome::HolderDeparted => {}
                 UploadOutcome::TokenReused => {
@@ -228,36 +234,36 @@ impl Sender {
         Ok(self.store.read(|transaction| self.load_seal(transaction, message))?.is_some())
     }
 
-    async fn seal_message(&self, message: &OutgoingMessage<'_>) -> Result<UploadState, SendError> {
+    /// Returns the upload of the stored seal, or else of a new one.
+    async fn start_upload<'a>(&'a self, message: &'a OutgoingMessage<'_>) -> Result<Upload<'a>, SendError> {
         loop {
             if let Some(progress) = self.store.read(|transaction| self.load_seal(transaction, message))? {
-                return Ok(progress);
+                return Ok(Upload::new(&self.router, &*self.store, message, progress));
             }
             self.wallet.prefetch(message.envelope_count).await?;
             // Without a guard link nothing is sealed: an offline client would otherwise spend tokens in every epoch.
             let epoch = self.router.get_current_epoch();
             self.router.connect_for_send(message.guard_half, message.envelope_count == 1).await?;
             if is_epoch_usable(&self.router, epoch)
-                && let Some(progress) = self.try_seal_message(message, epoch)?
+                && let Some(upload) = self.try_seal_message(message, epoch)?
             {
-                return Ok(progress);
+                return Ok(upload);
             }
         }
     }
 
-    /// Returns `None` if a concurrent send took the tokens or invalidated the seal.
-    fn try_seal_message(&self, message: &OutgoingMessage, epoch: Epoch) -> Result<Option<UploadState>, SendError> {
+    /// Returns `None` if a concurrent send took the tokens, invalidated the seal or stored its own.
+    fn try_seal_message<'a>(
+        &'a self,
+        message: &'a OutgoingMessage,
+        epoch: Epoch,
+    ) -> Result<Option<Upload<'a>>, SendError> {
         let Some(reservation) = self.wallet.reserve_tokens(epoch, message.envelope_count)? else { return Ok(None) };
         let progress = UploadState::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
-        self.store.write(|transaction| {
-            if let Some(progress) = self.load_seal(transaction, message)? {
-                return Ok(Some(progress));
-            }
-            if !(message.commit_seal)(transaction)? || !reservation.spend_tokens(transaction)? {
-                return Ok(None);
-            }
-            PROGRESS.put(transaction, &message.id, &progress)?;
-            Ok(Some(progress))
+        Upload::new(&self.router, &*self.store, message, progress).store_seal(|transaction| {
+            Ok(self.load_seal(transaction, message)?.is_none()
+                && (message.commit_seal)(transaction)?
+                && reservation.spend_tokens(transaction)?)
         })
     }
 }

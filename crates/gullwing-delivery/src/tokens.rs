@@ -49,6 +49,16 @@ pub enum TokenError {
         /// The sum of the vouchers' quotas.
         remaining_count: u64,
     },
+    /// The vouchers' daily allowances cannot cover the need on any day. Nothing was redeemed.
+    #[error(
+        "the message exceeds the voucher's daily allowance: {missing_count} more token(s) are needed, and it can draw {daily_count} in a day. Send less, or ask the voucher's sponsor to raise the allowance"
+    )]
+    AllowanceTooSmall {
+        /// The number of tokens needed beyond those held.
+        missing_count: usize,
+        /// What the vouchers can draw on a later day.
+        daily_count: u64,
+    },
     /// The directory does not list the voucher's issuer.
     #[error("the voucher's issuer is not part of this network")]
     UnknownIssuer,
@@ -79,7 +89,11 @@ impl TokenError {
     /// Returns whether the same request may succeed later without a new voucher.
     pub fn is_retriable(&self) -> bool {
         match self {
-            Self::NoVoucher { .. } | Self::VoucherExhausted { .. } | Self::UnknownIssuer | Self::Store(_) => false,
+            Self::NoVoucher { .. }
+            | Self::VoucherExhausted { .. }
+            | Self::AllowanceTooSmall { .. }
+            | Self::UnknownIssuer
+            | Self::Store(_) => false,
             Self::Refused(refusal) => !matches!(refusal, Refusal::UnknownVoucher | Refusal::VoucherExpired),
             Self::NoIssuerKey(_)
             | Self::IssuerSuspended
@@ -229,6 +243,15 @@ impl TokenWallet {
         }
     }
 
+    /// Tells the issuer that a published link will have `voucher`. Fails unless it can pay, today or on a later day.
+    pub async fn publish_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
+        match self.check_voucher(voucher).await {
+            Ok(_) | Err(TokenError::Refused(Refusal::AllowanceExhausted)) => {}
+            Err(error) => return Err(error),
+        }
+        retry_during_overload(&self.router, || self.fetch_allowance(voucher, true)).await.map(drop)
+    }
+
     /// Stores `voucher` unless its issuer reports that it is unusable.
     pub async fn check_and_add_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
         let _redemption_guard = self.shared.redemption_lock.lock().await;
@@ -313,10 +336,11 @@ impl TokenWallet {
         get_target_count: impl Fn(u64) -> usize,
     ) -> Result<(), TokenError> {
         self.synchronize_router().await?;
-        let (mut quotas, mut first_error) = (Vec::new(), None);
+        let (mut quotas, mut waiting_vouchers, mut first_error) = (Vec::new(), Vec::new(), None);
         for &(voucher, _) in vouchers.iter().filter(|(_, quota)| *quota != Some(0)) {
             match self.fetch_quota(voucher).await {
                 Ok(quota) => quotas.push((voucher, quota)),
+                Err(TokenError::Refused(Refusal::AllowanceExhausted)) => waiting_vouchers.push(voucher),
                 Err(error) => first_error = first_error.filter(TokenError::is_retriable).or(Some(error)),
             }
         }
@@ -326,7 +350,7 @@ impl TokenWallet {
             let target_count = get_target_count(sum_quotas(&quotas));
             let is_needed = sum_quotas(&quotas) < (target_count - self.count_tokens(target_count)?) as u64;
             match if is_needed { self.fetch_quota(voucher).await } else { Ok(0) } {
-                Err(error @ TokenError::Refused(Refusal::AllowanceExhausted)) => first_error = Some(error),
+                Err(TokenError::Refused(Refusal::AllowanceExhausted)) => waiting_vouchers.push(voucher),
                 result => quotas.push((voucher, result.unwrap_or(0))),
             }
         }
@@ -339,7 +363,10 @@ impl TokenWallet {
             return if missing_count == 0 { Ok(()) } else { Err(TokenError::NoVoucher { missing_count }) };
         }
         if quotas.is_empty() || remaining_count < missing_count as u64 {
-            let error = first_error.or(has_open_batch.then_some(TokenError::Refused(Refusal::VoucherExhausted)));
+            let batch_error = has_open_batch.then_some(TokenError::Refused(Refusal::VoucherExhausted));
+            let allowance_error = self.find_allowance_error(&quotas, &waiting_vouchers, missing_count).await;
+            let errors = [first_error, allowance_error, batch_error].into_iter().flatten();
+            let error = errors.min_by_key(|error| !error.is_retriable());
             return Err(error.unwrap_or(TokenError::VoucherExhausted { missing_count, remaining_count }));
         }
         for (index, &(voucher, quota)) in quotas.iter().enumerate() {
@@ -356,6 +383,33 @@ impl TokenWallet {
             }
         }
         Ok(())
+    }
+
+    /// Returns the error of a need of `missing_count` tokens that an allowance prevents. It is retriable if another day
+    /// can cover the need. The `waiting_vouchers` have nothing left of theirs.
+    async fn find_allowance_error(
+        &self,
+        quotas: &[(Voucher, u64)],
+        waiting_vouchers: &[Voucher],
+        missing_count: usize,
+    ) -> Option<TokenError> {
+        let (mut daily_count, mut has_allowance) = (0_u64, !waiting_vouchers.is_empty());
+        let waiting_quotas = waiting_vouchers.iter().map(|&voucher| (voucher, 0));
+        for (voucher, quota) in
+            Vec::from_iter(quotas.iter().copied().filter(|&(_, quota)| quota > 0).chain(waiting_quotas))
+        {
+            let allowance = match self.fetch_allowance(voucher, false).await {
+                Ok(allowance) => allowance,
+                Err(error) => return Some(error),
+            };
+            has_allowance |= allowance.is_some();
+            // A waiting voucher without one has got a new allowance since its refusal.
+            daily_count = daily_count.saturating_add(allowance.unwrap_or(if quota == 0 { u64::MAX } else { quota }));
+        }
+        has_allowance.then_some(match daily_count < missing_count as u64 {
+            true => TokenError::AllowanceTooSmall { missing_count, daily_count },
+            false => TokenError::Refused(Refusal::AllowanceExhausted),
+        })
     }
 }
 

@@ -57,6 +57,10 @@ impl VoucherTerms {
 pub trait Credentials: Send + Sync + 'static {
     /// Returns the terms of the voucher, if it exists.
     fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError>;
+    /// Gives an existing voucher the allowance of a published one, unless its sponsor has decided on an allowance.
+    fn record_publication(&self, _voucher_id: &VoucherId) -> Result<(), IssuerError> {
+        Ok(())
+    }
     /// Returns the revoked vouchers that may not be in the journal yet, each with its quota, oldest first.
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
         Ok(Vec::new())

@@ -53,6 +53,18 @@ pub fn describe_issuer(data_directory: &Path) -> Result<NodeDescriptor, IssuerEr
     Ok(build_descriptor(&files::read_identity(data_directory)?, &config.advertised_address))
 }
 
+/// Fails if `data_directory` is absent or of another kind of node. Damaged files do not matter.
+pub fn check_issuer_directory(data_directory: &Path) -> Result<(), FileError> {
+    let is_absent = |name| matches!(data_directory.join(name).try_exists(), Ok(false));
+    if is_absent(VOUCHER_DIRECTORY_NAME) && is_absent(KEY_DIRECTORY_NAME) {
+        let reason = format!(
+            "not an issuer's data directory: it has no {VOUCHER_DIRECTORY_NAME}/. Check --data-dir, or run `gullwing issuer init`"
+        );
+        return Err(FileError::invalid(data_directory, reason));
+    }
+    Ok(())
+}
+
 /// Reads and validates `config.toml`.
 pub fn read_config(data_directory: &Path) -> Result<IssuerConfig, FileError> {
     let path = &data_directory.join(CONFIG_FILE_NAME);
@@ -145,6 +157,10 @@ impl CredentialFiles {
 impl Credentials for CredentialFiles {
     fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError> {
         Ok(read_settings(&self.data_directory, voucher_id)?.map(|settings| settings.terms))
+    }
+
+    fn record_publication(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {
+        crate::vouchers::record_publication(&self.data_directory, voucher_id)
     }
 
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {

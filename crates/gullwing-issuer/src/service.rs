@@ -207,10 +207,40 @@ impl Service {
             Request::IssueTokens { voucher, issuer_key_id, blinded_tokens } => {
                 self.issue_tokens((&voucher).into(), issuer_key_id, &blinded_tokens).await
             }
+            Request::GetAllowance { voucher, is_published } => {
+                self.get_allowance((&voucher).into(), is_published).await
+            }
             _ => Err(Refusal::Invalid),
         };
         self.metrics.count_request(result.as_ref().err());
         result.unwrap_or_else(Response::Refused)
+    }
+
+    /// Returns the terms of a voucher that exists and is not revoked.
+    async fn find_terms(&self, voucher_id: VoucherId) -> Result<VoucherTerms, Refusal> {
+        self.caught_up.wait().await;
+        let terms = self.credentials.find_terms(&voucher_id);
+        let terms = terms.inspect_err(|_| *self.unreadable_voucher.lock() = Some(voucher_id));
+        let terms = terms.map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
+        if self.journal.lock_state().accounts().is_revoked(&voucher_id) {
+            return Err(Refusal::UnknownVoucher);
+        }
+        Ok(terms)
+    }
+
+    async fn get_allowance(&self, voucher_id: VoucherId, is_published: bool) -> Result<Response, Refusal> {
+        let mut terms = self.find_terms(voucher_id).await?;
+        if is_published {
+            let credentials = Arc::clone(&self.credentials);
+            let result = tokio::task::spawn_blocking(move || credentials.record_publication(&voucher_id)).await;
+            result.map_err(report_storage_failure)?.map_err(report_storage_failure)?;
+            terms = self.find_terms(voucher_id).await?;
+        }
+        let state = self.journal.lock_state();
+        let (_, refusal) = self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, self.clock.now());
+        let unspent_count = terms.token_count.saturating_sub(state.accounts().get_spent_count(&voucher_id));
+        let daily_count = terms.daily_token_count.filter(|_| refusal == Refusal::AllowanceExhausted);
+        Ok(Response::Allowance(daily_count.map(|count| count.min(unspent_count))))
     }
 
     async fn issue_tokens(
@@ -219,13 +249,7 @@ impl Service {
         key_id: IssuerKeyId,
         blinded_tokens: &[BlindedToken],
     ) -> Result<Response, Refusal> {
-        self.caught_up.wait().await;
-        let terms = self.credentials.find_terms(&voucher_id);
-        let terms = terms.inspect_err(|_| *self.unreadable_voucher.lock() = Some(voucher_id));
-        let terms = terms.map_err(report_storage_failure)?.ok_or(Refusal::UnknownVoucher)?;
-        if self.journal.lock_state().accounts().is_revoked(&voucher_id) {
-            return Err(Refusal::UnknownVoucher);
-        }
+        let terms = self.find_terms(voucher_id).await?;
         if blinded_tokens.is_empty() {
             let (state, now) = (self.journal.lock_state(), self.clock.now());
             let remaining_count = match self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, now) {

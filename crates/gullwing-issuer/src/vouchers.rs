@@ -19,6 +19,10 @@ const FORMAT_VERSION: u32 = 1;
 /// The fewest hexadecimal digits that select a voucher, so that a mistyped id does not select another.
 pub(crate) const MIN_ID_PREFIX_LENGTH: usize = 8;
 pub(crate) const MAX_LABEL_LENGTH: usize = 200;
+/// The default allowance of a published voucher makes its quota last this many days of floods.
+const DEFAULT_ALLOWANCE_DIVISOR: u64 = 30;
+/// It covers the longest message.
+const MIN_DEFAULT_ALLOWANCE: u64 = 100;
 
 /// What the sponsor has decided about a voucher.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +30,9 @@ pub struct VoucherSettings {
     /// The limits of its use.
     #[serde(flatten)]
     pub terms: VoucherTerms,
+    /// Whether the allowance, or its absence, stays as it is when the voucher is published.
+    #[serde(default)]
+    pub is_allowance_decided: bool,
     /// The sponsor's note. No client sees it.
     pub label: Option<String>,
     /// `None` for a voucher of release 0.3.0 or earlier.
@@ -114,6 +121,11 @@ pub(crate) fn read_revocations(data_directory: &Path) -> Result<Vec<(Option<u64>
     Ok(revocations)
 }
 
+/// Returns whether a revocation has not reached the journal yet.
+pub fn has_pending_revocation(data_directory: &Path) -> bool {
+    list_ids(&get_revocation_directory(data_directory), "").is_ok_and(|ids| !ids.is_empty())
+}
+
 /// Excludes other changes until the result is dropped, so that none undoes another or a revocation.
 fn lock_vouchers(data_directory: &Path) -> Result<File, FileError> {
     check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
@@ -134,7 +146,7 @@ pub fn create_voucher_with_terms(
 ) -> Result<Voucher, IssuerError> {
     check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
     let voucher = Voucher::generate(&describe_issuer(data_directory)?.id, &mut rand::rng());
-    let settings = VoucherSettings { terms, label, created_at: Some(SystemClock.now()) };
+    let settings = VoucherSettings { terms, label, created_at: Some(SystemClock.now()), is_allowance_decided: false };
     write_settings(data_directory, &(&voucher.secret).into(), settings).map(|()| voucher)
 }
 
@@ -176,11 +188,14 @@ impl<'a> Reporter<'a> {
     fn build_report(&self, id: VoucherId) -> Result<Option<VoucherReport>, IssuerError> {
         let settings = read_settings(self.data_directory, &id)?.filter(|_| !self.accounts.is_revoked(&id));
         let spent_count = self.accounts.get_spent_count(&id);
-        Ok(settings.map(|settings| VoucherReport {
+        let Some(settings) = settings else { return Ok(None) };
+        let remaining_count = settings.terms.token_count.saturating_sub(spent_count);
+        let allowed_count = self.accounts.count_allowed_tokens(&id, &settings.terms, self.epoch);
+        Ok(Some(VoucherReport {
             id,
             spent_count,
-            remaining_count: settings.terms.token_count.saturating_sub(spent_count),
-            daily_remaining_count: self.accounts.count_allowed_tokens(&id, &settings.terms, self.epoch),
+            remaining_count,
+            daily_remaining_count: allowed_count.map(|count| count.min(remaining_count)),
             is_expired: settings.terms.is_expired(self.now),
             settings,
         }))
@@ -213,6 +228,28 @@ pub fn update_voucher(
     change(&mut settings, spent_count);
     write_settings(data_directory, &id, settings)?;
     Reporter { now: SystemClock.now(), ..reporter }.build_report(id)?.ok_or(IssuerError::UnknownVoucher)
+}
+
+/// Gives the voucher with `id` the default allowance, unless it has one or its sponsor has removed it.
+pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Result<(), IssuerError> {
+    let read_undecided_settings = || {
+        let is_undecided =
+            |settings: &VoucherSettings| !settings.is_allowance_decided && settings.terms.daily_token_count.is_none();
+        read_settings(data_directory, id).map(|settings| settings.filter(is_undecided))
+    };
+    // Anyone can repeat the request, and a sponsor's command may hold the lock.
+    if read_undecided_settings()?.is_none() {
+        return Ok(());
+    }
+    let _lock = lock_vouchers(data_directory)?;
+    let Some(mut settings) = read_undecided_settings()? else { return Ok(()) };
+    let daily_token_count = MIN_DEFAULT_ALLOWANCE.max(settings.terms.token_count / DEFAULT_ALLOWANCE_DIVISOR);
+    settings.terms.daily_token_count = Some(daily_token_count);
+    tracing::info!(
+        daily_token_count,
+        "a voucher was published, and now has an allowance that `issuer limit` can change"
+    );
+    write_settings(data_directory, id, settings)
 }
 
 /// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.

@@ -11,7 +11,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::key_recovery::{Recovery, RecoverySettings};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::revocation_log::{LogSuffix, RevocationLog};
-use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::signature::{AccountId, NodeId};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::TokenVerifier;
 
@@ -21,7 +21,7 @@ use crate::rejection::{Rejection, require_condition};
 use crate::report::{CertifiedCredits, StateReport};
 use crate::rules::Rules;
 use crate::state::{State, migration};
-use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, Transaction};
+use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, RegistrationDraft, Transaction};
 
 const SNAPSHOT_FORMAT_VERSION: u32 = 3;
 
@@ -112,6 +112,16 @@ impl Ledger {
         Ok(())
     }
 
+    /// Returns the operator and the relay of `draft`, if the operator has signed it and could now register the relay.
+    pub fn check_draft<'a>(&self, draft: &'a RegistrationDraft) -> Result<(AccountId, &'a NodeDescriptor), Rejection> {
+        let (Action::RegisterRelay { node, .. } | Action::RegisterAfterRestart { node, .. }) = &draft.0.action else {
+            return Err(Rejection::Unauthorized);
+        };
+        self.recheck_transaction(&draft.0)?;
+        draft.verify_signature(self.view.network_id()).map_err(|_| Rejection::InvalidSignature)?;
+        Ok((AccountId(draft.0.signer), node))
+    }
+
     /// Repeats the part of [`Self::check_transaction`] that depends on the state.
     pub fn recheck_transaction(&self, transaction: &Transaction) -> Result<(), Rejection> {
         self.state.check_action(transaction, self.view.parameters())
@@ -189,7 +199,15 @@ impl Ledger {
         let mut base = lost_directory.unwrap_or(self.view.directory()).clone();
         // Escrow pays credit, and credit pays bonds.
         lost_directory.inspect(|directory| state.import_issuers(directory, timestamp, parameters));
-        lost_credits.inspect(|credits| state.repeat_payments(credits, parameters));
+        if let Some(credits) = lost_credits {
+            let ended_escrows = state.repeat_payments(credits, parameters);
+            if state.rules >= Rules::V4 {
+                // Credit and returned bonds pay transfers, and a refund makes up for what an issuer then lacks.
+                lost_directory.inspect(|directory| state.return_bonds(directory, parameters));
+                state.repeat_transfers(credits);
+                state.repeat_refunds(ended_escrows, credits.summary());
+            }
+        }
         if lost_directory.is_some() {
             state.import_relays(&mut base, parameters);
         }
@@ -287,7 +305,7 @@ impl Ledger {
                 removed_relays,
                 &state.revocations,
                 &state.recovery,
-                &state.last_transfers,
+                &state.transfers,
             )),
         }
     }
@@ -307,8 +325,7 @@ impl Ledger {
             }
             SNAPSHOT_FORMAT_VERSION => {
                 let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
-                (state.removed_relays, state.revocations, state.recovery, state.last_transfers) =
-                    borsh::from_slice(bytes)?;
+                (state.removed_relays, state.revocations, state.recovery, state.transfers) = borsh::from_slice(bytes)?;
                 (network_id, state, directory)
             }
             format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),

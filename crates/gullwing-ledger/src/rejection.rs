@@ -91,7 +91,9 @@ pub enum Rejection {
     EscrowExceeded,
     #[error("invalid recovery quorum: {0}")]
     InvalidRecoveryQuorum(String),
-    #[error("the account's last transfer has nonce={last_nonce}: expected a greater one")]
+    #[error(
+        "the account's last transfer has nonce={last_nonce}: a new transfer needs a greater one, and one with a lower nonce may have been paid"
+    )]
     StaleNonce { last_nonce: u64 },
     #[error("a transfer needs another account and at least one unit")]
     EmptyTransfer,

@@ -37,9 +37,9 @@ use self::revocations::Revocations;
 use self::settlement::Settlement;
 use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
 use crate::membership::Membership;
-use crate::report::{ClaimState, Phase, RelayCredit};
+use crate::report::{ClaimState, Phase, RelayCredit, TransferRecord};
 use crate::rules::Rules;
-use crate::transaction::{IssuerCheckpoint, Transfer};
+use crate::transaction::IssuerCheckpoint;
 
 /// One block takes at most an epoch divided by this from an open window. A longer gap between blocks is an outage
 /// of the validators, in which no relay could claim or answer.
@@ -78,9 +78,9 @@ pub(crate) struct State {
     /// `None` before [`Rules::V4`]. A snapshot has it after `revocations`.
     #[borsh(skip)]
     pub recovery: Option<RecoverySettings>,
-    /// By the payer. Empty before [`Rules::V4`]. A snapshot has it last.
+    /// Of each payer and recipient. Empty before [`Rules::V4`]. A snapshot has it last.
     #[borsh(skip)]
-    pub last_transfers: BTreeMap<AccountId, Transfer>,
+    pub transfers: BTreeMap<AccountId, TransferRecord>,
 }
 
 impl State {
@@ -111,7 +111,7 @@ impl State {
             removed_relays: BTreeMap::new(),
             revocations: Revocations::default(),
             recovery: None,
-            last_transfers: BTreeMap::new(),
+            transfers: BTreeMap::new(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),

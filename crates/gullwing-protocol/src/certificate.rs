@@ -7,8 +7,9 @@ use blst::BLST_ERROR;
 use blst::min_sig::{PublicKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::genesis::{GroupKey, GroupSignature, NetworkId};
+use crate::define_bytes_type;
 use crate::hash::compute_hash;
+use crate::network_id::NetworkId;
 
 /// The hash-to-curve domain separation tag of every [`GroupSignature`].
 pub const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -20,6 +21,15 @@ thread_local! {
     /// one process receive the same certificates.
     static RECENT_CERTIFICATES: RefCell<VecDeque<(GroupKey, [u8; 32], GroupSignature)>> = RefCell::default();
 }
+
+define_bytes_type!(
+    /// The validators' BLS12-381 threshold public key, in G2.
+    public GroupKey, 96
+);
+define_bytes_type!(
+    /// A threshold signature under the [`GroupKey`], in G1.
+    public GroupSignature, 48
+);
 
 /// A fact about finalized ledger state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

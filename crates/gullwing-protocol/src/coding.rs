@@ -2,13 +2,16 @@
 
 use std::sync::OnceLock;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use reed_solomon_erasure::galois_8::{self, ReedSolomon};
+use serde::{Deserialize, Serialize};
 
-use crate::envelope::ENVELOPE_OVERHEAD;
-use crate::genesis::Coding;
-use crate::request::MAX_PAYLOAD_LENGTH;
 use crate::verification::check_condition;
 
+/// The longest encoding of a request or response that fits a cell, in bytes.
+pub const MAX_PAYLOAD_LENGTH: usize = 1240;
+/// The bytes of an envelope that are not available to the message.
+pub(crate) const ENVELOPE_OVERHEAD: usize = 386;
 /// The encoded length of a put, without its shard and the entries of its two hash lists.
 const PUT_OVERHEAD: usize = 470;
 /// One receipt hash and one fragment hash.
@@ -17,6 +20,18 @@ const MANIFEST_LENGTH_PER_FRAGMENT: usize = 60;
 pub const MAX_FRAGMENT_COUNT: usize = (MAX_PAYLOAD_LENGTH - PUT_OVERHEAD) / MANIFEST_LENGTH_PER_FRAGMENT;
 /// The least message bytes per envelope. It bounds a 64 KiB message to 256 tokens.
 const MIN_BODY_CAPACITY: usize = 256;
+
+/// The k-of-n erasure code.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Coding {
+    /// k: the number of fragments that rebuild an envelope.
+    pub required_count: u8,
+    /// n: the number of fragments of an envelope.
+    pub fragment_count: u8,
+}
 
 /// Unsupported parameters or indexes of the code.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -7,10 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use std::collections::BTreeMap;
 
-use crate::coding::{complete_shards, compute_shard};
+use crate::coding::{Coding, complete_shards, compute_shard};
 use crate::define_bytes_type;
 use crate::fragment::{Fragment, Manifest, PublicManifest, VerifiedFragment};
-use crate::genesis::Coding;
 use crate::hash::{compute_hash, encode_value};
 use crate::message::{read_body, write_body};
 use crate::signature::Signature;
@@ -125,4 +124,15 @@ impl PossessionProof {
         let fragment = Fragment { manifest: siblings.first()?.manifest.clone(), index: self.index, data };
         (Self::new(&fragment, nonce) == *self).then_some(fragment)
     }
+}
+
+/// How a relay serves fragments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FragmentForm {
+    /// As `ServedFragment::Compact`.
+    Compact,
+    /// As `ServedFragment::Full`.
+    Full,
+    /// As `ServedFragment::Proof`, in one `Response::ProofPage`.
+    Proof(ProofNonce),
 }

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::genesis::NetworkId;
 use crate::hash::encode_value;
 use crate::identity::{Certificate, SignedRoute};
 use crate::mailbox::MailboxKeys;
+use crate::network_id::NetworkId;
 use crate::text_code::{TextCode, TextCodeError, TextForm};
 use crate::voucher::Voucher;
 

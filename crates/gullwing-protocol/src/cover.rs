@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::compact::{PossessionProof, TokenPrefix};
+use crate::coding::{Coding, MAX_PAYLOAD_LENGTH};
+use crate::compact::{FragmentForm, PossessionProof, TokenPrefix};
 use crate::fragment::EnvelopeId;
-use crate::genesis::Coding;
 use crate::message::{read_body, write_body};
 use crate::receipt::Receipt;
-use crate::request::{FragmentForm, MAX_PAYLOAD_LENGTH};
 use crate::tombstone::Tombstone;
 
 /// The greatest length to which a page is padded.

@@ -5,11 +5,13 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::directory::{Directory, DirectoryError, IssuerEntry, NetworkSettings, RelayEntry, RelayIndex};
+use crate::directory::{Directory, DirectoryError, DirectoryView, NetworkSettings};
 use crate::hash::encode_value;
+use crate::registry::{IssuerEntry, RelayEntry, RelayIndex};
 use crate::time::Timestamp;
 
 /// The position of issuer 0. A relay's position is its index.
@@ -145,5 +147,16 @@ impl<'a> PartialDirectory<'a> {
             (self.query.since, self.pass_count) = (timestamp, self.pass_count + 1);
         }
         Ok(())
+    }
+}
+
+impl DirectoryView {
+    /// Like [`Self::apply_update`], for the update that follows a complete pass of `partial`.
+    pub fn apply_update_after_pages(
+        &self,
+        partial: &PartialDirectory,
+        bytes: &[u8],
+    ) -> Result<Arc<Self>, DirectoryError> {
+        self.apply_update_to_base(&partial.directory, bytes)
     }
 }

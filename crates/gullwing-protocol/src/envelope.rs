@@ -10,28 +10,27 @@ use rand::CryptoRng;
 
 pub use self::plaintext::has_room_for_route;
 use self::plaintext::{MAX_HEADER_LENGTH, decode_plaintext, encode_plaintext};
-use crate::coding::{CodingError, complete_shards, validate_coding};
+use crate::coding::{Coding, CodingError, ENVELOPE_OVERHEAD, complete_shards, validate_coding};
 use crate::compact::CompactFragment;
-use crate::directory::PlacementGroup;
 use crate::encryption::{SEAL_OVERHEAD, open_ciphertext, seal_plaintext};
 use crate::fragment::{
     Fragment, Manifest, PrivateManifest, PublicManifest, VerifiedFragment, compute_fragment_hash, sign_manifest,
 };
-use crate::genesis::{Coding, NetworkId};
 use crate::hash::compute_hash;
 use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, SignedRoute};
 use crate::key_chain::{AdvertisedKey, KeyChain};
 use crate::mailbox::{EpochKey, MailboxAddress, MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
+use crate::network_id::NetworkId;
 use crate::receipt::{ReceiptSigner, derive_receipt_hashes};
+use crate::registry::PlacementGroup;
 use crate::secret::Secret;
 use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::token::{SpendableToken, Token};
 use crate::verification::check_condition;
 
-/// The bytes of an envelope that are not available to the message.
-pub(crate) const ENVELOPE_OVERHEAD: usize = SEAL_OVERHEAD + MAX_HEADER_LENGTH;
+const _: () = assert!(ENVELOPE_OVERHEAD == SEAL_OVERHEAD + MAX_HEADER_LENGTH);
 
 /// The content and destination of an envelope.
 #[derive(Debug, Clone, Copy)]

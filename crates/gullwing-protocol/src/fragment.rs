@@ -2,19 +2,23 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::coding::Coding;
 use crate::define_bytes_type;
-use crate::directory::PlacementGroup;
-use crate::genesis::{Coding, Parameters};
 use crate::hash::{compute_hash, compute_truncated_hash};
 use crate::mailbox::MailboxAddress;
+use crate::parameters::Parameters;
 use crate::placement::compute_placement_group;
-use crate::receipt::ReceiptHash;
+use crate::registry::PlacementGroup;
 use crate::seal_tag::SealTag;
 use crate::signature::Signature;
 use crate::time::Epoch;
 use crate::token::{SpendableToken, Token, TokenVerifier};
 use crate::verification::{Prepared, VerifyError, check_condition, define_verified_type};
 
+define_bytes_type!(
+    /// The hash of a receipt's preimage and key.
+    redacted ReceiptHash, 32
+);
 define_bytes_type!(
     /// The hash of one fragment's data. Its 112 bits of collision resistance match the tokens' RSA modulus.
     redacted FragmentHash, 28

@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::contact_link::ContactLink;
 use crate::define_bytes_type;
-use crate::directory::Mirror;
-use crate::genesis::NetworkId;
 use crate::hash::encode_value;
+use crate::network_id::NetworkId;
+use crate::registry::Mirror;
 use crate::text_code::{TextCode, TextCodeError, TextForm};
 use crate::voucher::Voucher;
 

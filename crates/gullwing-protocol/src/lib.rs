@@ -1,6 +1,9 @@
 //! Gullwing's keys, envelopes, fragments, placement, tokens, receipts and wire formats, without I/O.
 //!
 //! `docs/protocol.md` specifies every byte that this crate produces. Structures are encoded with Borsh.
+//!
+//! The modules import each other without a cycle. Types that every layer needs are defined in leaf modules, such as
+//! `registry` and `parameters`, from which this crate imports them. `directory`, `genesis` and `request` re-export them.
 
 pub mod address_prefix;
 mod blinding;
@@ -25,8 +28,12 @@ pub mod key_chain;
 pub mod key_recovery;
 pub mod mailbox;
 pub mod message;
+mod network_id;
+mod parameters;
 pub mod placement;
 pub mod receipt;
+mod refusal;
+mod registry;
 pub mod repair;
 pub mod request;
 pub mod revocation_log;

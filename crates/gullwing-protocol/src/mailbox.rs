@@ -12,15 +12,13 @@ use rand::CryptoRng;
 use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key, read_root_key};
 use crate::decryption_cache::DecryptionCache;
 use crate::define_bytes_type;
-use crate::directory::GuardHalf;
 use crate::encryption::EncryptionKey;
-use crate::genesis::NetworkId;
 use crate::hash::compute_hash;
-use crate::request::{ChannelBinding, MailboxAuthorization};
+use crate::network_id::NetworkId;
+use crate::registry::GuardHalf;
 use crate::secret::Secret;
 use crate::signature::Signature;
 use crate::time::Epoch;
-use crate::tombstone::{Tombstone, TombstoneTarget, build_tombstone_statement};
 use crate::verification::{Prepared, VerifyError, define_verified_type};
 
 define_bytes_type!(
@@ -174,7 +172,7 @@ impl BorshDeserialize for MailboxSecret {
 #[derive(Clone)]
 pub struct EpochKey {
     epoch: Epoch,
-    key: BlindedSigningKey,
+    pub(crate) key: BlindedSigningKey,
     /// The newest signatures first. Every request on a path carries the same one.
     authorizations: Arc<Mutex<VecDeque<(ChannelBinding, Signature)>>>,
 }
@@ -211,11 +209,23 @@ impl EpochKey {
         });
         MailboxAuthorization { epoch: self.epoch, address: self.address(), signature }
     }
+}
 
-    /// Orders the deletion of the envelope `target`.
-    pub fn sign_tombstone(&self, target: TombstoneTarget) -> Tombstone {
-        Tombstone { target, signature: self.key.sign_statement(build_tombstone_statement(target)) }
-    }
+define_bytes_type!(
+    /// The client's ephemeral public key on an end-to-end channel. Only the holder of its private key can seal a request
+    /// with it to another relay, so no relay can pass an authorization on.
+    redacted ChannelBinding, 32
+);
+
+/// Proof that the other end of a channel holds a mailbox's secret.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MailboxAuthorization {
+    /// The epoch of `address`.
+    pub epoch: Epoch,
+    /// The mailbox.
+    pub address: MailboxAddress,
+    /// The signature by `address` of the epoch and the [`ChannelBinding`].
+    pub signature: Signature,
 }
 
 fn build_authorization_statement(epoch: Epoch, binding: ChannelBinding) -> (&'static str, impl BorshSerialize) {

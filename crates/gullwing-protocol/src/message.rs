@@ -19,8 +19,8 @@ pub use self::header::{
     StreamAcknowledgement, StreamEnd, StreamId, StreamQuery,
 };
 pub use self::instruction::{Instruction, TimerSetting};
+use crate::coding::Coding;
 use crate::define_bytes_type;
-use crate::genesis::Coding;
 use crate::hash::compute_truncated_hash;
 use crate::seal_tag::SealTagKey;
 use crate::time::Timestamp;

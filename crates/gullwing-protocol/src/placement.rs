@@ -14,10 +14,11 @@ use std::time::Duration;
 use parking_lot::RwLock;
 
 use self::draw::EpochDraw;
-use crate::directory::{DirectoryView, PlacementGroup, RelayIndex, RelaySalt};
-use crate::genesis::Parameters;
 use crate::hash::compute_hash;
 use crate::mailbox::MailboxAddress;
+use crate::network_id::NetworkId;
+use crate::parameters::Parameters;
+use crate::registry::{PlacementGroup, RelayEntry, RelayIndex, RelaySalt};
 use crate::signature::NodeId;
 use crate::time::{Epoch, Timestamp};
 
@@ -106,6 +107,15 @@ impl<K: Eq + Hash, V: Clone, const CAPACITY: usize> MemoTable<K, V, CAPACITY> {
     }
 }
 
+/// The parts of a directory version from which its placements follow.
+#[derive(Clone, Copy)]
+pub(crate) struct DrawInputs<'a> {
+    pub(crate) network_id: &'a NetworkId,
+    pub(crate) parameters: &'a Parameters,
+    pub(crate) relays: &'a [RelayEntry],
+    pub(crate) history_start: Timestamp,
+}
+
 /// The placements of one list of relay entries.
 #[derive(Default)]
 pub(crate) struct PlacementCache {
@@ -115,34 +125,34 @@ pub(crate) struct PlacementCache {
 }
 
 impl PlacementCache {
-    fn get_draw(&self, view: &DirectoryView, epoch: Epoch) -> Arc<EpochDraw> {
-        self.draws.get_or_compute(epoch, || Arc::new(EpochDraw::new(view, epoch)))
+    fn get_draw(&self, inputs: DrawInputs<'_>, epoch: Epoch) -> Arc<EpochDraw> {
+        self.draws.get_or_compute(epoch, || Arc::new(EpochDraw::new(inputs, epoch)))
     }
 
-    pub(crate) fn get_placement(&self, view: &DirectoryView, epoch: Epoch, group: PlacementGroup) -> Arc<Placement> {
-        if group.0 >= view.parameters().group_count {
+    pub(crate) fn get_placement(&self, inputs: DrawInputs<'_>, epoch: Epoch, group: PlacementGroup) -> Arc<Placement> {
+        if group.0 >= inputs.parameters.group_count {
             return Arc::default();
         }
         self.placements.get_or_compute((epoch, group), || {
-            Arc::new(self.get_draw(view, epoch).compute_placement(&view.directory().relays, group))
+            Arc::new(self.get_draw(inputs, epoch).compute_placement(inputs.relays, group))
         })
     }
 
     pub(crate) fn get_relay_groups(
         &self,
-        view: &DirectoryView,
+        inputs: DrawInputs<'_>,
         epoch: Epoch,
-        index: RelayIndex,
+        relay: &RelayEntry,
     ) -> Arc<[PlacementGroup]> {
-        let Some(relay) = view.get_relay(index).filter(|relay| relay.class.phase == epoch.phase()) else {
+        if relay.class.phase != epoch.phase() {
             return Arc::default();
-        };
-        self.relay_groups.get_or_compute((epoch, index), || {
-            let draw = self.get_draw(view, epoch);
-            (0..view.parameters().group_count)
+        }
+        self.relay_groups.get_or_compute((epoch, relay.index), || {
+            let draw = self.get_draw(inputs, epoch);
+            (0..inputs.parameters.group_count)
                 .map(PlacementGroup)
-                .filter(draw.build_group_filter(&view.directory().relays, relay))
-                .filter(|&group| self.get_placement(view, epoch, group).members.contains(&index))
+                .filter(draw.build_group_filter(inputs.relays, relay))
+                .filter(|&group| self.get_placement(inputs, epoch, group).members.contains(&relay.index))
                 .collect()
         })
     }

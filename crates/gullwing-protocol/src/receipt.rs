@@ -3,20 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::blinding::{BlindedSigningKey, BlindingFactor};
+use crate::coding::Coding;
 use crate::define_bytes_type;
 use crate::fragment::PublicManifest;
-use crate::genesis::{Coding, Parameters};
+pub use crate::fragment::ReceiptHash;
 use crate::hash::compute_hash;
 use crate::mailbox::{MailboxKeys, MailboxSecret};
+use crate::parameters::Parameters;
 use crate::secret::Secret;
 use crate::signature::{NodeId, Signature};
 use crate::token::{TokenId, TokenVerifier};
 use crate::verification::{Prepared, VerifyError, check_condition, define_verified_type};
 
-define_bytes_type!(
-    /// The hash of a [`ReceiptPreimage`] and a [`ReceiptKey`].
-    redacted ReceiptHash, 32
-);
 define_bytes_type!(
     /// The per-fragment secret that only the sender and the recipient can derive.
     redacted ReceiptPreimage, 32

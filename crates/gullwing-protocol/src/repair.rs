@@ -6,10 +6,9 @@
 use aws_lc_rs::hkdf;
 use borsh::BorshSerialize;
 
-use crate::coding::{CodingError, compute_repair_coefficients, multiply_shard};
+use crate::coding::{Coding, CodingError, compute_repair_coefficients, multiply_shard};
 use crate::encryption::EncryptionKey;
 use crate::fragment::Fragment;
-use crate::genesis::Coding;
 use crate::hash::compute_hash;
 use crate::secret::Secret;
 use crate::signature::{NodeId, SigningKey};

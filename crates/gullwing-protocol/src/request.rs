@@ -4,22 +4,20 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::compact::{CompactFragment, PossessionProof, ProofNonce, TokenPrefix};
+use crate::coding::Coding;
+pub use crate::coding::MAX_PAYLOAD_LENGTH;
+pub use crate::compact::FragmentForm;
+use crate::compact::{CompactFragment, PossessionProof, TokenPrefix};
 use crate::cover::{CoverFragment, CoverRequest, Padding};
-use crate::define_bytes_type;
 use crate::fragment::Fragment;
-use crate::genesis::Coding;
 use crate::identity::RevocationId;
-use crate::mailbox::MailboxAddress;
+pub use crate::mailbox::{ChannelBinding, MailboxAuthorization};
 use crate::receipt::{Receipt, ReceiptRecord};
+pub use crate::refusal::Refusal;
 use crate::revocation_log::{LogProof, RevocationPayment};
-use crate::signature::Signature;
 use crate::time::{Calendar, Epoch, Timestamp};
 use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, VoucherSecret};
 use crate::tombstone::Tombstone;
-
-/// The longest encoding of a [`Request`] or [`Response`] that fits a cell, in bytes.
-pub const MAX_PAYLOAD_LENGTH: usize = 1240;
 
 /// The most tokens in one [`Request::IssueTokens`].
 pub const MAX_TOKENS_PER_REQUEST: usize = 4;
@@ -32,23 +30,6 @@ pub const FIRST_PAGE_LENGTH: u16 = 8;
 
 /// The most proofs in a [`Response::ProofPage`].
 pub const MAX_PROOF_PAGE_LENGTH: usize = 16;
-
-define_bytes_type!(
-    /// The client's ephemeral public key on an end-to-end channel. Only the holder of its private key can seal a request
-    /// with it to another relay, so no relay can pass an authorization on.
-    redacted ChannelBinding, 32
-);
-
-/// Proof that the other end of a channel holds a mailbox's secret.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MailboxAuthorization {
-    /// The epoch of `address`.
-    pub epoch: Epoch,
-    /// The mailbox.
-    pub address: MailboxAddress,
-    /// The signature by `address` of the epoch and the [`ChannelBinding`].
-    pub signature: Signature,
-}
 
 /// A client's request.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -127,6 +108,13 @@ pub enum Request {
         /// The form of the page's fragments.
         form: FragmentForm,
     },
+    /// Asks an issuer for a voucher's daily allowance. Answered by [`Response::Allowance`].
+    GetAllowance {
+        /// The voucher.
+        voucher: VoucherSecret,
+        /// Whether a published link will have it. It then gets an allowance, unless its sponsor has decided on one.
+        is_published: bool,
+    },
 }
 
 /// Writes `receipt` with its key first, which the acknowledgements of one envelope have in common like the tombstone.
@@ -166,17 +154,6 @@ impl Request {
         let (start, cover) = (TokenPrefix::MIN, CoverRequest::new(min_page_length.into(), []));
         Self::Fetch { authorization, start, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH, lease_s: 0, cover, form }
     }
-}
-
-/// How a relay serves fragments.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum FragmentForm {
-    /// As [`ServedFragment::Compact`].
-    Compact,
-    /// As [`ServedFragment::Full`].
-    Full,
-    /// As [`ServedFragment::Proof`], in one [`Response::ProofPage`].
-    Proof(ProofNonce),
 }
 
 /// An entry of a page, or a push.
@@ -245,6 +222,8 @@ pub enum Response {
     /// A whole page in [`FragmentForm::Proof`], with the fields of its [`Response::FetchEnd`].
     #[expect(missing_docs)]
     ProofPage { proofs: Vec<ServedFragment>, next_start: Option<TokenPrefix>, status: GroupStatus, hint_age_s: u16 },
+    /// The most tokens that a voucher can draw on a later day, unless its quota is what limits it now.
+    Allowance(Option<u64>),
 }
 
 impl Response {
@@ -294,74 +273,5 @@ impl GroupStatus {
     fn compute_scale(calendar: Calendar, epoch: Epoch) -> (u64, u64) {
         let start_ms = calendar.get_put_opening(epoch).0.saturating_sub(1);
         (start_ms, (calendar.get_expiry(epoch).0.saturating_sub(start_ms) / Self::MAX_STEP_COUNT) + 1)
-    }
-}
-
-/// The reason that a request was not completed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-pub enum Refusal {
-    /// The request does not decode, or a hash or signature in it is wrong.
-    #[error("the request is malformed or its signature is invalid")]
-    Invalid,
-    /// A queue or rate limit is reached.
-    #[error("the node is overloaded")]
-    Overloaded,
-    /// The relay's disk, or the issuer's or mailbox's share of it, is full.
-    #[error("the relay's storage is full")]
-    StorageFull,
-    /// The relay restarted and may lack fragments or tombstones.
-    #[error("the relay is catching up with its peers")]
-    CatchingUp,
-    /// The relay is not a put candidate of the placement group.
-    #[error("the relay is not a candidate for the placement group")]
-    NotCandidate,
-    /// The epoch does not accept this request at the relay's time.
-    #[error("the epoch is not open")]
-    EpochClosed,
-    /// The issuer key is not in the node's directory.
-    #[error("the issuer key is unknown")]
-    UnknownIssuerKey,
-    /// The token's signature is invalid.
-    #[error("the token's signature is invalid")]
-    TokenForged,
-    /// The token's lifetime does not include the manifest's epoch.
-    #[error("the token has expired")]
-    TokenExpired,
-    /// The relay has accepted another manifest with this token.
-    #[error("the token was already used")]
-    TokenReused,
-    /// The mailbox authorization does not verify for this channel.
-    #[error("the mailbox authorization is invalid")]
-    Unauthorized,
-    /// The deletion is durable, but the relay lacks the manifest that it needs to accept the receipt.
-    #[error("the relay does not have the receipt's manifest")]
-    UnknownManifest,
-    /// The issuer does not know the voucher.
-    #[error("the voucher is unknown to its issuer")]
-    UnknownVoucher,
-    /// The voucher's remaining quota is below the requested count.
-    #[error("the voucher is exhausted")]
-    VoucherExhausted,
-    /// The validators have suspended the token's issuer.
-    #[error("the network has suspended the token's issuer")]
-    IssuerSuspended,
-    /// The relay has started to repair another index of the envelope.
-    #[error("the relay is repairing another fragment of the message")]
-    IndexReserved,
-    /// The node cannot read or write a file, which its log names. The request may have had a partial effect.
-    #[error("the node cannot access its files: its operator must check its log")]
-    StorageFailure,
-    /// The voucher has drawn all that its sponsor allows in this epoch.
-    #[error("the voucher's allowance for today is used up")]
-    AllowanceExhausted,
-    /// The voucher's expiry has passed.
-    #[error("the voucher has expired")]
-    VoucherExpired,
-}
-
-impl Refusal {
-    /// Returns every variant.
-    pub fn list_variants() -> impl Iterator<Item = Self> {
-        (0..=u8::MAX).map_while(|tag| borsh::from_slice(&[tag]).ok())
     }
 }

@@ -10,6 +10,7 @@ mod tree;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::certificate::compute_body_hash;
 pub use self::certificate::{LogCertificate, LogHead, LogProof, LogSuffix};
 pub use self::payment::RevocationPayment;
 pub use self::segment::{ChainHash, LogPosition, LogSegment, MAX_SEGMENT_LENGTH, SegmentQuery};

@@ -10,8 +10,8 @@ use rsa::{BoxedUint, RsaPublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::define_bytes_type;
-use crate::genesis::Parameters;
 use crate::hash::compute_hash;
+use crate::parameters::Parameters;
 use crate::secret::Secret;
 use crate::signature::{NodeId, Signature, SigningKey};
 use crate::time::Epoch;

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::compact::TokenPrefix;
 use crate::define_bytes_type;
 use crate::fragment::{EnvelopeId, PublicManifest};
-use crate::mailbox::MailboxAddress;
+use crate::mailbox::{EpochKey, MailboxAddress};
 use crate::signature::Signature;
 use crate::token::TokenId;
 use crate::verification::{Prepared, VerifyError, define_verified_type};
@@ -50,8 +50,15 @@ define_verified_type!(
     VerifiedTombstone, Tombstone
 );
 
-pub(crate) fn build_tombstone_statement(target: TombstoneTarget) -> (&'static str, TombstoneTarget) {
+fn build_tombstone_statement(target: TombstoneTarget) -> (&'static str, TombstoneTarget) {
     ("gullwing/v1/tombstone", target)
+}
+
+impl EpochKey {
+    /// Orders the deletion of the envelope `target`.
+    pub fn sign_tombstone(&self, target: TombstoneTarget) -> Tombstone {
+        Tombstone { target, signature: self.key.sign_statement(build_tombstone_statement(target)) }
+    }
 }
 
 /// The batchable form of [`verify_tombstone`].

@@ -7,7 +7,6 @@ use borsh::BorshSerialize;
 use ed25519_zebra::batch;
 use rand::CryptoRng;
 
-use crate::request::Refusal;
 use crate::signature::{Signature, build_signed_message};
 use crate::time::Epoch;
 
@@ -52,17 +51,6 @@ pub enum VerifyError {
     /// The tombstone was not signed by the mailbox's key.
     #[error("the tombstone's signature is invalid")]
     TombstoneSignature,
-}
-
-impl From<VerifyError> for Refusal {
-    fn from(error: VerifyError) -> Self {
-        match error {
-            VerifyError::TokenForged => Self::TokenForged,
-            VerifyError::TokenExpired { .. } => Self::TokenExpired,
-            VerifyError::AuthorizationSignature => Self::Unauthorized,
-            _ => Self::Invalid,
-        }
-    }
 }
 
 /// Returns `error` unless `condition` holds.

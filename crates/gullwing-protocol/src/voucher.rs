@@ -8,8 +8,9 @@ use rand::{CryptoRng, RngExt as _};
 use serde::{Deserialize, Serialize};
 
 use crate::define_bytes_type;
-use crate::directory::{Directory, IssuerEntry};
+use crate::directory::Directory;
 use crate::hash::encode_value;
+use crate::registry::IssuerEntry;
 use crate::signature::NodeId;
 use crate::text_code::{TextCode, TextCodeError, TextForm};
 use crate::token::VoucherSecret;

@@ -11,11 +11,14 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::admission::AdmissionControl;
-use crate::greeting::StatusSource;
+use crate::handshake_status::StatusSource;
 use crate::links::Links;
 use crate::metrics::Metrics;
-use crate::node::ForwardingPolicy;
 use crate::revocations::RevocationService;
+use crate::transfer::SharedStage;
+
+/// A function that returns whether the relay currently forwards requests as a guard and as a middle.
+pub type ForwardingPolicy = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// The relay's identity, its view of the network and its links.
 pub(crate) struct RelayContext {
@@ -29,6 +32,7 @@ pub(crate) struct RelayContext {
     pub(crate) admission: AdmissionControl,
     pub(crate) status_source: StatusSource,
     pub(crate) revocations: RevocationService,
+    pub(crate) transfer_stage: SharedStage,
     pub(crate) is_forwarding: ForwardingPolicy,
     pub(crate) rng: StdRng,
     pub(crate) metrics: Arc<Metrics>,

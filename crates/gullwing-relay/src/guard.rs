@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::context::RelayContext;
 use crate::directory_server::DirectoryServer;
-use crate::greeting::StatusSummary;
+use crate::handshake_status::StatusSummary;
 use crate::links::{LinkId, Links};
 
 /// Circuits per client connection. Another one replaces the least recently used, whose responses are then dropped.

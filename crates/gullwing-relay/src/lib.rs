@@ -18,8 +18,8 @@ mod data_directory;
 mod directory_server;
 mod error;
 mod event_loop;
-mod greeting;
 mod guard;
+mod handshake_status;
 mod host_health;
 mod links;
 mod mailbox;
@@ -36,6 +36,7 @@ pub mod status;
 pub mod store;
 #[cfg(test)]
 mod test_fixture;
+pub mod transfer;
 
 pub use self::cpu_priority::{CpuPriority, PrioritySetter};
 pub use self::data_directory::{

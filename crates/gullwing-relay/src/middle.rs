@@ -6,7 +6,7 @@ mod pending_chains;
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor};
+use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::time::Phase;
 use gullwing_transport::cell::{
@@ -17,7 +17,7 @@ use rand::CryptoRng;
 use tokio::time::Instant;
 
 use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
-use self::pending_chains::{ChainAction, PendingChains};
+use self::pending_chains::PendingChains;
 use crate::chain::forward_chain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
@@ -111,7 +111,7 @@ impl Middle {
         let queueing_delay = Duration::from_millis(context.admission.get_queueing_delay_ms().into());
         let round_trip_time =
             context.links.get_round_trip_time() + context.links.get_network_delay() + 2 * queueing_delay;
-        self.chains.add_chain(handle, relays, round_trip_time, context.now);
+        self.chains.add_chain(handle, relays.len(), round_trip_time, context.now);
         forward_chain(context, CircuitTag(handle.0), chain);
         conditional_count
     }
@@ -119,12 +119,27 @@ impl Middle {
     /// Queues a destination's `response` for a later [`Self::flush_responses`].
     pub(crate) fn queue_response(&mut self, tag: CircuitTag, response: ResponseEntry, now: Instant) {
         let handle = ChannelHandle(tag.0);
-        if let Destination::Relay(relay) = response.destination {
-            self.chains.record_response(handle, relay);
-        }
         if let Some(channel) = self.channels.get_mut(handle) {
             self.responses.add_response(handle, &mut channel.state, response, now);
         }
+    }
+
+    /// Queues the `responses` that a chain has collected.
+    pub(crate) fn queue_chain_responses(&mut self, tag: CircuitTag, responses: Vec<ChainEntry>, now: Instant) {
+        self.chains.record_return(ChannelHandle(tag.0), now);
+        for ChainEntry { relay, layer } in responses {
+            self.queue_response(tag, ResponseEntry { destination: Destination::Relay(relay), layer: Ok(layer) }, now);
+        }
+    }
+
+    /// Returns the notice of a late chain, which is empty without an allowance.
+    fn build_notice(&self, context: &RelayContext) -> Vec<ResponseEntry> {
+        let allowance_ms = self.chains.get_allowance(context.now).as_millis() as u16;
+        let build_entry = |own: &RelayEntry| ResponseEntry {
+            destination: Destination::Relay(own.index),
+            layer: Err(ForwardFailure::Late { allowance_ms }),
+        };
+        context.get_own_entry().filter(|_| allowance_ms > 0).map(build_entry).into_iter().collect()
     }
 
     /// Returns when [`Self::flush_responses`] must next be called if no response arrives.
@@ -134,17 +149,11 @@ impl Middle {
 
     /// Sends the responses that are due, each channel's in as few cells as they fit. Also handles overdue chains.
     pub(crate) fn flush_responses(&mut self, context: &mut RelayContext) {
-        while let Some(action) = self.chains.pop_due_action(context.now) {
-            match action {
-                ChainAction::SendNotice(handle) if self.responses.release_channel(handle) => {}
-                ChainAction::SendNotice(handle) => {
-                    context.metrics.late_chains.inc();
-                    self.channels.send_response(context, handle, &Vec::new());
-                }
-                ChainAction::ProbeRelays(relays) => {
-                    let relays = relays.into_iter().filter_map(|relay| context.directory.get_relay(relay));
-                    relays.for_each(|relay| context.links.suspect_peer(&relay.node));
-                }
+        while let Some(handle) = self.chains.pop_late_chain(context.now) {
+            if !self.responses.release_channel(handle) {
+                context.metrics.late_chains.inc();
+                let notice = self.build_notice(context);
+                self.channels.send_response(context, handle, &notice);
             }
         }
         while let Some((handle, mut responses, is_late)) = self.responses.pop_due_responses(context.now) {

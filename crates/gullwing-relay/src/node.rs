@@ -19,6 +19,7 @@ use gullwing_transport::corrected_clock::CorrectedClock;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::onion::{OnionSecret, build_descriptor};
+use gullwing_transport::socket::TransferMeter;
 use prometheus_client::registry::Registry;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -31,21 +32,22 @@ pub use self::hand_over::publish_hand_over;
 use crate::admission::AdmissionControl;
 use crate::claims::{ClaimsContext, ClaimsStatus, VerifyingStore, finish_claims, run_claims};
 use crate::config::RelayConfig;
-use crate::context::RelayContext;
+use crate::context::{ForwardingPolicy, RelayContext};
 use crate::cpu_priority::PrioritySetter;
 use crate::error::RelayError;
 use crate::event_loop::{EventLoop, EventSources};
-use crate::greeting::StatusSource;
+use crate::handshake_status::StatusSource;
 use crate::host_health::HostHealth;
 use crate::links::Links;
 use crate::mailbox::{MailboxService, select_verifier};
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
-use crate::metrics::{DatagramCollector, Metrics, StoreCollector};
+use crate::metrics::{DatagramCollector, Metrics, StoreCollector, TransferCollector};
 use crate::pacer::{Pacer, ThreadSleep};
 use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics};
 use crate::revocations::{RevocationService, follow_revocations, submit_payments};
 use crate::status::RelayMonitor;
 use crate::store::{SlotStore, Store, StoreLimits};
+use crate::transfer::TransferAccount;
 
 /// Replication messages in each direction between the event loop and the replication task, at most 1.4 MB.
 const REPLICATION_QUEUE_LENGTH: usize = 1024;
@@ -55,9 +57,6 @@ pub type StoreWrapper = Box<dyn FnOnce(Arc<dyn Store>) -> Arc<dyn Store> + Send>
 
 /// A function that runs the replication task, such as [`crate::replication::run_replication`].
 pub type ReplicationRunner = Box<dyn Fn(ReplicationContext) -> BoxFuture<'static, ()> + Send>;
-
-/// A function that returns whether the relay currently forwards requests as a guard and as a middle.
-pub type ForwardingPolicy = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// Everything that a relay takes from its environment.
 pub struct RelayInputs {
@@ -73,6 +72,8 @@ pub struct RelayInputs {
     pub clock: Arc<dyn Clock>,
     /// Links that prove `identity`.
     pub network: Arc<dyn Network>,
+    /// Counts the traffic of `network`.
+    pub transfer_meter: Arc<TransferMeter>,
     /// The directory for everything that the relay writes.
     pub disk: Arc<dyn Disk>,
     /// Used in place of the directory that is cached on `disk`.
@@ -106,8 +107,8 @@ pub fn run_node(inputs: RelayInputs, shutdown: CancellationToken) -> BoxFuture<'
 
 async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Result<(), RelayError> {
     let mut node = Node::open(inputs).await?;
-    let event_loop = node.spawn_data_plane(shutdown.child_token()).await?;
-    node.spawn_ledger_workers();
+    let (event_loop, accepts_datagrams) = node.spawn_data_plane(shutdown.child_token()).await?;
+    node.spawn_ledger_workers(accepts_datagrams);
     node.spawn_monitoring();
     tracing::info!(id = %node.get_id(), address = node.inputs.config.listen_address, "relay is listening");
     while let Some(result) = node.tasks.join_next_with_id().await {
@@ -117,7 +118,7 @@ async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Res
             _ => break,
         }
     }
-    node.tasks.shutdown().await;
+    node.stop_tasks().await;
     if let Err(error) = node.store.replica().save_index().await {
         tracing::warn!(%error, "cannot save the fragment index; the next start will read every slot");
     }
@@ -128,6 +129,7 @@ async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Res
 pub async fn claim_receipts(inputs: RelayInputs, status: watch::Sender<ClaimsStatus>) -> Result<(), RelayError> {
     let mut node = Node { claims_status: status, ..Node::open(inputs).await? };
     finish_claims(node.build_claims_context()).await;
+    node.stop_tasks().await;
     Ok(())
 }
 
@@ -138,6 +140,7 @@ struct Node {
     inputs: RelayInputs,
     store: Arc<dyn Store>,
     health: Arc<HostHealth>,
+    transfer: Arc<TransferAccount>,
     ledger: LedgerClient,
     directory: watch::Sender<Arc<DirectoryView>>,
     membership_status: watch::Sender<MembershipStatus>,
@@ -171,13 +174,19 @@ impl Node {
         let clock = CorrectedClock::start(inputs.clock, &inputs.genesis.parameters, &ledger).await;
         inputs.clock = clock.clone();
         let health = Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&clock)));
+        let meter = Arc::clone(&inputs.transfer_meter);
+        let transfer = Arc::new(
+            TransferAccount::open(&inputs.config, meter, &*inputs.disk, health.clone(), directory.subscribe()).await,
+        );
         let mut tasks = JoinSet::new();
+        tasks.spawn(Arc::clone(&transfer).run_updates());
         tasks.spawn(clock.run_checks(ledger.clone()));
         tasks.spawn(Arc::clone(&health).run_checks());
         Ok(Self {
             tasks,
             store: health.clone(),
             health,
+            transfer,
             ledger,
             directory,
             membership_status: watch::Sender::default(),
@@ -188,6 +197,13 @@ impl Node {
         })
     }
 
+    async fn stop_tasks(&mut self) {
+        self.tasks.shutdown().await;
+        if let Err(error) = self.transfer.save_usage(true).await {
+            tracing::warn!(%error, "cannot save the month's transfer");
+        }
+    }
+
     fn get_id(&self) -> NodeId {
         NodeId(self.inputs.identity.public_key())
     }
@@ -196,8 +212,9 @@ impl Node {
         StdRng::from_rng(&mut self.inputs.rng)
     }
 
-    /// Starts the listener, replication and the event loop, and returns the event loop's task.
-    async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
+    /// Starts the listener, replication and the event loop, and returns the event loop's task, and whether the relay
+    /// has a datagram socket.
+    async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<(tokio::task::Id, bool), RelayError> {
         let network = Arc::clone(&self.inputs.network);
         let metrics = Arc::new(Metrics::register(&mut self.registry));
         metrics.export_refusal_reasons();
@@ -217,6 +234,7 @@ impl Node {
             endpoint.accept_clients(greeting);
             self.registry.register_collector(Box::new(DatagramCollector(Arc::clone(endpoint.counters()))));
         }
+        let accepts_datagrams = datagrams.is_some();
         let receive_capacity = datagrams.as_ref().map_or(usize::MAX, |endpoint| endpoint.get_receive_capacity());
         let rng = self.derive_rng();
         let links =
@@ -236,6 +254,7 @@ impl Node {
             admission,
             status_source,
             revocations,
+            transfer_stage: self.transfer.stage().clone(),
             is_forwarding: Arc::clone(&self.inputs.is_forwarding),
             metrics,
         };
@@ -246,7 +265,8 @@ impl Node {
             EventSources { directory: self.directory.subscribe(), to_replication, from_replication, shutdown };
         let pacer = self.inputs.sleep_thread.map(|sleep_thread| Pacer::new(sleep_thread, receive_capacity));
         let set_priority = std::mem::replace(&mut self.inputs.set_priority, Box::new(drop));
-        Ok(self.tasks.spawn(EventLoop::new(context, sources, mailboxes, set_priority).run(pacer)).id())
+        let task = self.tasks.spawn(EventLoop::new(context, sources, mailboxes, set_priority).run(pacer));
+        Ok((task.id(), accepts_datagrams))
     }
 
     /// Loads the revocation log, and starts the tasks that follow it and submit payments.
@@ -307,17 +327,19 @@ impl Node {
         }
     }
 
-    fn spawn_ledger_workers(&mut self) {
+    fn spawn_ledger_workers(&mut self, accepts_datagrams: bool) {
         let claims = self.build_claims_context();
         self.tasks.spawn(run_claims(claims));
         self.tasks.spawn(run_membership(MembershipContext {
             identity: self.inputs.identity.clone(),
             operator_key: self.inputs.operator_key.clone(),
             node: build_descriptor(&self.inputs.identity, &self.inputs.config.advertised_address),
+            accepts_datagrams,
             ledger: self.ledger.clone(),
             disk: Arc::clone(&self.inputs.disk),
             directory: self.directory.clone(),
             status: self.membership_status.clone(),
+            transfer_stage: self.transfer.stage().clone(),
             retirement: self.inputs.retirement.clone(),
         }));
     }
@@ -325,12 +347,14 @@ impl Node {
     fn spawn_monitoring(&mut self) {
         let Some(listener) = self.inputs.monitoring_listener.take() else { return };
         self.registry.register_collector(Box::new(StoreCollector(Arc::clone(&self.store))));
+        self.registry.register_collector(Box::new(TransferCollector(Arc::clone(&self.transfer))));
         let monitor = RelayMonitor {
             id: self.get_id(),
             operator: AccountId(self.inputs.operator_key.public_key()),
             membership: self.membership_status.subscribe(),
             claims: self.claims_status.subscribe(),
             health: Arc::clone(&self.health),
+            transfer: Arc::clone(&self.transfer),
             ledger_metrics: gullwing_runtime::ledger_health::LedgerMetrics::register(&mut self.registry),
             registry: std::mem::take(&mut self.registry),
             store: Arc::clone(&self.store),

@@ -16,6 +16,7 @@ use crate::host_health::HostHealth;
 use crate::membership::MembershipStatus;
 use crate::replication::CatchUpStatus;
 use crate::store::{Store, StoreStatistics};
+use crate::transfer::{TransferAccount, TransferStage, TransferStatus};
 
 /// Whether a relay serves, or else the reason that it does not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub enum RelayState {
     Unregistered,
     /// The directory lists it as inactive, so clients do not choose it.
     Inactive,
+    /// It is near its `monthly_transfer_limit`, and serves only what it has stored.
+    Paused,
     /// It is handing its fragments over.
     Retiring,
 }
@@ -41,6 +44,7 @@ impl RelayState {
             Self::CatchingUp => "catching up with its peers",
             Self::Unregistered => "not in the directory",
             Self::Inactive => "inactive in the directory",
+            Self::Paused => "paused by monthly_transfer_limit",
             Self::Retiring => "retiring",
         }
     }
@@ -71,6 +75,9 @@ pub struct RelayStatus {
     pub ledger: LedgerHealth,
     /// The content of its store.
     pub storage: StoreStatistics,
+    /// Its traffic in this month.
+    #[serde(default)]
+    pub transfer: TransferStatus,
     /// Its registration and reachability.
     pub membership: MembershipStatus,
     /// Its receipts, claims and credit.
@@ -81,6 +88,7 @@ pub(crate) struct RelayMonitor {
     pub(crate) id: NodeId,
     pub(crate) operator: AccountId,
     pub(crate) health: Arc<HostHealth>,
+    pub(crate) transfer: Arc<TransferAccount>,
     pub(crate) ledger_metrics: LedgerMetrics,
     pub(crate) registry: Registry,
     pub(crate) store: Arc<dyn Store>,
@@ -99,6 +107,7 @@ impl RelayMonitor {
     fn get_state(&self) -> RelayState {
         match self.directory.borrow().find_relay(&self.id) {
             _ if self.retirement.is_cancelled() => RelayState::Retiring,
+            _ if self.transfer.stage().has_reached(TransferStage::Paused) => RelayState::Paused,
             None => RelayState::Unregistered,
             Some(entry) if !entry.is_active() => RelayState::Inactive,
             Some(_) if !self.catch_up.is_complete() => RelayState::CatchingUp,
@@ -112,13 +121,14 @@ impl Monitor for RelayMonitor {
         let faults = self.health.list_faults();
         match self.get_state() {
             _ if !faults.is_empty() => Err(faults.join("; ")),
-            RelayState::Serving => Ok(()),
+            RelayState::Serving | RelayState::Paused => Ok(()),
             state => Err(format!("the relay is {}", state.description())),
         }
     }
 
     fn get_warning(&self) -> Option<String> {
-        self.get_ledger_health().describe_outage()
+        let warnings = [self.get_ledger_health().describe_outage(), self.transfer.update_status().describe_pause()];
+        warnings.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 
     fn collect_metrics(&self) -> &Registry {
@@ -130,6 +140,7 @@ impl Monitor for RelayMonitor {
         let directory = Arc::clone(&self.directory.borrow());
         let entry = directory.find_relay(&self.id);
         let membership = self.membership.borrow().clone();
+        let transfer = self.transfer.update_status();
         let status = RelayStatus {
             id: self.id,
             operator: membership.registered_operator.or(entry.map(|entry| entry.operator)).unwrap_or(self.operator),
@@ -141,6 +152,7 @@ impl Monitor for RelayMonitor {
             directory_version: directory.version(),
             ledger: self.get_ledger_health(),
             storage: self.store.get_statistics(),
+            transfer,
             membership,
             claims: self.claims.borrow().clone(),
         };

@@ -73,8 +73,8 @@ pub(crate) struct LinkPlan {
     pub transport: Transport,
     /// Whether a guard of `set` had just refused the client.
     pub follows_refusal: bool,
-    /// Whether the hello's repetition and the fallback to TCP wait longer, to spare a guard that may be overloaded.
-    pub has_backoff: bool,
+    /// Multiplies the timeout of the hello's repetition and of the fallback to TCP, for a guard that may be overloaded.
+    pub backoff_factor: u32,
 }
 
 /// A connection to a guard, from the moment it is dialed. Dropping it closes the connection.
@@ -98,6 +98,8 @@ pub(crate) struct GuardLink {
     pub has_failed_hello: bool,
     /// Whether guard selection has returned this link.
     pub is_selected: bool,
+    /// Whether the last operation that has dialed or selected it is background work.
+    pub is_background: bool,
     /// Whether it is kept only for a hedge, beside the link to the first guard.
     pub is_spare: bool,
     /// Whether it is carrying a part of the directory or of the revocation log.
@@ -157,6 +159,7 @@ impl GuardLink {
             scheduled_at: None,
             has_failed_hello: false,
             is_selected: false,
+            is_background: false,
             is_spare: false,
             is_downloading: false,
             refused_at: None,
@@ -199,8 +202,12 @@ impl GuardLink {
     /// times out. `relay_timeout` is the time that it allows the relays behind it.
     pub fn expect_response(&mut self, relay_timeout: Duration, now: Instant) {
         let Some(loss) = self.loss.as_ref().filter(|_| self.set.class.direction == Direction::Receive) else { return };
-        let wait = relay_timeout.saturating_sub(Timers::RESPONSE_WAIT_MARGIN).min(MAX_RESPONSE_WAIT);
+        let allowance = self.get_queueing_allowance();
+        let wait = (relay_timeout + allowance).saturating_sub(Timers::RESPONSE_WAIT_MARGIN).min(MAX_RESPONSE_WAIT);
         loss.limit_response_wait(wait);
+        loss.set_timeout_allowance(
+            allowance.max(Timers::BACKGROUND_ACKNOWLEDGEMENT_MARGIN * self.is_background.into()),
+        );
         // Only the subscription precedes the first request.
         if self.is_resuming && self.sent_cell_count <= 1 {
             self.expect_greeting(now + wait);
@@ -218,6 +225,20 @@ impl GuardLink {
             self.probed_at.get_or_insert(now);
             self.last_probe_at = now;
         }
+    }
+
+    /// Starts the timeout of a guard that owes an acknowledgement. For background work, the session's own
+    /// retransmission replaces the probe.
+    pub fn expect_arrival(&mut self, now: Instant) {
+        match self.is_background {
+            true => _ = self.probed_at.get_or_insert(now),
+            false => self.send_probe(now),
+        }
+    }
+
+    /// Returns how much longer the current operation waits for this guard than one for which a user waits.
+    pub fn get_background_allowance(&self) -> Duration {
+        Timers::BACKGROUND_GUARD_ALLOWANCE * (self.is_background && self.loss.is_some()).into()
     }
 
     /// Returns the last status, or sends a probe if it was discarded.
@@ -245,7 +266,8 @@ impl GuardLink {
     pub fn get_probe_timeout(&self) -> Duration {
         let confirmed_count = self.confirmed_position.map_or(0, |position| position.index);
         let is_first = self.probe_position.is_some_and(|probe| probe.index <= confirmed_count + 1);
-        self.round_trip.get_timeout() + self.get_queueing_allowance() + self.get_max_gap(!is_first)
+        let allowance = self.get_queueing_allowance().max(self.get_background_allowance());
+        self.round_trip.get_timeout() + allowance + self.get_max_gap(!is_first)
     }
 
     /// Returns when the guard becomes unresponsive, if nothing has arrived since a probe.

@@ -125,8 +125,15 @@ impl Context {
             .filter(|&id| !self.links.is_awaited_longer(id, now))
             .collect();
         self.has_changed |= self.links.close_matching(|link| overdue_ids.contains(&link.id));
+        if query.priority == Priority::Background {
+            self.has_changed |= self.links.close_expired_fallbacks(query.set, now);
+        }
         let retry_time = self.refusals.get_record(query.set, now).map(|record| record.get_retry_time(query.priority));
         let selection = match retry_time.filter(|&time| now < time) {
+            // A guard that was dialed before the refusal can still admit the client, which ends the backoff.
+            Some(time) if self.links.iter().any(|link| link.set == query.set && link.is_awaited()) => {
+                Some(LinkSelection::Waiting(time.min(deadline)))
+            }
             Some(time) if time >= deadline => return Err(RoutingError::Overloaded),
             Some(time) => Some(LinkSelection::Waiting(time)),
             None => self.advance_connections(query),
@@ -144,6 +151,8 @@ impl Context {
             && retry_time.is_none()
             && !self.links.delay.is_congested(now)
             && !self.links.is_device_overloaded
+            // The guards of a recent directory have not all left, so they are late or the device is offline.
+            && (query.priority != Priority::Background || self.is_directory_stale())
         {
             self.start_recovery();
         }
@@ -168,7 +177,7 @@ impl Context {
             let open_link =
                 self.links.find_responsive_link(&guards, now).map(|link| (link.id, get_refusal_rank(link.guard)));
             if let Some((link_id, None)) = open_link {
-                return Some(self.select_open_link(link_id));
+                return Some(self.select_open_link(link_id, query.priority));
             }
             if let Some(hedge_time) = self.get_hedge_time(&guards, query) {
                 return Some(LinkSelection::Waiting(hedge_time));
@@ -203,7 +212,7 @@ impl Context {
                 }
             }
             return match (open_link, dial_time) {
-                (Some((link_id, _)), _) => Some(self.select_open_link(link_id)),
+                (Some((link_id, _)), _) => Some(self.select_open_link(link_id, query.priority)),
                 (None, Some(time)) if self.links.budget.has_timeout() => {
                     Some(LinkSelection::Waiting(time.min(self.get_query_deadline(query))))
                 }
@@ -243,15 +252,16 @@ impl Context {
         let node = self.directory.get_relay(guard).expect("a sample contains only listed relays").node.clone();
         let follows_refusal = self.refusals.get_record(set, self.now).is_some();
         // If datagrams are blocked, the fallback of an earlier hello succeeds first.
-        let has_backoff = follows_refusal
-            || priority == Priority::Background
-            || self
-                .links
-                .iter()
-                .any(|link| link.set == set && link.has_outstanding_hello() && link.started_at < self.now);
+        let follows_hello =
+            self.links.iter().any(|link| link.set == set && link.has_outstanding_hello() && link.started_at < self.now);
+        let exponent = match priority {
+            Priority::Background => 1 + u32::from(follows_hello),
+            _ => u32::from(follows_refusal || follows_hello),
+        };
+        let backoff_factor = OVERLOAD_BACKOFF_FACTOR.pow(exponent);
         let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
         let (epoch, ticket_epoch) = (self.get_epoch(), self.calendar().get_newest_open_epoch(self.get_time()));
-        let plan = LinkPlan { id, guard, set, epoch, ticket_epoch, transport, follows_refusal, has_backoff };
+        let plan = LinkPlan { id, guard, set, epoch, ticket_epoch, transport, follows_refusal, backoff_factor };
         let ticket = self.links.take_ticket(&plan, self.now).map(Box::new);
         // No spare guard is dialed beside a link whose handshake has started. A resumed link needs one only if the
         // directory is too old to show that its guard still works.
@@ -260,18 +270,18 @@ impl Context {
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
         let task = (self.start_task)(Task::RunLink(plan, node, ticket, frames));
         let mut link = GuardLink::new(plan, queue, task, self.now);
-        link.handshake_started_at = handshake_started_at;
+        (link.handshake_started_at, link.is_background) = (handshake_started_at, priority == Priority::Background);
         self.links.insert_link(link);
         self.links.budget.record_dial(priority, &mut self.rng, self.now);
     }
 
-    fn select_open_link(&mut self, link_id: LinkId) -> LinkSelection {
+    fn select_open_link(&mut self, link_id: LinkId, priority: Priority) -> LinkSelection {
         if let Some(link) = self.links.get_link_mut(link_id) {
             if std::mem::take(&mut link.is_spare) {
                 // What has silenced the first guard's link may have silenced this one.
                 link.send_probe(self.now);
             }
-            link.is_selected = true;
+            (link.is_selected, link.is_background) = (true, priority == Priority::Background);
             self.contacts.insert(&self.directory, link.guard, RelayContact::Guard, self.now);
         }
         LinkSelection::Ready(link_id)
@@ -364,11 +374,22 @@ impl Context {
         }
         self.links.close_if_unlisted(plan.id, self.now);
         self.links.handle_open(plan.id, &less_preferred, self.now);
+        self.links.close_overtaken_links(plan.id, |link| link.opened_at.is_none());
         self.refusals.clear_record(plan.set);
         if preferred.len() < SAMPLE_LENGTH {
             self.samples.reset_guard_growth(plan.set);
         }
         self.has_changed = true;
+    }
+
+    /// Closes the hellos that background work has sent beside a working session. Call it once no exchange can use them.
+    pub fn cancel_background_hedges(&mut self) {
+        if self.links.iter().any(|link| link.is_background && link.has_outstanding_hello()) {
+            let links = self.links.iter().filter(|link| link.is_responsive(self.now));
+            for id in Vec::from_iter(links.map(|link| link.id)) {
+                self.has_changed |= self.links.close_overtaken_links(id, |link| link.opened_at.is_none());
+            }
+        }
     }
 
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
@@ -407,6 +428,9 @@ impl Context {
         self.refusals.record_admission(set, position.sent_at);
         let status = self.links.get_link(link_id).and_then(|link| link.status);
         self.may_seal_early |= status.is_some_and(|status| !self.is_clock_disputed(&status));
+        let now = self.now;
+        self.has_changed |=
+            self.links.close_overtaken_links(link_id, |link| link.opened_at.is_some() && !link.is_responsive(now));
         let is_spare = |link: &GuardLink| link.is_spare && !link.is_selected;
         self.has_changed |= self.links.close_matching(|link| {
             link.set == set

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::Epoch;
+use gullwing_transport::cell::SESSION_IDLE_TIMEOUT;
 use gullwing_transport::datagram::{Ticket, TicketSlot};
 use tokio::time::Instant;
 
@@ -226,6 +227,45 @@ impl LinkTable {
         let closed_count = self.links.extract_if(.., |link| should_close(link)).count();
         self.links.shrink_to_fit();
         closed_count > 0
+    }
+
+    /// Closes the late sessions and hellos of background work, once the session `id` has taken that over. They would be
+    /// repeated and fall back to TCP, and a guard that then responded would need new keys at every hop. Returns whether
+    /// there were any.
+    pub fn close_overtaken_links(&mut self, id: LinkId, is_late: impl Fn(&GuardLink) -> bool) -> bool {
+        let Some(&GuardLink { set, loss: Some(_), .. }) = self.get_link(id) else { return false };
+        let is_overtaken = |link: &GuardLink| {
+            let is_background_session = link.is_background && link.transport == Transport::Datagrams;
+            link.set == set && link.id != id && is_background_session && !link.is_downloading && is_late(link)
+        };
+        for link in self.links.iter().filter(|link| is_overtaken(link)) {
+            // Session `id` shows that datagrams arrive.
+            self.histories.entry(link.guard).and_modify(|history| history.skip_count = 0);
+        }
+        self.close_matching(is_overtaken)
+    }
+
+    /// Closes the idle TCP links of `set` after which datagrams are due to be tried again, and returns whether there
+    /// were any. One late handshake would otherwise keep a device that polls often on TCP until the guards change.
+    pub fn close_expired_fallbacks(&mut self, set: GuardSet, now: Instant) -> bool {
+        if !self.uses_datagrams || self.network.has_proxy || self.push_requirement_count > 0 {
+            return false;
+        }
+        let is_expired = |link: &&GuardLink| {
+            let get_lifetime = || {
+                let skip_count = self.histories.get(&link.guard).map_or(0, |history| history.skip_count);
+                Timers::FALLBACK_LIFETIME * skip_count.max(1).into()
+            };
+            (link.set, link.transport) == (set, Transport::Tcp)
+                && link.opened_at.is_some_and(|time| now >= time + get_lifetime())
+                && now >= link.last_received_at + SESSION_IDLE_TIMEOUT
+                && link.window.is_empty()
+                && link.get_probe_deadline().is_none()
+                && !link.is_downloading
+        };
+        let Some(&GuardLink { id, guard, .. }) = self.links.iter().find(is_expired) else { return false };
+        self.histories.entry(guard).and_modify(|history| history.remaining_skip_count = 0);
+        self.close_matching(|link| link.id == id)
     }
 
     /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a dial can still

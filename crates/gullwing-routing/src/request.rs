@@ -73,6 +73,7 @@ impl RequestKind {
         match *request {
             Request::Put(_)
             | Request::IssueTokens { .. }
+            | Request::GetAllowance { .. }
             | Request::LookUpRevocation(_)
             | Request::PayRevocation(_) => Self::Send,
             Request::Fetch { start, limit, form, lease_s, .. } => {

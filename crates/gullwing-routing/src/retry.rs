@@ -166,7 +166,8 @@ impl RequestState {
     pub fn check_timer(&mut self, circuit: &Circuit, link: &mut GuardLink, now: Instant) -> Option<Instant> {
         let attempt = self.attempts.last()?;
         let timeout = link.get_request_timeout() + self.get_relay_timeout(circuit) + attempt.backoff;
-        let needs_check = now >= attempt.position.sent_at + timeout * MAX_UNCHECKED_TIMEOUT_FACTOR;
+        let unchecked_duration = timeout * MAX_UNCHECKED_TIMEOUT_FACTOR + link.get_background_allowance();
+        let needs_check = now >= attempt.position.sent_at + unchecked_duration;
         let timeout_time = self.get_timeout_time(attempt, circuit, link);
         if now < timeout_time {
             if needs_check {
@@ -178,8 +179,14 @@ impl RequestState {
         if needs_check || !has_loss || timeout_time == attempt.timer_started_at || !link.is_responsive(now) {
             return None;
         }
+        // Background work is retransmitted after its first timeout, which must not restart the timer in full again.
+        if let Some(time) = link.loss.as_ref().filter(|_| link.is_background).and_then(|loss| loss.get_repair_time(now))
+        {
+            self.attempts.last_mut()?.timer_started_at = time;
+            return self.check_timer(circuit, link, now);
+        }
         self.attempts.last_mut()?.timer_started_at = now;
-        link.send_probe(now);
+        link.expect_arrival(now);
         Some(now + timeout)
     }
 

@@ -65,6 +65,7 @@ impl State {
         self.wake_unblocked_exchanges();
         if self.exchanges.is_empty() {
             self.exchanges = Vec::new();
+            self.context.cancel_background_hedges();
         }
     }
 

@@ -28,6 +28,8 @@ impl Timers {
     pub const PRIMARY_GUARD_PERIOD: Duration = Duration::from_millis(750);
     /// A link that closes sooner after opening counts as a failure of its guard.
     pub const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
+    /// The age at which a poll replaces a TCP link by trying datagrams again, for each link that would skip them.
+    pub const FALLBACK_LIFETIME: Duration = Duration::from_secs(60);
     /// The scheduling delay of a device that the margins of a request's timeout cover.
     pub const USUAL_SCHEDULING_DELAY: Duration = Duration::from_millis(15);
     /// The most that a busy device's scheduling delay adds to a timer, unless a handshake is expected to wait longer.
@@ -103,6 +105,11 @@ impl Timers {
     pub const SEND_RETRY_PERIOD: Duration = Duration::from_secs(20);
     /// The same for a fetch or an acknowledgement.
     pub const RECEIVE_RETRY_PERIOD: Duration = Duration::from_millis(4500);
+    /// How much longer a background operation waits before it leaves a guard whose session is silent. The move costs
+    /// a handshake and new keys at every hop, and a busy guard is often this late.
+    pub const BACKGROUND_GUARD_ALLOWANCE: Duration = Duration::from_millis(750);
+    /// How much longer its session waits for an acknowledgement, which a busy guard or device delays.
+    pub const BACKGROUND_ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(75);
     /// A send probes a guard that has been silent for this long.
     pub const SEND_LIVENESS: Duration = Duration::from_secs(1);
     /// The least time between two scans of an exchange's timers, for each 64 of its requests.

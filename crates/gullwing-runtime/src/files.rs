@@ -76,7 +76,11 @@ pub fn create_private_directory(directory: &Path) -> Result<(), FileError> {
 }
 
 fn write_temporary_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(get_parent(path))?;
+    write_with_prefix(path, ".tmp", content)
+}
+
+fn write_with_prefix(path: &Path, prefix: &str, content: &[u8]) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::with_prefix_in(prefix, get_parent(path))?;
     file.write_all(content)?;
     file.as_file().sync_all()?;
     Ok(file)
@@ -89,9 +93,9 @@ pub fn create_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
 }
 
 /// Like [`create_file`], at a `path` that the user has chosen. It needs neither hard links nor an exclusive rename, which
-/// FAT32 volumes can lack. In exchange the file is briefly empty.
+/// FAT32 volumes can lack. In exchange the file is briefly empty. What a kill leaves of `content` is not hidden.
 pub fn export_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let file = write_temporary_file(path, content).with_path(path)?;
+    let file = write_with_prefix(path, "incomplete-gullwing-export-", content).with_path(path)?;
     fs::File::create_new(path).with_path(path)?;
     file.persist(path).map_err(|error| error.error).inspect_err(|_| _ = fs::remove_file(path)).with_path(path)?;
     sync_parent(path)

@@ -3,14 +3,14 @@
 mod index;
 mod partitioned_table;
 mod table;
+mod value;
 
 use std::path::PathBuf;
-
-use zeroize::Zeroizing;
 
 pub use self::index::{Index, Order};
 pub use self::partitioned_table::PartitionedTable;
 pub use self::table::{BACKUP_CATALOG, Record, Table};
+pub use self::value::Value;
 use crate::files::FileError;
 
 /// A failure of the local store.
@@ -84,9 +84,6 @@ pub enum AccessMode {
     /// The transaction excludes every other writer, in other processes too.
     Write,
 }
-
-/// An encoded value, which may contain secrets.
-pub type Value = Zeroizing<Vec<u8>>;
 
 /// The argument of [`Store::run_write`], which calls it at most once.
 pub type WriteOperation<'a> = dyn FnMut(&mut dyn Transaction) -> bool + Send + 'a;

@@ -33,7 +33,9 @@ const REPAIR_PERIOD: Duration = Duration::from_millis(250);
 const REPAIR_TARGET_DELAY: Duration = Duration::from_millis(100);
 const MIN_REPAIR_WINDOW: f64 = 128.0;
 const MAX_CONGESTED_REPAIR_WINDOW: f64 = 4_000.0;
-/// Without that delay it grows by this factor in each period, and from the largest window it is unlimited.
+/// From this delay, the smallest window yields too few samples for the estimate. One retransmission takes less.
+const MIN_HELD_DELAY: Duration = Duration::from_secs(1);
+/// Without a delay it grows by this factor in each period, and from the largest window it is unlimited.
 const REPAIR_WINDOW_GROWTH: f64 = 1.15;
 const MAX_REPAIR_WINDOW: f64 = 64_000.0;
 
@@ -119,6 +121,13 @@ impl BudgetState {
         self.probes.get_delay(now).or_else(|| self.replication.get_delay(now)).unwrap_or_default()
     }
 
+    /// While the window is limited, only responses end a long delay, and not the lack of samples.
+    fn get_repair_delay(&self, now: Instant) -> Duration {
+        let held_delay = self.probes.get_held_delay(now).max(self.replication.get_held_delay(now));
+        self.get_queueing_delay(now)
+            .max(held_delay * (self.repair_window.is_some() && held_delay >= MIN_HELD_DELAY).into())
+    }
+
     fn add_retry_credit(&mut self, credit: f64) {
         self.retry_balance = MAX_RETRY_BALANCE.min(self.retry_balance + credit);
     }
@@ -134,7 +143,7 @@ impl BudgetState {
 
     /// Advances the repair window to `now`, and returns it unless repair is unlimited.
     fn update_repair_window(&mut self, now: Instant) -> Option<&mut RepairWindow> {
-        let delay = self.get_queueing_delay(now);
+        let delay = self.get_repair_delay(now);
         if let Some(RepairWindow { length, balance, updated_at }) = &mut self.repair_window {
             let period_count = (now - std::mem::replace(updated_at, now)).div_duration_f64(REPAIR_PERIOD + delay);
             *length = if delay < REPAIR_TARGET_DELAY {
@@ -191,6 +200,11 @@ impl TrafficBudget {
     /// Returns by how much queues lengthen the round trip to most peers. It is zero on a network without congestion.
     pub fn get_queueing_delay(&self) -> Duration {
         self.state.lock().get_queueing_delay(Instant::now())
+    }
+
+    /// Returns the queueing delay that a repair request must expect.
+    pub fn get_repair_delay(&self) -> Duration {
+        self.state.lock().get_repair_delay(Instant::now())
     }
 
     /// Returns the median round-trip time of replication requests, or zero before several peers have responded.
@@ -303,6 +317,23 @@ mod tests {
             }
         }
         assert_eq!([(); 2].map(|()| budget.admit_retry(Retry::ProbeDial)), [true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repair_does_not_resume_because_its_own_samples_have_become_rare() {
+        let (budget, mut request_count) = (TrafficBudget::default(), 0);
+        let record_response =
+            |index: u32| budget.record_round_trip(SampleSource::Replication, RelayIndex(index % 13), 5 * SECOND);
+        (0..5).for_each(record_response);
+        let send_requests = async {
+            while request_count < 1000 {
+                budget.wait_for_repair_window(250).await;
+                record_response(request_count);
+                request_count += 1;
+            }
+        };
+        timeout(120 * SECOND, send_requests).await.ok();
+        assert!(request_count < 40, "request_count={request_count}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -41,6 +41,8 @@ pub const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The age of a connection's last status from which a request gets a [`Cell::StatusUpdate`].
 pub const STATUS_LIFETIME: Duration = Duration::from_secs(10);
+/// The limit of a [`ForwardFailure::Late`]. A chain that returns later is better repeated.
+pub const MAX_CHAIN_ALLOWANCE: Duration = Duration::from_millis(800);
 
 /// Names a circuit on one hop. The end nearer to the client draws it at random, so that tags on different
 /// hops or circuits cannot be related. A response carries the tag of its request.
@@ -68,6 +70,12 @@ pub enum ForwardFailure {
     /// The guard is overloaded, and forwards no cell of this session. Only the guard itself reports this.
     #[error("the guard did not admit the session")]
     NotAdmitted(Congestion),
+    /// A middle's notice, under its own index: the chain has not returned, and others have recently been this late.
+    #[error("the chain is late: allowance_ms={allowance_ms}")]
+    Late {
+        /// By how much the client extends the chain's timeout, up to [`MAX_CHAIN_ALLOWANCE`].
+        allowance_ms: u16,
+    },
 }
 
 /// A guard's advice to a client that it refuses.

@@ -47,7 +47,7 @@ use tokio::time::Instant;
 use self::client_listener::ClientListener;
 pub use self::client_listener::{ClientEvent, ClientId};
 use self::counters::CountingSocket;
-pub use self::counters::{DatagramCount, DatagramCounters, count_circuits};
+pub use self::counters::{DatagramCount, DatagramCounters, ProbeCause, count_circuits};
 use self::handshake::{Dial, Handshakes};
 use self::noise::RelayIdentity;
 use self::packet::{ControlMessage, SessionId, group_frames};
@@ -170,9 +170,7 @@ impl DatagramEndpoint {
         now: Instant,
     ) -> bool {
         let packet_count = group_frames(frames).count();
-        // A response uses the session of its request, whose window it opens.
-        let usable_sessions = self.list_sessions(&relay.id).filter(|(_, session)| session.can_send(packet_count, now));
-        if let Some((id, _)) = usable_sessions.max_by_key(|(_, session)| session.received_at) {
+        if let Some(id) = self.select_session(&relay.id, packet_count, now) {
             self.send_frames(id, frames, delivery, now);
             return true;
         }
@@ -187,13 +185,28 @@ impl DatagramEndpoint {
         true
     }
 
-    /// Asks `relay` for an acknowledgement in each of its sessions, and returns whether one of them carries cells.
-    /// [`Self::drain_responsive_peers`] reports the response.
-    pub fn send_probe(&mut self, relay: &NodeId, now: Instant) -> bool {
-        for id in self.list_sessions(relay).map(|(id, _)| id).collect::<Vec<_>>() {
+    /// Returns the session for `packet_count` packets. A response uses that of its request, whose window it opens.
+    fn select_session(&self, relay: &NodeId, packet_count: usize, now: Instant) -> Option<SessionId> {
+        let usable_sessions = self.list_sessions(relay).filter(|(_, session)| session.can_send(packet_count, now));
+        usable_sessions.max_by_key(|(_, session)| session.received_at).map(|(id, _)| id)
+    }
+
+    /// Asks `relay` for an acknowledgement in the session that carries its cells. Without one, or after an unanswered
+    /// probe, it asks in each of its sessions. Returns whether one carries cells. [`Self::drain_responsive_peers`] reports
+    /// the response.
+    pub fn send_probe(&mut self, relay: &NodeId, cause: ProbeCause, now: Instant) -> bool {
+        let selected_id = self.select_session(relay, 0, now).filter(|id| !self.sessions[id].has_pending_probe());
+        let ids = self.list_sessions(relay).map(|(id, _)| id);
+        for id in ids.filter(|&id| selected_id.is_none_or(|selected_id| selected_id == id)).collect::<Vec<_>>() {
+            self.counters.count_probe(cause);
             self.update_session(id, now, Session::send_probe);
         }
         self.list_sessions(relay).any(|(_, session)| session.is_usable(now))
+    }
+
+    /// Returns whether so many packets are lost that a repetition is likely to help.
+    pub fn has_significant_loss(&self) -> bool {
+        self.loss_rate.is_significant()
     }
 
     /// Returns the relays from which a datagram without new cells has arrived since the last call.

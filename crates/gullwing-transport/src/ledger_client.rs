@@ -2,6 +2,7 @@
 
 mod committee;
 mod connection;
+mod registration;
 mod revocations;
 
 use std::collections::BTreeSet;

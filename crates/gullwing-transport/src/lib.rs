@@ -13,6 +13,7 @@ mod dialer;
 pub mod directory_download;
 pub mod genesis_download;
 pub mod host;
+pub mod late_timer;
 pub mod ledger_client;
 pub mod link;
 pub mod link_tasks;

@@ -129,28 +129,50 @@ pub struct LossStatus {
 
 /// Tells a delay on a link from one behind it.
 #[derive(Clone, Default)]
-pub struct LossMonitor(Arc<Mutex<(LossStatus, Option<Duration>)>>);
+pub struct LossMonitor(Arc<Mutex<MonitorState>>);
+
+#[derive(Default)]
+struct MonitorState {
+    status: LossStatus,
+    response_wait: Option<Duration>,
+    timeout_allowance: Duration,
+}
 
 impl LossMonitor {
     /// Called by the link when its status changes.
     pub fn set_status(&self, status: LossStatus) {
-        self.0.lock().0 = status;
+        self.0.lock().status = status;
     }
 
     /// Limits for how long the guard keeps the acknowledgement of the next frames for their responses. If they are lost,
     /// [`Self::has_loss_since`] shows that a round trip and `wait` after their transmission.
     pub fn limit_response_wait(&self, wait: Duration) {
-        let (_, limit) = &mut *self.0.lock();
+        let limit = &mut self.0.lock().response_wait;
         *limit = Some(limit.map_or(wait, |limit| limit.min(wait)));
     }
 
     pub(crate) fn take_response_wait(&self) -> Option<Duration> {
-        self.0.lock().1.take()
+        self.0.lock().response_wait.take()
+    }
+
+    /// Extends the retransmission timeouts of the next frames by `allowance`, for the queues that the caller expects.
+    pub fn set_timeout_allowance(&self, allowance: Duration) {
+        self.0.lock().timeout_allowance = allowance;
+    }
+
+    pub(crate) fn get_timeout_allowance(&self) -> Duration {
+        self.0.lock().timeout_allowance
+    }
+
+    /// Returns when the link last repaired a loss, unless it lacks an acknowledgement that is due by `now`.
+    pub fn get_repair_time(&self, now: Instant) -> Option<Instant> {
+        let status = &self.0.lock().status;
+        status.last_loss_time.filter(|_| status.overdue_time.is_none_or(|overdue_time| now < overdue_time))
     }
 
     /// Returns whether the link has repaired a loss since `time`, or lacks an acknowledgement that is due by `now`.
     pub fn has_loss_since(&self, time: Instant, now: Instant) -> bool {
-        let (status, _) = &*self.0.lock();
+        let status = &self.0.lock().status;
         status.last_loss_time > Some(time) || status.overdue_time.is_some_and(|overdue_time| overdue_time <= now)
     }
 }

@@ -14,7 +14,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::time::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::certification::Checkpoint;
+use crate::checkpoint::Checkpoint;
 use crate::mempool::{EntryId, MAX_SMALL_LENGTH, compute_entry_id};
 use crate::service::{Gossip, Service};
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::future::{join_all, join3};
 use futures::{StreamExt as _, stream};
-use gullwing_ledger::Ledger;
 use gullwing_ledger::report::StateReport;
 use gullwing_ledger::transaction::Action;
 use gullwing_protocol::certificate::Statement;
@@ -17,38 +16,13 @@ use gullwing_protocol::genesis::GroupSignature;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use crate::checkpoint::{CertifiedState, Checkpoint};
 use crate::service::Service;
 
 /// After this long a checkpoint is abandoned. Later checkpoints repeat whatever is still unsigned.
 const SIGNING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough for `SIGNING_TIMEOUT` at the highest block rate. Each holds a report of about 2 kB per relay.
 const MAX_CONCURRENT_CHECKPOINTS: usize = 40;
-
-/// What is due for a signature after one block.
-pub(crate) struct Checkpoint {
-    height: u64,
-    report: StateReport,
-    directory: Arc<DirectoryView>,
-    beacon_rounds: Vec<u64>,
-}
-
-impl Checkpoint {
-    pub(crate) fn new(ledger: &Ledger) -> Self {
-        Self {
-            height: ledger.height(),
-            report: ledger.build_report(),
-            directory: Arc::clone(ledger.directory()),
-            beacon_rounds: ledger.list_pending_beacons(),
-        }
-    }
-}
-
-pub(crate) struct CertifiedState {
-    pub(crate) height: u64,
-    pub(crate) report: StateReport,
-    pub(crate) signature: GroupSignature,
-    pub(crate) certified_at: Instant,
-}
 
 pub(crate) async fn certify_checkpoints(service: Arc<Service>, mut queue: mpsc::Receiver<Checkpoint>) {
     let service = &*service;

@@ -7,6 +7,7 @@
 mod administration;
 mod application;
 mod certification;
+mod checkpoint;
 mod committee_links;
 mod config;
 mod data_directory;
@@ -14,6 +15,7 @@ mod debit_logs;
 mod error;
 mod key_generation;
 mod mempool;
+mod metrics;
 mod monitor;
 mod node;
 mod reachability;
@@ -22,6 +24,7 @@ mod sequencer;
 mod server;
 mod service;
 mod shares;
+mod startup;
 
 pub use self::administration::{Administrator, VoteOutcome, cast_vote, sign_with_shares};
 pub use self::config::ValidatorAddresses;

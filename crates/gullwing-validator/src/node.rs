@@ -54,6 +54,7 @@ use crate::data_directory::{StateDirectory, read_config};
 use crate::revocation_archive::RevocationArchive;
 use crate::service::{PeerHandler, Service};
 use crate::shares::{SecretFiles, ShareManager};
+use crate::startup::start_service;
 use crate::{ProbeInputs, ServiceInputs, ValidatorError};
 
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -161,7 +162,7 @@ impl Node {
             executor: Arc::new(ThreadExecutor::default()),
         };
         let current_term = Arc::<CurrentTerm>::default();
-        let (service, mut tasks) = Service::start(inputs, current_term.clone(), MAX_PROPOSAL_DELAY).await?;
+        let (service, mut tasks) = start_service(inputs, current_term.clone(), MAX_PROPOSAL_DELAY).await?;
         let node = Arc::new(Node {
             data_directory: data_directory.to_owned(),
             config,

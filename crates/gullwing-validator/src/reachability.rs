@@ -2,11 +2,13 @@
 //!
 //! Heartbeats stay off the chain: only a change of opinion is a transaction.
 
+mod applicants;
 mod circuit;
 mod forwarding;
 mod record;
 mod table;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,10 +21,11 @@ use gullwing_transport::socket::Sockets;
 use gullwing_transport::tls::TlsNetwork;
 use tokio::task::JoinSet;
 
+pub(crate) use self::applicants::ApplicantTable;
 pub(crate) use self::forwarding::test_forwarding;
 pub(crate) use self::table::RelayTable;
 use crate::mempool::PendingOutcome;
-use crate::service::{Service, ServiceInputs};
+use crate::service::Service;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_PROBES: usize = 256;
@@ -82,26 +85,52 @@ pub(crate) async fn attest_reachability(service: Arc<Service>) {
 }
 
 async fn probe_relay(service: Arc<Service>, relay: NodeId, address: String) {
-    let result = tokio::time::timeout(PROBE_TIMEOUT, connect_to_relay(&service.inputs, relay, &address)).await;
-    let result = result.unwrap_or(Err(RelayFault::Unreachable));
+    let connect = async {
+        let candidate = service.resolve_relay_address(&address).await?;
+        service.connect_to_relay(relay, &candidate).await.map(|()| AddressPrefix::from_address(&candidate))
+    };
+    let result = tokio::time::timeout(PROBE_TIMEOUT, connect).await.unwrap_or(Err(RelayFault::Unreachable));
     service.metrics.count_probe(result.is_ok());
     service.relays.lock().record_probe(&relay, &address, result);
 }
 
-/// A handshake proves that the holder of the relay's identity key accepts cell links at its advertised address.
-/// Returns the prefix of the IP address that answered.
-async fn connect_to_relay(
-    inputs: &ServiceInputs,
-    relay: NodeId,
-    address: &str,
-) -> Result<Option<AddressPrefix>, RelayFault> {
-    let candidates = match &inputs.probes.resolver {
-        Some(resolver) => resolver.resolve_candidates(address).await.map_err(|_| RelayFault::Unreachable)?,
-        None => vec![address.to_owned()],
-    };
-    let candidate = select_candidate(&candidates)?;
-    inputs.network.connect(relay, candidate, LinkProtocol::Cells).await.map_err(|_| RelayFault::Unreachable)?;
-    Ok(AddressPrefix::from_address(candidate))
+impl Service {
+    /// Returns the socket address at which to probe `address`. On a public network that is never a private one, so
+    /// that no operator reaches or learns of the hosts behind this validator's firewall.
+    async fn resolve_relay_address(&self, address: &str) -> Result<String, RelayFault> {
+        let Some(resolver) = &self.inputs.probes.resolver else { return Ok(address.to_owned()) };
+        let candidates = resolver.resolve_candidates(address).await.map_err(|_| RelayFault::NoPublicAddress)?;
+        let (candidate, view) = (select_candidate(&candidates)?, Arc::clone(&self.certified_directory.borrow()));
+        let relays = view.directory().relays.iter().filter(|relay| relay.is_active());
+        let relay_addresses = Vec::from_iter(relays.map(|relay| relay.node.address.as_str()));
+        let validator_addresses = Vec::from_iter(view.validators().iter().map(|validator| validator.address.as_str()));
+        match is_private(candidate) && !is_local_network(&relay_addresses, &validator_addresses, &**resolver).await {
+            true => Err(RelayFault::NoPublicAddress),
+            false => Ok(candidate.clone()),
+        }
+    }
+
+    /// A handshake proves that the holder of the relay's identity key accepts cell links at `candidate`.
+    async fn connect_to_relay(&self, relay: NodeId, candidate: &str) -> Result<(), RelayFault> {
+        let result = self.inputs.network.connect(relay, candidate, LinkProtocol::Cells).await;
+        result.map(drop).map_err(|_| RelayFault::Unreachable)
+    }
+}
+
+fn is_private(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_ok_and(|address| AddressPrefix::from_ip(address.ip()).is_none())
+}
+
+/// Returns whether more than half of the listed relays have a private IP address, or the names of all validators
+/// resolve to such addresses. One relay must not suffice, because its operator can change its address.
+async fn is_local_network(relay_addresses: &[&str], validator_addresses: &[&str], resolver: &dyn Sockets) -> bool {
+    if 2 * relay_addresses.iter().filter(|address| is_private(address)).count() > relay_addresses.len() {
+        return true;
+    }
+    let lookups = validator_addresses.iter().map(|address| resolver.resolve_candidates(address));
+    let results = futures::future::join_all(lookups).await;
+    let mut candidates = results.iter().flatten().flatten().peekable();
+    candidates.peek().is_some() && candidates.all(|candidate| is_private(candidate))
 }
 
 /// Every relay and client can reach IPv4, at worst through NAT64, but many cannot reach IPv6. A local network may
@@ -115,6 +144,37 @@ fn select_candidate(candidates: &[String]) -> Result<&String, RelayFault> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    struct TestResolver;
+
+    #[async_trait::async_trait]
+    impl Sockets for TestResolver {
+        async fn resolve_candidates(&self, address: &str) -> std::io::Result<Vec<String>> {
+            match address {
+                "local.test:1" => Ok(vec!["127.0.1.1:1".to_owned()]),
+                "public.test:1" => Ok(vec!["[2001:db8::1]:1".to_owned()]),
+                _ => Err(std::io::ErrorKind::NotFound.into()),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_network_is_local_only_with_a_majority_of_private_relays_or_without_a_public_validator() {
+        for (relays, validators, expected) in [
+            (&["10.0.0.1:1"][..], ["public.test:1"; 2], true),
+            (&["10.0.0.1:1", "10.0.0.2:1", "a.test:1"], ["public.test:1"; 2], true),
+            (&["10.0.0.1:1", "a.test:1"], ["public.test:1"; 2], false),
+            (&["10.0.0.1:1", "a.test:1", "[2001:db8::2]:1"], ["public.test:1"; 2], false),
+            (&[], ["public.test:1"; 2], false),
+            (&["a.test:1"], ["local.test:1", "absent.test:1"], true),
+            // A validator's own name may resolve to loopback.
+            (&["a.test:1"], ["local.test:1", "public.test:1"], false),
+            (&["[2001:db8::2]:1"], ["absent.test:1"; 2], false),
+        ] {
+            let is_local = is_local_network(relays, &validators, &TestResolver).await;
+            assert_eq!(is_local, expected, "relays={relays:?}, validators={validators:?}");
+        }
+    }
 
     #[test]
     fn probes_a_public_relay_over_ipv4_only() {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::RngExt as _;
 use rand::rngs::StdRng;
 
-use crate::service::Service;
+use crate::startup::start_service;
 use crate::{ServiceInputs, ValidatorError};
 
 /// A whole group key.
@@ -60,7 +60,7 @@ impl Sequencer {
     /// only validator.
     pub async fn run(&self, inputs: ServiceInputs) -> Result<(), ValidatorError> {
         let max_block_delay = Duration::from_millis(inputs.genesis.parameters.directory_interval_ms / 4);
-        let (service, _tasks) = Service::start(inputs, self.key.clone(), max_block_delay).await?;
+        let (service, _tasks) = start_service(inputs, self.key.clone(), max_block_delay).await?;
         let mut parent = Bytes::new();
         let mut height = 0;
         loop {

@@ -17,25 +17,18 @@ use gullwing_protocol::genesis::{Genesis, NetworkId};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::{NodeId, SigningKey};
 use gullwing_runtime::clock::Clock;
-use gullwing_transport::link::{LinkProtocol, Network};
+use gullwing_transport::link::Network;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, RwLock, SetOnce, mpsc, watch};
-use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::certification::{CertifiedState, Checkpoint, certify_checkpoints};
+use crate::checkpoint::{CertifiedState, Checkpoint};
 use crate::debit_logs::DebitLogs;
 use crate::mempool::{Candidate, Mempool, Outcome, PendingOutcome};
-use crate::monitor::Metrics;
-use crate::reachability::{ProbeInputs, RelayTable, attest_reachability, test_forwarding};
+use crate::metrics::Metrics;
+use crate::reachability::{ApplicantTable, ProbeInputs, RelayTable};
 use crate::revocation_archive::RevocationArchive;
-use crate::{ValidatorError, server};
-
-/// At most 16 MiB. A forwarded transaction that does not fit is proposed by the validator that received it first.
-const FORWARDED_QUEUE_LENGTH: usize = 1024;
-/// A checkpoint that does not fit is superseded by the next block's.
-const CHECKPOINT_QUEUE_LENGTH: usize = 8;
 
 /// Everything that a validator's logic depends on, besides consensus.
 pub struct ServiceInputs {
@@ -97,63 +90,13 @@ pub(crate) struct Service {
     pub(crate) certified_directory: watch::Sender<Arc<DirectoryView>>,
     pub(crate) certified_state: watch::Sender<Option<Arc<CertifiedState>>>,
     pub(crate) relays: Mutex<RelayTable>,
+    pub(crate) applicants: Mutex<ApplicantTable>,
     pub(crate) debit_logs: Mutex<DebitLogs>,
     pub(crate) metrics: Metrics,
     pub(crate) registry: Registry,
 }
 
 impl Service {
-    /// Starts the service in its genesis state. Dropping the returned set stops its tasks.
-    pub(crate) async fn start(
-        inputs: ServiceInputs,
-        committee: Arc<dyn Committee>,
-        max_block_delay: Duration,
-    ) -> Result<(Arc<Self>, JoinSet<()>), ValidatorError> {
-        let address = &inputs.listen_address;
-        let links = inputs.network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::Listen)?;
-        tracing::info!(address, "the validator is listening");
-        let ledger = Ledger::new(&inputs.genesis);
-        let (forwarded_transactions, mut forwarded_queue) = mpsc::channel(FORWARDED_QUEUE_LENGTH);
-        let (checkpoints, checkpoint_queue) = mpsc::channel(CHECKPOINT_QUEUE_LENGTH);
-        let founders = inputs.genesis.directory.relays.iter().map(|relay| &relay.node);
-        let mut relays = RelayTable::new(&inputs.genesis.parameters, founders);
-        relays.update_registrations(ledger.list_attestations(&NodeId(inputs.identity.public_key())));
-        let mut registry = Registry::with_prefix("gullwing_validator");
-        let service = Arc::new(Self {
-            network_id: *ledger.directory().network_id(),
-            committee,
-            peer_handler: OnceLock::new(),
-            credits_writer: OnceLock::new(),
-            revocation_archive: OnceLock::new(),
-            max_block_delay,
-            mempool: Mutex::default(),
-            last_backlog_at: Mutex::default(),
-            work_arrived: Notify::new(),
-            forwarded_transactions,
-            checkpoints,
-            certified_directory: watch::Sender::new(Arc::clone(ledger.directory())),
-            certified_state: watch::Sender::default(),
-            relays: Mutex::new(relays),
-            debit_logs: Mutex::default(),
-            metrics: Metrics::register(&mut registry),
-            registry,
-            ledger: RwLock::new(ledger),
-            inputs,
-        });
-        let mut tasks = JoinSet::new();
-        tasks.spawn(server::serve_links(Arc::clone(&service), links));
-        tasks.spawn(certify_checkpoints(Arc::clone(&service), checkpoint_queue));
-        tasks.spawn(attest_reachability(Arc::clone(&service)));
-        tasks.spawn(test_forwarding(Arc::clone(&service)));
-        let recipient = Arc::clone(&service);
-        tasks.spawn(async move {
-            while let Some(transaction) = forwarded_queue.recv().await {
-                recipient.admit_transaction(*transaction, false).await;
-            }
-        });
-        Ok((service, tasks))
-    }
-
     pub(crate) fn get_id(&self) -> NodeId {
         NodeId(self.inputs.identity.public_key())
     }

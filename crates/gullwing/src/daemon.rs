@@ -9,10 +9,12 @@ mod recovery;
 mod socket;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::Client;
 use rustix::process::{Resource, getrlimit};
+use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,6 +30,9 @@ const MAX_CONNECTION_COUNT: usize = 256;
 /// The pause after a failure to accept a connection, such as a lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// A `wipe` holds it until its response is written. Its first write ends the reception, which must not end the process yet.
+type ExitLock = Arc<RwLock<()>>;
+
 /// Receives messages and serves connections until the future is dropped or the store is corrupt.
 pub(crate) async fn serve_client(
     client: Client,
@@ -37,9 +42,10 @@ pub(crate) async fn serve_client(
     let (notifier, follower) = (Notifier::install(&client)?, client.clone());
     // On a task of its own, a wait for the store's lock delays neither connections nor the shutdown.
     let reception = AbortOnDropHandle::new(tokio::spawn(async move { follower.follow().await }));
+    let exit_lock = ExitLock::default();
     tokio::select! {
-        result = reception => Ok(result??),
-        result = accept_connections(&client, data_directory, &listener, &notifier) => result,
+        (result, _exit_guard) = async { (reception.await, exit_lock.write().await) } => Ok(result??),
+        result = accept_connections(&client, data_directory, &listener, &notifier, &exit_lock) => result,
     }
 }
 
@@ -48,6 +54,7 @@ async fn accept_connections(
     data_directory: &Path,
     listener: &PrivateListener,
     notifier: &Notifier,
+    exit_lock: &ExitLock,
 ) -> anyhow::Result<()> {
     // The other half of the descriptors is for the store and the links.
     let max_count = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
@@ -58,7 +65,8 @@ async fn accept_connections(
                 let subscribe = || anyhow::Ok((stream?, notifier.subscribe(client.clone())?));
                 match subscribe() {
                     Ok((stream, subscription)) => {
-                        connections.spawn(serve_connection(client.clone(), data_directory.into(), stream, subscription));
+                        let (client, exit_lock) = (client.clone(), exit_lock.clone());
+                        connections.spawn(serve_connection(client, data_directory.into(), exit_lock, stream, subscription));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "a daemon connection was not accepted");

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::browser::run_browser;
 use self::launch::LaunchCode;
 pub(crate) use self::launch::LaunchFiles;
+pub(crate) use self::qr_code::run_decoder;
 use self::session::App;
 
 /// The server of one data directory.

@@ -19,7 +19,7 @@ pub(super) fn check_input(mut bytes: &[u8]) -> bool {
         let (.., value) = &mut records[index % SAMPLE_RECORDS.len()];
         let start = offset % (value.len() + 1);
         let end = value.len().min(start + bytes.len());
-        value.splice(start..end, bytes.iter().copied());
+        *value = [&value[..start], bytes, &value[end..]].concat().into();
     }
     run_future(async {
         let Ok(client) = open_client(&records) else { return false };

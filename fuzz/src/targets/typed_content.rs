@@ -45,7 +45,10 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         settings: GroupSettings { name: "team".into(), timer_seconds: Some(60), confirms_immediately: false },
         members: vec![MemberEntry { id: membership_id, version: 1, name: "bob".into(), route }],
         removals: removals.clone(),
+        requested_at: Some(time),
     };
+    let (era_start, requested_at, routes) = (time, Some(time), vec![route]);
+    let report = MemberReport { membership_id, is_member: true, removals, era_start, requested_at, routes };
     let invitation = Invitation {
         network_id: NetworkId([4; 32]),
         link: ContactLink::from_mailbox(mailbox.keys()),
@@ -56,7 +59,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
     vec![
         encode_value(&Instruction::Join(invitation.secret)),
         encode_value(&Instruction::GroupUpdate(update)),
-        encode_value(&Instruction::MemberReport(MemberReport { membership_id, is_member: true, removals })),
+        encode_value(&Instruction::MemberReport(report)),
         encode_value(&Instruction::Timer(TimerSetting { time, seconds: Some(60) })),
         encode_value(&FileDescriptor {
             name: "a.txt".into(),
@@ -64,7 +67,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
             length: 3,
             hash: [7; 32],
         }),
-        encode_value(&FileChunk { descriptor_id: MessageId([8; 16]), index: 0, bytes: vec![9; 3] }),
+        encode_value(&FileChunk { descriptor_id: MessageId([8; 16]), index: 0, chunk_count: 1, bytes: vec![9; 3] }),
         encode_value(&invitation),
         invitation.encode().into(),
     ]

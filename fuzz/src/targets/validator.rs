@@ -14,7 +14,8 @@ use gullwing_validator::SoloKey;
 use crate::environment::OfflineNetwork;
 use crate::reachability::ProbeInputs;
 use crate::samples::{GENESIS, read_sample_file};
-use crate::service::{Gossip, Service, ServiceInputs};
+use crate::service::{Gossip, ServiceInputs};
+use crate::startup::start_service;
 use crate::{create_rng, decode_canonical, run_future};
 
 static GROUP_KEY: LazyLock<Arc<SoloKey>> = LazyLock::new(|| Arc::new(SoloKey::generate(&mut create_rng())));
@@ -30,7 +31,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
             probes: ProbeInputs { resolver: None, client_network: Arc::new(OfflineNetwork), seed: [0; 32] },
             executor: Arc::new(SerialExecutor),
         };
-        let (service, mut tasks) = Service::start(inputs, GROUP_KEY.clone(), Duration::from_secs(1)).await.unwrap();
+        let (service, mut tasks) = start_service(inputs, GROUP_KEY.clone(), Duration::from_secs(1)).await.unwrap();
         let message = Bytes::copy_from_slice(bytes);
         service.handle_message(message.clone());
         let is_payload = service.verify_payload(&Bytes::new(), &message).await;

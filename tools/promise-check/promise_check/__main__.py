@@ -9,7 +9,7 @@ from pathlib import Path
 from .client import Client, create_client
 from .gap_checks import build_gap_report
 from .gap_client import record_gap_run
-from .local import record_local_rollback_run, record_local_run
+from .local import record_local_rollback_run, record_local_run, record_local_team_run
 from .monitors import monitor_ledger, monitor_relay
 from .network import read_network
 from .record import Json, read_json_lines
@@ -18,6 +18,7 @@ from .rollback_checks import build_rollback_report
 from .rollback_client import record_rollback_run
 from .run import Record, Run
 from .schedule import Schedule, choose_load_start, read_schedule, write_schedule
+from .team_report import build_team_report
 
 OPTIONS: dict[str, Json] = {
     "binary": {"type": Path, "help": "the gullwing executable"},
@@ -35,6 +36,7 @@ OPTIONS: dict[str, Json] = {
     "end-time": {"type": float, "help": "the Unix time at which the sends end; for record-gap, a rollover"},
     "load-seconds": {"type": float, "default": 130, "help": "the duration of the load"},
     "pairs": {"type": int, "default": 6, "help": "the number of conversations; at least 3"},
+    "seed": {"type": int, "default": 0, "help": "the seed of the commands and faults"},
 }
 
 
@@ -116,6 +118,19 @@ def run_check_rollback(options: Namespace) -> None:
     print_report(build_rollback_report(Record(read_network(options.network), events)))
 
 
+def run_local_teams(options: Namespace) -> None:
+    """Record and check groups, files, timers, recoveries and absences under random faults on a local network."""
+    print_report(
+        build_team_report(asyncio.run(record_local_team_run(options.binary, options.output_dir, options.seed)))
+    )
+
+
+def run_check_teams(options: Namespace) -> None:
+    """Check the .jsonl files of local-teams. Exit with 1 on a violation."""
+    events = read_json_lines(options.record_dir.rglob("*.jsonl"))
+    print_report(build_team_report(Record(read_network(options.network), events)))
+
+
 def build_parser() -> ArgumentParser:
     parser = ArgumentParser(prog="promise-check")
     subparsers = parser.add_subparsers(dest="command", required=True)
@@ -140,6 +155,8 @@ def build_parser() -> ArgumentParser:
             ["binary", "data-dir", "network", "voucher", "end-time", "pairs", "record-dir"],
         ),
         ("check-rollback", run_check_rollback, ["network", "record-dir"]),
+        ("local-teams", run_local_teams, ["binary", "output-dir", "seed"]),
+        ("check-teams", run_check_teams, ["network", "record-dir"]),
     ]:
         subparser = subparsers.add_parser(name, help=handler.__doc__)
         subparser.set_defaults(handler=handler)

@@ -20,9 +20,11 @@ class CommandError(Exception):
 
 
 @asynccontextmanager
-async def start_process(argv: Sequence[str | Path], stderr: int | IO[bytes]) -> AsyncIterator[Process]:
+async def start_process(
+    argv: Sequence[str | Path], stderr: int | IO[bytes], environment: dict[str, str] = ENVIRONMENT
+) -> AsyncIterator[Process]:
     """Starts `argv`, and terminates it when the context exits."""
-    process = await asyncio.create_subprocess_exec(*argv, stdin=DEVNULL, stdout=PIPE, stderr=stderr, env=ENVIRONMENT)
+    process = await asyncio.create_subprocess_exec(*argv, stdin=DEVNULL, stdout=PIPE, stderr=stderr, env=environment)
     try:
         yield process
     finally:

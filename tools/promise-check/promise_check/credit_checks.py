@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 
 from .record import Json
-from .run import Run
+from .run import Record, Run
 
 DISK_LOSS_FAULTS = ("wipe", "old_disk", "destroy")
 
@@ -30,27 +30,38 @@ def check_credit_limit(run: Run) -> Iterator[str]:
             yield f"a claim was paid above the payout ratio: {claim}"
 
 
-def check_payments(run: Run) -> Iterator[str]:
-    """A payment never changes, and the operators own exactly what their claims were paid."""
+def find_changed_payments(record: Record) -> Iterator[str]:
     payments: dict[tuple[str, str], Json] = {}
-    samples = run.list_events("ledger")
+    samples = record.list_events("ledger")
     for claim in (claim for sample in samples for claim in sample["claims"] if claim["state"]["name"] == "paid"):
         if (first := payments.setdefault((claim["relay"], claim["key_id"]), claim)) != claim:
             yield f"a payment changed from {first} to {claim}"
+
+
+def sum_operator_balances(sample: Json) -> int:
+    return sum(account["balance"] for account in sample["balances"] if account["role"] == "operator")
+
+
+def check_payments(run: Run) -> Iterator[str]:
+    """A payment never changes, and the operators own exactly what their claims were paid."""
+    yield from find_changed_payments(run)
     credit = sum(claim["credit"] for claim in run.paid_claims)
-    for sample in samples[-1:]:
-        balance = sum(account["balance"] for account in sample["balances"] if account["role"] == "operator")
-        if balance != credit:
+    for sample in run.list_events("ledger")[-1:]:
+        if (balance := sum_operator_balances(sample)) != credit:
             yield f"the operators own {balance} units, but their claims were paid {credit}"
+
+
+def find_failed_claims(record: Record) -> Iterator[str]:
+    disk_loss_times = record.get_fault_times(*DISK_LOSS_FAULTS)
+    for claim in record.claims.values():
+        is_excused = claim["relay"] in disk_loss_times and claim["state"].get("reason") == "missing_response"
+        if claim["state"]["name"] == "failed" and not is_excused:
+            yield f"an honest claim failed: {claim}"
 
 
 def check_honest_claims(run: Run) -> Iterator[str]:
     """Every claim is paid in full, unless its relay lost the disk with which to answer the audit."""
-    disk_loss_times = run.get_fault_times(*DISK_LOSS_FAULTS)
-    for claim in run.claims.values():
-        is_excused = claim["relay"] in disk_loss_times and claim["state"].get("reason") == "missing_response"
-        if claim["state"]["name"] == "failed" and not is_excused:
-            yield f"an honest claim failed: {claim}"
+    yield from find_failed_claims(run)
     for claim in run.paid_claims:
         expected_credit = claim["leaf_count"] * run.network.payout_percent // 100
         if claim["unique_leaf_count"] != claim["leaf_count"] or claim["credit"] < expected_credit:
@@ -73,7 +84,7 @@ def check_receipts(run: Run) -> Iterator[str]:
             yield f"relay {relay} had {receipt_count} receipts of key {key_id}, and was paid for {paid_count}"
 
 
-def check_supply(run: Run) -> Iterator[str]:
+def check_supply(run: Record) -> Iterator[str]:
     """In every sample, the balances sum to the supply of network.toml."""
     for sample in run.list_events("ledger"):
         if (total := sum(account["balance"] for account in sample["balances"])) != run.network.supply:

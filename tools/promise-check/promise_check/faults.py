@@ -23,6 +23,11 @@ LOAD_EPOCH_COUNT = 11
 LAST_FAULT_START = 8.4
 STORAGE_OUTAGE_S = 15
 STORAGE_UPTIME_S = 25
+# An issuer's token keys are not rolled back: it would sign nothing in their epochs.
+STATE_DIRECTORY_NAMES = {"relay": ["state"], "validator": ["state"], "issuer": ["state", "vouchers"]}
+OLD_DISK_AGE_EPOCHS = 2
+
+FaultKind = Literal["kill", "pause", "wipe", "old_disk"]
 
 
 class Node:
@@ -61,7 +66,7 @@ class Node:
 class Fault:
     """`start` and `end` are in epochs since the start of the load."""
 
-    kind: Literal["kill", "pause", "wipe", "old_disk"]
+    kind: FaultKind
     node: Node
     start: float
     end: float
@@ -88,26 +93,28 @@ def plan_faults(nodes: list[Node], network: Network) -> Iterator[Fault]:
 async def inject_fault(fault: Fault, schedule: Schedule, recorder: Recorder) -> None:
     node = fault.node
     start, end = (schedule.load_start + offset * schedule.epoch_s for offset in (fault.start, fault.end))
-    state_directory, backup_directory = node.data_directory / "state", node.data_directory / "state-backup"
+    state_directories = [node.data_directory / name for name in STATE_DIRECTORY_NAMES[node.role]]
     try:
         if fault.kind == "old_disk":
-            await sleep_until(start - 2 * schedule.epoch_s)
+            await sleep_until(start - OLD_DISK_AGE_EPOCHS * schedule.epoch_s)
             node.send_signal(signal.SIGSTOP)
-            await asyncio.to_thread(shutil.copytree, state_directory, backup_directory)
+            for directory in state_directories:
+                await asyncio.to_thread(shutil.copytree, directory, directory.with_suffix(".backup"))
             node.send_signal(signal.SIGCONT)
         await sleep_until(start)
         if fault.kind == "pause":
             node.send_signal(signal.SIGSTOP)
         else:
             node.kill_process()
-        recorder.write_event("fault", kind=fault.kind, node=node.id, end=end)
+        recorder.write_event("fault", kind=fault.kind, node=node.id, role=node.role, end=end)
         await sleep_until(end)
     finally:
         node.send_signal(signal.SIGCONT)
-    if fault.kind in ("wipe", "old_disk"):
-        shutil.rmtree(state_directory)
-    if fault.kind == "old_disk":
-        backup_directory.rename(state_directory)
+    for directory in state_directories:
+        if fault.kind in ("wipe", "old_disk"):
+            shutil.rmtree(directory)
+        if fault.kind == "old_disk":
+            directory.with_suffix(".backup").rename(directory)
     if fault.kind != "pause":
         node.restart_process()
 

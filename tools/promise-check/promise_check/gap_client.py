@@ -29,7 +29,7 @@ class GapClient(CommandLineClient):
         await sleep_until(end + epoch_s / 4)
         for _ in range(MAX_OUTBOX_RETRY_COUNT):
             await self.record_command("gap_retry", "receive")
-            if not await self.record_command("gap_outbox", "outbox"):
+            if not (await self.record_command("gap_outbox", "outbox"))["result"]:
                 return
 
     async def receive_messages(self, mode: str) -> None:

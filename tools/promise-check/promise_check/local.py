@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -20,14 +21,20 @@ from .faults import (
 )
 from .monitors import monitor_ledger, monitor_relay
 from .network import read_network
+from .random_faults import draw_faults
 from .record import Recorder, read_json_lines
 from .rollback_client import record_rollback_run
 from .run import Record, Run
 from .schedule import Schedule, choose_load_start, write_schedule
+from .team import Team
+from .team_scenarios import SCENARIOS
 
 CLIENT_COUNT = 8
 DAEMON_STARTUP_S = 5
 ROLLBACK_EPOCH_S = 60
+TEAM_EPOCH_S = 10
+# A revocation needs 2 minutes to bind, and a message 8 epochs to expire.
+TEAM_LOAD_EPOCH_COUNT = 24
 
 
 @asynccontextmanager
@@ -83,3 +90,23 @@ async def record_local_run(binary: Path, output_directory: Path, epoch_s: int, m
             for monitor in monitors:
                 monitor.cancel()
     return Run(network, schedule, read_json_lines(record_directory.glob("*.jsonl")))
+
+
+async def record_local_team_run(binary: Path, output_directory: Path, seed: int) -> Record:
+    record_directory = output_directory / "record"
+    async with start_local_network(binary, output_directory, TEAM_EPOCH_S) as (network_path, nodes, voucher):
+        network = read_network(network_path)
+        teams = {
+            scenario: Team(name, seed, binary, output_directory, network_path, voucher)
+            for name, scenario in SCENARIOS.items()
+        }
+        await asyncio.gather(*(team.create_group() for team in teams.values()))
+        schedule = Schedule(time.time(), TEAM_LOAD_EPOCH_COUNT, TEAM_EPOCH_S, 0, {})
+        recorder = Recorder(record_directory / "faults.jsonl")
+        async with asyncio.TaskGroup() as tasks:
+            for fault in draw_faults(nodes, network, TEAM_LOAD_EPOCH_COUNT, random.Random(seed)):
+                tasks.create_task(inject_fault(fault, schedule, recorder))
+            monitor = tasks.create_task(monitor_ledger(binary, network_path, schedule, record_directory))
+            await asyncio.gather(*(team.run_scenario(scenario, schedule) for scenario, team in teams.items()))
+            monitor.cancel()
+    return Record(network, read_json_lines(record_directory.glob("*.jsonl")))

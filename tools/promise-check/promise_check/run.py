@@ -1,6 +1,7 @@
 """A recorded run, indexed for the checks."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain
@@ -38,8 +39,15 @@ class Record:
     network: Network
     events: list[Json]
 
+    @cached_property
+    def events_by_type(self) -> dict[str, list[Json]]:
+        events = defaultdict(list)
+        for event in self.events:
+            events[event["event"]].append(event)
+        return events
+
     def list_events(self, *types: str) -> list[Json]:
-        return sorted((event for event in self.events if event["event"] in types), key=lambda event: event["time"])
+        return sorted(chain(*(self.events_by_type[name] for name in types)), key=lambda event: event["time"])
 
     def list_results(self, *types: str) -> list[Json]:
         """Returns the daemon's objects in events of `types`, each merged with the fields of its event."""
@@ -57,6 +65,16 @@ class Record:
     @cached_property
     def surviving_relays(self) -> set[str]:
         return self.network.relay_phases.keys() - self.get_fault_times("destroy").keys()
+
+    @cached_property
+    def claims(self) -> dict[tuple[str, str], Json]:
+        """The last sample of each claim, by relay and issuer key."""
+        samples = self.list_events("ledger")
+        return {(claim["relay"], claim["key_id"]): claim for sample in samples for claim in sample["claims"]}
+
+    @cached_property
+    def paid_claims(self) -> list[Json]:
+        return [claim | claim["state"] for claim in self.claims.values() if claim["state"]["name"] == "paid"]
 
 
 class Run(Record):
@@ -95,16 +113,6 @@ class Run(Record):
             if report["status"] == "delivered" and (message := messages.get(report.get("text"))):
                 message.delivered_at = min(message.delivered_at, report["time"])
         return messages
-
-    @cached_property
-    def claims(self) -> dict[tuple[str, str], Json]:
-        """The last sample of each claim, by relay and issuer key."""
-        samples = self.list_events("ledger")
-        return {(claim["relay"], claim["key_id"]): claim for sample in samples for claim in sample["claims"]}
-
-    @cached_property
-    def paid_claims(self) -> list[Json]:
-        return [claim | claim["state"] for claim in self.claims.values() if claim["state"]["name"] == "paid"]
 
     @cached_property
     def oldest_unexpired_epoch(self) -> int:

@@ -58,6 +58,13 @@ fn measures_a_correct_history() {
 }
 
 #[test]
+fn lists_a_delivery_that_is_over_10_s_after_its_first_qualifying_poll() {
+    assert_eq!(compute_verdict(&build_history(&[30.0]), "", 20.0).slow_deliveries, []);
+    let expected = (0, Time::from_seconds(20.0)..Time::from_seconds(31.0));
+    assert_eq!(compute_verdict(&build_history(&[31.0]), "", 20.0).slow_deliveries, [expected]);
+}
+
+#[test]
 fn excludes_the_warmup_the_drain_and_earlier_deliveries_from_latency() {
     assert_eq!(compute_verdict(&build_history(&[22.0]), "warmup_s = 11", 20.0).latencies, Latencies::default());
     assert_eq!(compute_verdict(&build_history(&[102.0]), "", 101.0).latencies.poll_to_delivered.count, 0);

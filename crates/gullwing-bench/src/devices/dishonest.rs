@@ -116,7 +116,7 @@ impl Device {
     fn read_secrets(&self) -> anyhow::Result<(MailboxSecret, KeyChain)> {
         let records = self.store().read(|transaction| transaction.list_records(SECRETS_TABLE, 1))?;
         let (_, value) = records.first().with_context(|| format!("the client's table {SECRETS_TABLE} is empty"))?;
-        Ok(borsh::BorshDeserialize::deserialize(&mut value.as_slice())?)
+        Ok(borsh::BorshDeserialize::deserialize(&mut &**value)?)
     }
 
     /// Fetches the current mailbox before the client deletes it. The returned future copies each fragment to a

@@ -17,8 +17,16 @@ const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// counts in their latency.
 const NICE_INCREMENT: i32 = 5;
 
-/// Starts a runtime that runs until the process exits.
-pub(super) fn start_poll_thread(round_trip_time: Duration) -> io::Result<Handle> {
+/// Lets every other thread preempt the calling one at once, which no nice value does.
+#[expect(unsafe_code, reason = "sched_setscheduler has no safe binding")]
+fn set_idle_policy() {
+    // SAFETY: The call only reads its parameter, which outlives it.
+    let result = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
+    assert_eq!(result, 0, "a thread may lower its own priority");
+}
+
+/// Starts a runtime that runs until the process exits. If `is_idle`, it runs only on idle cores.
+pub(super) fn start_poll_thread(round_trip_time: Duration, is_idle: bool) -> io::Result<Handle> {
     let (interval, next_batch_time) =
         (MAX_BATCH_INTERVAL.min(round_trip_time / BATCH_INTERVAL_DIVISOR), Mutex::new(Instant::now()));
     let wait_for_batch = move || {
@@ -31,7 +39,31 @@ pub(super) fn start_poll_thread(round_trip_time: Duration) -> io::Result<Handle>
     std::thread::Builder::new().name("bench-polls".to_owned()).spawn(move || {
         // On Linux this applies to the calling thread only.
         rustix::process::nice(NICE_INCREMENT).expect("a thread may lower its own priority");
+        if is_idle {
+            set_idle_policy();
+        }
         runtime.block_on(std::future::pending::<()>());
     })?;
     Ok(handle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_policy() -> i32 {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        // The policy is field 41, and the thread's name is field 2.
+        status.rsplit_once(") ").unwrap().1.split(' ').nth(41 - 3).unwrap().parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn gives_only_an_idle_poll_thread_the_idle_policy() {
+        let caller_policy = read_policy();
+        for (is_idle, expected) in [(false, caller_policy), (true, libc::SCHED_IDLE)] {
+            let runtime = start_poll_thread(Duration::ZERO, is_idle).unwrap();
+            assert_eq!(runtime.spawn(async { read_policy() }).await.unwrap(), expected);
+            assert_eq!(read_policy(), caller_policy);
+        }
+    }
 }

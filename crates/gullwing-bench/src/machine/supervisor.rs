@@ -95,7 +95,7 @@ impl Supervisor {
     /// Supervises the node until `shutdown`. A running process then exits normally, which an instrumented build
     /// needs in order to write its profile.
     pub(super) async fn run(mut self, shutdown: CancellationToken) -> anyhow::Result<()> {
-        shutdown.run_until_cancelled(self.follow_timeline()).await.transpose()?;
+        shutdown.run_until_cancelled(self.run_timeline()).await.transpose()?;
         if let (Some((mut child, channel)), NodeState::Running) = (self.process, self.state) {
             drop(channel);
             tokio::time::timeout(EXIT_TIMEOUT, child.wait()).await.ok();
@@ -103,7 +103,7 @@ impl Supervisor {
         Ok(())
     }
 
-    async fn follow_timeline(&mut self) -> anyhow::Result<()> {
+    async fn run_timeline(&mut self) -> anyhow::Result<()> {
         let (emulator, mut stages) = (Arc::clone(&self.machine.emulator), self.stages.clone());
         if self.role.is_founder() && stages.borrow().is_none() {
             tokio::time::sleep(self.get_start_delay()).await;

@@ -21,7 +21,7 @@ const MIN_DEVICES_PER_WORKER: usize = 250;
 struct Worker {
     name: String,
     channel: Channel,
-    _child: Child,
+    child: Child,
 }
 
 impl Worker {
@@ -30,7 +30,7 @@ impl Worker {
         let (child, mut channel) = spawn_child(ChildKind::Devices, name.clone())?;
         channel.send_message(&setup).await?;
         channel.receive_message::<()>().await.with_context(|| format!("{name} ended during setup"))?;
-        Ok(Self { name, channel, _child: child })
+        Ok(Self { name, channel, child })
     }
 
     async fn receive_records(&mut self, machine: &MachineState) -> anyhow::Result<()> {
@@ -39,6 +39,8 @@ impl Worker {
         while let Some(batch) = self.channel.receive_message::<Option<Records>>().await? {
             machine.records.lock().merge(batch);
         }
+        // An instrumented worker writes its profile when it exits.
+        self.child.wait().await?;
         Ok(())
     }
 }

@@ -4,7 +4,9 @@ use gullwing_protocol::directory::DirectoryView;
 
 use super::Coordinator;
 use super::collection::Collection;
-use super::rows::{list_latency_rows, list_slow_send_rows, list_unfinished_message_rows, write_rows};
+use super::rows::{
+    build_slow_delivery_row, list_latency_rows, list_slow_send_rows, list_unfinished_message_rows, write_rows,
+};
 use crate::checker::{Conditions, CreditTally, Forwarder, Rules, Verdict, check_history};
 use crate::emulation::Emulator;
 use crate::histogram::Histogram;
@@ -84,7 +86,8 @@ impl Coordinator<'_> {
             }),
             write_rows(self.options.slow_sends.as_deref(), || list_slow_send_rows(&history.messages, warmup_end)),
             write_rows(self.options.traces.as_deref(), || {
-                list_unfinished_message_rows(&history).map(|row| row.to_string()).chain(records.traces)
+                let slow_rows = verdict.slow_deliveries.iter().map(|entry| build_slow_delivery_row(&history, entry));
+                list_unfinished_message_rows(&history).chain(slow_rows).map(|row| row.to_string()).chain(records.traces)
             }),
         ];
         records.failures.extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));

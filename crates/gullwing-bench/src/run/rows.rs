@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -44,6 +45,13 @@ fn build_message_row(kind: &str, message: &SentMessage) -> Value {
         "send_to_saved_ms": message.get_save_latency().map(|latency| latency.as_millis() as u64),
         "storage_relays": relays,
     })
+}
+
+/// Describes the message at `index`, whose first qualifying poll and delivery are the ends of `interval`.
+pub(super) fn build_slow_delivery_row(history: &History, (index, interval): &(usize, Range<Time>)) -> Value {
+    let mut row = build_message_row("slow_delivery", &history.messages[*index]);
+    (row["poll_s"], row["delivery_s"]) = (interval.start.as_seconds().into(), interval.end.as_seconds().into());
+    row
 }
 
 /// Lists the saved messages that were not delivered, and the deliveries whose fragments some relay still holds.

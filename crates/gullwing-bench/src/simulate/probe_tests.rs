@@ -15,6 +15,7 @@ use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::link::LinkProtocol;
 use rand::RngExt as _;
+use tokio::time::Instant;
 
 use super::scenario::ORIGIN;
 use super::world::{World, WorldPlan, run_simulation};
@@ -128,7 +129,6 @@ fn unlists_a_guard_that_serves_only_the_address_of_the_probes() {
 }
 
 #[test]
-#[should_panic(expected = "the exclusion outlasts the flood")]
 fn lists_a_relay_again_soon_after_a_second_flood() {
     run_simulation(0, async {
         let (world, is_flooded) = (start_world(0), Arc::new(AtomicBool::new(false)));
@@ -144,4 +144,45 @@ fn lists_a_relay_again_soon_after_a_second_flood() {
         assert_eq!(run_flood().await, [].into());
         assert_eq!(run_flood().await, [].into(), "the exclusion outlasts the flood");
     });
+}
+
+/// Returns the duration of each listing, within 4 hours, of a relay that forwards only while it is unlisted.
+async fn measure_listing_durations(seed: u64) -> Vec<Duration> {
+    let (world, is_listed) = (start_world(seed), Arc::new(AtomicBool::new(true)));
+    let is_listed_in_tap = Arc::clone(&is_listed);
+    drop_requests(&world, move |source, _, _| source == 5 && is_listed_in_tap.load(Ordering::Relaxed));
+    let (mut directory, start) = (world.ledger.get_directory(), Instant::now());
+    while start.elapsed() < Duration::from_hours(4) {
+        match world.ledger.fetch_directory(&directory).await {
+            Ok(newer) => directory = newer.unwrap_or(directory),
+            Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+        }
+        is_listed.store(directory.directory().relays[5].is_active(), Ordering::Relaxed);
+    }
+    let listings = directory.directory().relays[5].activity_changes.chunks(2);
+    listings.map(|times| times[1].saturating_duration_since(times[0])).collect()
+}
+
+#[test]
+fn lists_a_relay_that_forwards_only_while_unlisted_for_under_11_minutes_in_4_hours() {
+    // A failed trial takes two timeouts of 3 s, 1.25 s for connections, and a scheduler period of up to 3.75 s.
+    // The sixth excludes the relay from the next directory, which follows within 60 s.
+    let exclusion_delay = 6 * Duration::from_secs(11) + Duration::from_mins(1);
+    // The first trial is due within 5 minutes, and each of the other five within 22.5 s.
+    let max_first_duration = Duration::from_mins(5) + 5 * Duration::from_millis(22_500) + exclusion_delay;
+    // In probation, the first trial is due within 7.5 s, and the others at once.
+    let max_probation_duration = Duration::from_millis(7_500) + exclusion_delay;
+    for seed in 0..3 {
+        let durations = run_simulation(seed, measure_listing_durations(seed));
+        let context = format!("seed={seed}, durations={durations:?}");
+        println!("{context}");
+        // Exclusions of 10, 10 and 80 minutes end within the 4 hours, and that of 240 minutes does not.
+        assert_eq!(durations.len(), 4, "{context}");
+        assert!(durations[0] <= max_first_duration, "{context}");
+        assert!(durations[1..].iter().all(|duration| *duration <= max_probation_duration), "{context}");
+        // Together, the listings in probation are shorter than one trial period and one directory interval.
+        assert!(durations[1..].iter().sum::<Duration>() < Duration::from_mins(6), "{context}");
+        // Exclusions of 10, 80 and 640 minutes without probation listed the relay for 11 minutes.
+        assert!(durations.iter().sum::<Duration>() < Duration::from_mins(11), "{context}");
+    }
 }

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, sleep, timeout};
 
 const SEED_COUNT: u64 = 24;
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 pub const RELAY_COUNT: u32 = 60;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -3,11 +3,13 @@
 //! Every test runs with many seeds. Each seed gives other keys, and so other guards, middles and holders.
 
 mod access_links;
+mod busy_hosts;
 mod chains;
 mod congestion;
 mod conversations;
 mod fixture;
 mod follower;
+mod late_polls;
 mod outages;
 mod relay_failures;
 mod revocations;

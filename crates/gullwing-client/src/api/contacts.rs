@@ -164,7 +164,8 @@ impl Client {
         })
     }
 
-    /// Discards the later messages of a contact, and withdraws the pending ones to it. The contact is not told.
+    /// Discards the later messages of a contact, and withdraws the pending ones to it. The contact is not told,
+    /// except that a membership ends if either of the two administers the group: see [`Client::send_move_notices`].
     pub fn block_contact(&self, name: &str) -> Result<(), ClientError> {
         self.store().write(|transaction| {
             let contact = ContactRecord { is_blocked: true, ..find_contact(transaction, name)? };

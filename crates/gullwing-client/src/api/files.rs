@@ -15,13 +15,15 @@ use rand::RngExt as _;
 use tokio::time::timeout_at;
 
 use crate::messaging::drafts::Draft;
+use crate::messaging::file_reception::list_incomplete_files;
+use crate::messaging::release::has_thread;
 use crate::messaging::submission::has_submission;
 use crate::model::content::{clean_file_name, clean_media_type};
 use crate::model::ids::FileKey;
 use crate::model::message::MessageDirection;
 use crate::scheduler::erase_expired_messages;
 use crate::store::StoreError;
-use crate::{Client, ClientError, RecipientReport, SendOptions, files, groups, history, unlisted};
+use crate::{Client, ClientError, RecipientReport, SendOptions, contacts, files, groups, history, unlisted};
 
 /// The tokens that are fetched before the first chunk of a file is sent. They take one round trip.
 const FIRST_REDEMPTION_COUNT: usize = 128;
@@ -35,6 +37,19 @@ pub struct OutgoingFile {
     pub media_type: Option<String>,
     /// At most [`MAX_FILE_LENGTH`] bytes.
     pub content: Vec<u8>,
+}
+
+/// A file of which only a part has arrived. The history lists it once it is complete.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct IncomingFile {
+    /// The sender's name.
+    pub contact: String,
+    /// The group to which it was sent.
+    pub group: Option<String>,
+    /// The bytes that have arrived, rounded up to whole chunks.
+    pub received_length: usize,
+    /// What its sender claims, rounded in the same way.
+    pub total_length: usize,
 }
 
 impl OutgoingFile {
@@ -137,6 +152,27 @@ impl Client {
             Err(error) if !error.is_retriable() => Err(error.into()),
             _ => Ok(false),
         }
+    }
+
+    /// Returns the files that are arriving, oldest first.
+    pub fn list_incoming_files(&self) -> Result<Vec<IncomingFile>, ClientError> {
+        self.store().read(|transaction| {
+            let mut files = Vec::new();
+            for (message, progress) in list_incomplete_files(transaction)? {
+                if let Some(contact) = contacts::get_contact(transaction, message.record.contact_id)?
+                    && !contact.is_blocked
+                    && has_thread(self.router(), transaction, &message)?
+                {
+                    files.push(IncomingFile {
+                        contact: contact.name,
+                        group: message.record.group_id.map_or(Ok(None), |id| groups::get_name(transaction, id))?,
+                        received_length: progress.available_count.min(progress.required_count) * CHUNK_LENGTH,
+                        total_length: progress.required_count * CHUNK_LENGTH,
+                    });
+                }
+            }
+            Ok(files)
+        })
     }
 
     /// Returns the content of the file of the received or sent message `id`.

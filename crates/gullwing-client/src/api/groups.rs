@@ -117,7 +117,8 @@ impl Client {
         self.commit_group(create_record, timeout).await
     }
 
-    /// Invites `contact` to the group `name`, unless it is a member or invited.
+    /// Invites `contact` to the group `name`, unless it is a member or invited. For such a one it ends the hold that
+    /// follows a restore.
     pub async fn add_group_member(
         &self,
         name: &str,
@@ -234,9 +235,10 @@ impl Client {
         group: &mut GroupRecord,
         name: &str,
     ) -> Result<(), ClientError> {
-        get_administration(group)?;
+        let (parties, administration) = (group.role.list_recipients(), get_administration(group)?);
         let contact = find_contact(transaction, name)?;
-        if group.role.list_recipients().iter().any(|party| is_party(&contact, party)) {
+        if let Some(party) = parties.iter().find(|party| is_party(&contact, party)) {
+            administration.confirm_member(party.id);
             return Ok(());
         }
         let conversation = contact.get_reply_conversation();
@@ -259,6 +261,7 @@ impl Client {
         change: impl FnOnce(&mut dyn Transaction, &mut GroupRecord) -> Result<(), ClientError> + Send,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, ClientError> {
+        synchronize_groups(self, false)?;
         let change_record = |transaction: &mut dyn Transaction| {
             let mut group = find_group(transaction, name)?;
             change(transaction, &mut group).map(|()| group)

@@ -91,6 +91,14 @@ impl Client {
         Ok(self.store().read(history::count_messages)?)
     }
 
+    /// Returns whether the user has written the message `id`. [`crate::Event::Saved`] also reports automatic ones.
+    pub fn has_sent_message(&self, id: MessageId) -> Result<bool, ClientError> {
+        self.store().read(|transaction| {
+            let key = (MessageDirection::Outgoing, crate::unlisted::find_entry_id(transaction, id)?);
+            Ok(history::get_record(transaction, key)?.is_some())
+        })
+    }
+
     /// Erases a message from the local store, and stops sending it if it is pending. Only its id remains, so that
     /// it is not delivered again.
     pub fn delete_message(&self, id: MessageId) -> Result<(), ClientError> {

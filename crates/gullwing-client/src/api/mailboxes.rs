@@ -72,14 +72,14 @@ impl Client {
     /// Anyone can spend it. If it replaces another, each contact gets it with the next message to that contact.
     ///
     /// Changes nothing unless the issuer confirms that the link's voucher has quota left. That is `voucher`, or else the
-    /// one that the mailbox was published with. Without either, it needs no network.
+    /// one that the mailbox was published with. The issuer gives it a daily allowance. Without either, it needs no network.
     pub async fn check_and_publish_mailbox(
         &self,
         name: &str,
         voucher: Option<Voucher>,
     ) -> Result<ContactLink, ClientError> {
         if let Some(voucher) = voucher.or(self.get_link(Some(name))?.voucher) {
-            self.wallet().check_voucher(voucher).await?;
+            self.wallet().publish_voucher(voucher).await?;
         }
         self.save_publication(name, voucher)
     }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use gullwing_delivery::compute_deadline;
 
+use crate::messaging::compose::find_hold;
 use crate::messaging::lifecycle::{UNCHECKED_REASON, confirm_contact_list, has_unchecked_contacts, is_unchecked};
 use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::reports::set_automatic_reports;
-use crate::messaging::routes::{Hold, resolve_destination};
 use crate::scheduler::{attempt_messages, synchronize_groups};
 use crate::send::read_progress;
 use crate::store::StoreError;
@@ -22,8 +22,8 @@ impl Client {
             let build_entry = |(id, OutboxRecord { conversation_id, pending_reason, .. })| {
                 let contact = contacts::find_by_conversation(transaction, conversation_id)?.map(|contact| contact.name);
                 let relays = read_progress(transaction, id)?.map(|progress| progress.relays).unwrap_or_default();
-                let pending_reason = match resolve_destination(transaction, conversation_id)? {
-                    Err(hold) if !matches!(hold, Hold::UnknownRevocation(..)) => Some(hold.to_string()),
+                let pending_reason = match find_hold(transaction, id)? {
+                    Some(hold) => Some(hold.to_string()),
                     _ if is_unchecked(transaction, conversation_id)? => Some(UNCHECKED_REASON.to_owned()),
                     _ => pending_reason,
                 };

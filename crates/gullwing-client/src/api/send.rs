@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use gullwing_delivery::compute_deadline;
 use gullwing_protocol::message::MessageId;
 use tokio::sync::Notify;
@@ -10,11 +10,14 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::contacts::find_contact;
 use crate::messaging::drafts::Draft;
+use crate::messaging::group_changes::list_queued_instructions;
 use crate::messaging::link_vouchers::find_queued_announcement;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::submission::{QueuedMessage, has_submission, queue_message, requeue_message, submit_message};
-use crate::scheduler::{RetryPolicy, build_pending_report, read_clocks, run_attempts, synchronize_groups};
+use crate::scheduler::{
+    RetryPolicy, attempt_messages, build_pending_report, read_clocks, run_attempts, synchronize_groups,
+};
 use crate::store::StoreError;
 use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
 
@@ -122,7 +125,12 @@ impl Client {
             };
             RecipientReport { contact, list: list.clone(), id, result }
         };
-        let mut reports = join_all(messages.into_iter().map(transmit_message)).await;
+        // A user that only writes must not leave the members without a removal.
+        let instruction_ids = self.store().read(|transaction| list_queued_instructions(transaction, name))?;
+        let instructions = instruction_ids.into_iter().filter(|_| !is_interrupted).map(|id| (id, Duration::ZERO));
+        let (_, mut reports) =
+            join(attempt_messages(self, instructions, deadline), join_all(messages.into_iter().map(transmit_message)))
+                .await;
         let is_blocked = |report: &RecipientReport| matches!(report.result, Err(ClientError::BlockedContact(_)));
         if !reports.iter().all(is_blocked) {
             reports.retain(|report| !is_blocked(report));

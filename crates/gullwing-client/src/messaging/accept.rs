@@ -3,7 +3,7 @@
 use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
 use gullwing_protocol::message::MessageKind;
 
-use super::attribution::{Relation, Sender, identify_sender};
+use super::attribution::{IdentifiedSender, Relation, identify_sender};
 use super::messages::CompletedMessage;
 use super::reassembly::PartialMessage;
 use super::{
@@ -34,7 +34,7 @@ pub(crate) fn accept_envelope(
     let (envelope, epoch, part) = (received.content, received.epoch, &received.content.part);
     envelope.route.iter().try_for_each(|route| contacts::convert_mailbox_block(transaction, route))?;
     let sender = identify_sender(transaction, mailbox_id, epoch, envelope)?;
-    let Sender { attribution, identity_id, owner_conversation_id, .. } = sender;
+    let IdentifiedSender { attribution, identity_id, owner_conversation_id, .. } = sender;
     legacy_moves::save_early_move(transaction, &sender, mailbox_id, epoch, envelope)?;
 
     let (id, is_content) = (part.seed.derive_id(), part.kind.is_content());
@@ -113,7 +113,7 @@ pub(crate) fn accept_envelope(
 fn update_contact(
     router: &Router,
     transaction: &mut dyn Transaction,
-    Sender { key, contact, relation, .. }: Sender,
+    IdentifiedSender { key, contact, relation, .. }: IdentifiedSender,
     attributed: &AttributedEnvelope<'_>,
     is_visible: bool,
     events: &mut Vec<Event>,
@@ -156,7 +156,7 @@ fn update_contact(
         (Relation::LegacyPredecessor, _) => state = contact.get_shared_state(),
         (Relation::LegacySuccessor(former_mailboxes), Some(route)) => {
             let first_move = (former_mailboxes.clone(), route);
-            legacy_moves::follow_moves(router, transaction, &mut contact, mailbox_id, first_move)?;
+            legacy_moves::apply_moves(router, transaction, &mut contact, mailbox_id, first_move)?;
             if contact.sender != key {
                 state = contact.get_shared_state();
             }
@@ -217,7 +217,7 @@ fn record_envelope(
     if delivered_id.is_some() && envelope.part.header.group_id.is_none() {
         (conversation.is_used, conversation.last_written_at) = (true, conversation.last_written_at.max(written_at));
     }
-    moves::follow_peer_to_successor(router, transaction, conversation, mailbox_id)?;
+    moves::move_to_successor_mailbox(router, transaction, conversation, mailbox_id)?;
     let identity = identities::get_identity(transaction, conversation.identity_id)?;
     let is_current = mailbox_id == conversation.mailbox_id
         && envelope.recipient_id == identity.credentials.certificate().identity_id();
@@ -240,4 +240,4 @@ fn record_envelope(
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

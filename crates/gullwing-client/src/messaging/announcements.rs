@@ -38,7 +38,7 @@ pub(crate) fn has_pending_announcement(
 }
 
 pub(crate) fn compute_route_hash(destination: &Destination) -> [u8; 16] {
-    compute_truncated_hash("gullwing/v4/announced-route", &destination.sender_route)
+    compute_truncated_hash("gullwing/v4/announced-route", destination.get_sender_route())
 }
 
 /// Returns the epoch in which the current route was saved for the current peer, unless that has expired.
@@ -105,7 +105,7 @@ pub(crate) fn repeat_announcements(router: &Router, transaction: &mut dyn Transa
             Ok(_) | Err(Hold::Removed | Hold::Blocked | Hold::NoLocalMailbox) => log.repeats_announcement = false,
             Err(Hold::UnknownRevocation(..)) => queue_control(router, transaction, &mut log, ANNOUNCEMENT, true)?,
             // The end of these holds is a change of the peer, or needs the user.
-            Err(Hold::Revoked | Hold::NoRoute | Hold::Conflict) => {
+            Err(Hold::Revoked | Hold::NoRoute | Hold::Conflict | Hold::RestoredGroup) => {
                 schedule_repeat_check(transaction, &log, get_oldest_retained_epoch(router).max(Epoch(1)))?;
             }
         }

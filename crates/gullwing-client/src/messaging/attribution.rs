@@ -15,7 +15,7 @@ use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Transaction};
 
 /// The result of [`identify_sender`].
-pub(super) struct Sender {
+pub(super) struct IdentifiedSender {
     pub attribution: Attribution,
     pub key: SenderKey,
     /// The contact under whose name the envelope is delivered, if it exists.
@@ -29,17 +29,17 @@ pub(super) struct Sender {
 
 /// How the identity of an envelope relates to the contacts.
 pub(super) enum Relation {
-    /// It is that of [`Sender::contact`], or of a new stranger.
+    /// It is that of [`IdentifiedSender::contact`], or of a new stranger.
     Same,
-    /// It becomes that of [`Sender::contact`], whose generation 0 has endorsed it.
+    /// It becomes that of [`IdentifiedSender::contact`], whose generation 0 has endorsed it.
     Successor,
     /// It becomes that of this contact too, but the envelope's device is revoked.
     RevokedSuccessor(Box<ContactRecord>),
     /// It claims to succeed this contact, and only the user can decide that.
     Claimant(Box<ContactRecord>),
-    /// [`Sender::contact`] had it before a move of an earlier release.
+    /// [`IdentifiedSender::contact`] had it before a move of an earlier release.
     LegacyPredecessor,
-    /// It becomes that of [`Sender::contact`], which has left these mailboxes under an earlier release.
+    /// It becomes that of [`IdentifiedSender::contact`], which has left these mailboxes under an earlier release.
     LegacySuccessor(Vec<FormerMailbox>),
 }
 
@@ -66,7 +66,7 @@ pub(super) fn identify_sender(
     mailbox_id: MailboxId,
     epoch: Epoch,
     envelope: &OpenedEnvelope,
-) -> Result<Sender, StoreError> {
+) -> Result<IdentifiedSender, StoreError> {
     let (certificate, binding) = (&envelope.certificate, identities::get_binding(transaction, mailbox_id)?);
     let owner = find_owner(transaction, certificate)?;
     let is_device_revoked = is_device_revoked(transaction, certificate, owner.as_ref())?;
@@ -127,7 +127,7 @@ pub(super) fn identify_sender(
         Some(contact) if !contact.is_stranger => Attribution::Contact,
         _ => Attribution::Stranger,
     };
-    Ok(Sender { attribution, key, contact, relation, identity_id, owner_conversation_id })
+    Ok(IdentifiedSender { attribution, key, contact, relation, identity_id, owner_conversation_id })
 }
 
 /// Returns whether the log or the state of its `owner` rules out the device of `certificate`.

@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 
 use super::announcements::{compute_route_hash, record_route_save};
 use super::content::{self, Content};
-use super::members::has_ended_membership;
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
-use super::routes::{Destination, Hold, resolve_destination};
+use super::routes::{Destination, Hold, resolve_route};
 use crate::conversations::{ConversationLog, Position, Save, SentMessage};
 use crate::routing::Router;
 use crate::send::Saved;
 use crate::store::{StoreError, Transaction};
-use crate::{ClientError, timers};
+use crate::unlisted::UnlistedMessage;
+use crate::{ClientError, groups, timers};
 
 /// A queued message with the keys and acknowledgements that its conversation has now.
 pub(crate) struct PreparedMessage {
@@ -52,11 +52,19 @@ fn resolve_message(
     id: MessageId,
 ) -> Result<Result<ResolvedMessage, Preparation>, StoreError> {
     let Some(record) = OutboxRecord::load(transaction, id)? else { return Ok(Err(Preparation::Obsolete)) };
-    if has_ended_membership(transaction, id)? {
-        return Ok(Err(Preparation::Obsolete));
-    }
     let (message, is_repeat) = (SentMessage::load(transaction, id)?, matches!(record.payload, Payload::Repeat { .. }));
-    Ok(match resolve_destination(transaction, record.conversation_id)? {
+    let unlisted = UnlistedMessage::load(transaction, id)?;
+    if let Some((unlisted, membership)) = unlisted.as_ref().and_then(|other| Some((other, other.get_membership()?))) {
+        match groups::find_recipient(transaction, membership)? {
+            None => return Ok(Err(Preparation::Obsolete)),
+            Some(recipient) if recipient.is_held && unlisted.get_parent_id().is_some() => {
+                return Ok(Err(Preparation::Held(Hold::RestoredGroup)));
+            }
+            Some(_) => {}
+        }
+    }
+    let ends_membership = unlisted.is_some_and(|unlisted| unlisted.ends_membership());
+    Ok(match resolve_route(transaction, record.conversation_id, ends_membership && !is_repeat)? {
         Ok(destination)
             if is_repeat && !message.iter().any(|message| message.is_repeatable(Some(destination.version))) =>
         {
@@ -66,15 +74,17 @@ fn resolve_message(
         Err(Hold::Removed | Hold::Blocked) => Err(Preparation::Obsolete),
         Err(Hold::Revoked) if is_repeat => Err(Preparation::Obsolete),
         // Only the user's own messages wait for another mailbox.
-        Err(Hold::NoLocalMailbox) if !matches!(record.payload, Payload::Content { .. }) => Err(Preparation::Obsolete),
+        Err(Hold::NoLocalMailbox) if ends_membership || !matches!(record.payload, Payload::Content { .. }) => {
+            Err(Preparation::Obsolete)
+        }
         Err(hold) => Err(Preparation::Held(hold)),
     })
 }
 
-/// Returns whether the queued message `id` waits for its recipient or the user.
-pub(crate) fn is_held(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
-    let result = resolve_message(transaction, id)?;
-    Ok(matches!(result, Err(Preparation::Held(hold)) if !matches!(hold, Hold::UnknownRevocation(..))))
+/// Returns why the queued message `id` waits for its recipient or the user, if it does.
+pub(crate) fn find_hold(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Hold>, StoreError> {
+    let Err(Preparation::Held(hold)) = resolve_message(transaction, id)? else { return Ok(None) };
+    Ok((!matches!(hold, Hold::UnknownRevocation(..))).then_some(hold))
 }
 
 /// Deletes the queued message `id` if it will never be sent.
@@ -155,7 +165,7 @@ impl PreparedMessage {
         let Ok((record, message, destination)) = resolve_message(transaction, self.id)? else { return Ok(None) };
         let is_unchanged = message.and_then(|message| message.position) == self.position
             && destination.version == self.destination.version
-            && destination.sender_route.certificate() == self.destination.sender_route.certificate();
+            && destination.credentials.certificate() == self.destination.credentials.certificate();
         Ok(is_unchanged.then_some(record))
     }
 
@@ -173,7 +183,7 @@ impl PreparedMessage {
     }
 
     fn has_room_for_route(&self, router: &Router, part: &MessagePart) -> bool {
-        has_room_for_route(&self.destination.sender_route, part, router.genesis().parameters.coding)
+        has_room_for_route(self.destination.get_sender_route(), part, router.genesis().parameters.coding)
     }
 
     /// Returns the time nearest to `timestamp` with which the message may be sealed.
@@ -208,7 +218,7 @@ impl PreparedMessage {
                 epoch,
                 group,
                 sender: &destination.credentials,
-                sender_route: &destination.sender_route,
+                sender_route: destination.get_sender_route(),
                 is_route_included: self.has_room_for_route(router, part),
                 advertised_key,
                 recipient_id: destination.recipient_id,

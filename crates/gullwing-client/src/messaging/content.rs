@@ -65,8 +65,10 @@ pub(crate) fn load_content(transaction: &mut dyn Transaction, id: MessageId) -> 
             else {
                 return Ok(None);
             };
-            let bytes = files::get_chunk(transaction, key, index)?;
-            let body = bytes.map(|bytes| encode_value(&FileChunk { descriptor_id, index, bytes }));
+            let (bytes, chunk_count) =
+                (files::get_chunk(transaction, key, index)?, files::count_chunks(transaction, key)? as u16);
+            let body =
+                bytes.map(|bytes| encode_value(&FileChunk { descriptor_id, index: index as u16, chunk_count, bytes }));
             body.map(|body| Content { kind: MessageKind::FILE_CHUNK, body, ..descriptor })
         }
     };
@@ -130,6 +132,11 @@ pub(super) fn apply_content(
         MessageKind::INSTRUCTION => apply_instruction(router, transaction, &message, events)?,
         _ => None,
     };
+    if let Some(id) = record.group_id.filter(|_| received.attribution.is_verified())
+        && ![MessageKind::INSTRUCTION, MessageKind::FILE_CHUNK].contains(&record.kind)
+    {
+        group_changes::dismiss_sender(router, transaction, (id, false), &message, events)?;
+    }
     let transfer_expiry = timers::compute_transfer_expiry(record.timer_seconds, router.now());
     let mut withheld = WithheldMessage {
         body: if notice.is_some() { Vec::new() } else { message.body },

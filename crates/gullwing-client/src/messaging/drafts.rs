@@ -82,7 +82,7 @@ impl<'a> Draft<'a> {
         self.insert_entry(transaction, entry_id, record)?;
         let insert_copy = |(membership_id, contact, index): (_, ContactRecord, usize)| {
             let seed = MessageSeed(rng.random());
-            let audience = Some(Audience { group_id: group.id, membership_id: Some(membership_id) });
+            let audience = Some(Audience::new(group.id, Some(membership_id)));
             UnlistedMessage { timestamp, audience, source: BodySource::Copy(entry_id) }
                 .save(transaction, seed.derive_id())?;
             Ok((contact.name, seed.derive_id(), SentMessage::new(contact.conversations[index].id, seed)))

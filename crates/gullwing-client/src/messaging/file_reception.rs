@@ -1,7 +1,7 @@
 //! The chunks of an incoming file. Its descriptor is withheld until they are all there and intact.
 
 use gullwing_delivery::inbox::PendingMessage;
-use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::hash::{compute_truncated_hash, encode_value};
 use gullwing_protocol::message::{FileChunk, FileDescriptor, GroupId, MessageId};
 
 use super::members::is_party;
@@ -54,21 +54,24 @@ pub(super) fn apply_chunk(
     (contact, mut message): (&ContactRecord, WithheldMessage),
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
-    let Some(FileChunk { descriptor_id, index, bytes }) = FileChunk::decode(&message.body) else { return Ok(()) };
+    let Some(FileChunk { descriptor_id, index, chunk_count, bytes }) = FileChunk::decode(&message.body) else {
+        return Ok(());
+    };
     let (key, group_id) = (derive_file_key(message.arrival.0, descriptor_id), message.record.group_id);
     if WithheldMessage::load(transaction, descriptor_id)?.is_none_or(|other| other.record.file_key != Some(key)) {
         if is_message_delivered(transaction, descriptor_id)? {
             return Ok(());
         }
-        // A message without a descriptor is never released. It makes the chunks expire, or go with their sender.
+        // A message without a descriptor is never released. It has their number, and makes the chunks expire, or go
+        // with their sender.
         if WithheldMessage::load(transaction, MessageId(key.0))?.is_none() {
-            (message.record.file_key, message.body) = (Some(key), Vec::new());
+            (message.record.file_key, message.body) = (Some(key), encode_value(&chunk_count));
             message.insert(transaction, MessageId(key.0))?;
             files::add_reference(transaction, key)?;
         }
     }
     let stranger_id = is_share_limited(transaction, Some(contact), group_id)?.then_some(contact.id);
-    let is_new = files::insert_chunk(transaction, (key, index), &bytes, stranger_id)?;
+    let is_new = files::insert_chunk(transaction, (key, index.into()), &bytes, stranger_id)?;
     if is_new { release_message(router, transaction, descriptor_id, events) } else { Ok(()) }
 }
 
@@ -82,18 +85,33 @@ pub(super) fn is_file_complete(
         .map_or(Ok(false), |descriptor| files::is_intact(transaction, key, &descriptor))
 }
 
-/// Returns the files whose descriptor has arrived before all their chunks.
-pub(crate) fn list_pending_files(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
-    let mut messages = Vec::new();
+/// Returns the files that lack chunks. One has an id once its descriptor has arrived.
+pub(crate) fn list_incomplete_files(
+    transaction: &mut dyn Transaction,
+) -> Result<Vec<(WithheldMessage, PendingMessage)>, StoreError> {
+    let mut files = Vec::new();
     for id in withheld::list_file_ids(transaction)? {
-        if let Some(WithheldMessage { record, body, arrival: (_, epoch), .. }) = WithheldMessage::load(transaction, id)?
-            && let Some((key, descriptor)) = record.file_key.zip(FileDescriptor::decode(&body))
-            && let (available_count, required_count) =
-                (files::count_chunks(transaction, key)? as usize, descriptor.count_chunks() as usize)
-            && available_count < required_count
+        if let Some(message) = WithheldMessage::load(transaction, id)?
+            && let Some(key) = message.record.file_key
         {
-            messages.push(PendingMessage { id: Some(id), epoch, available_count, required_count });
+            let descriptor = FileDescriptor::decode(&message.body);
+            let claimed_count = borsh::from_slice::<u16>(&message.body).map_or(0, usize::from);
+            let pending = PendingMessage {
+                id: descriptor.as_ref().map(|_| id),
+                epoch: message.arrival.1,
+                available_count: files::count_chunks(transaction, key)? as usize,
+                required_count: descriptor.map_or(claimed_count, |descriptor| descriptor.count_chunks() as usize),
+            };
+            files.extend(
+                (pending.id.is_none() || pending.available_count < pending.required_count)
+                    .then_some((message, pending)),
+            );
         }
     }
-    Ok(messages)
+    Ok(files)
+}
+
+/// Returns the files whose descriptor has arrived before all their chunks.
+pub(crate) fn list_pending_files(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
+    Ok(list_incomplete_files(transaction)?.into_iter().map(|(_, file)| file).filter(|file| file.id.is_some()).collect())
 }

@@ -1,9 +1,12 @@
 //! The effects of a received header on the streams of its conversation.
 
-use gullwing_protocol::message::{ConversationHeader, MessagePart, MessageReference, StreamAcknowledgement, StreamId};
+use gullwing_protocol::message::{
+    ConversationHeader, MessageKind, MessagePart, MessageReference, StreamAcknowledgement, StreamId,
+};
 use itertools::Itertools as _;
 
 use super::confirmations::queue_confirmation;
+use super::members::record_rollback;
 use super::outbox::{OutboxRecord, Payload, fork_stream};
 use super::repeats::{compute_repeat_window, queue_repeats};
 use super::reports::queue_report;
@@ -12,15 +15,16 @@ use super::submission::delete_sent_messages;
 use crate::conversations::{
     Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage, ignore_detached_messages,
 };
-use crate::history;
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
+use crate::model::group::Rollback;
 use crate::model::message::MessageDirection;
 use crate::model::order::MAX_CLOCK_ERROR;
 use crate::model::stream::{Absence, Conclusions, RepeatWindow, StreamUpdate};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{self, BodySource, UnlistedMessage};
+use crate::{groups, history};
 
 /// Applies the header of `received`, and adds the events of sent messages to `events`. Returns whether two copies of
 /// one store have used the numbers of its stream, so that they do not order its messages.
@@ -173,15 +177,24 @@ fn apply_acknowledgements(
         let get_entry = |sequence| SentLog::get_entry(key, transaction, sequence);
         let conclusions = sent.stream.apply_acknowledgement(acknowledgement, window, get_entry)?;
         is_copy |= is_current && conclusions.has_foreign_range;
-        record_confirmations(router, transaction, sent, &conclusions, events)?;
+        record_confirmations(router, transaction, sent, (&conclusions, part.kind), events)?;
+        // An instruction is deleted at its confirmation, so a peer that has lost one needs the state instead.
+        let mut deleted_sequences = Vec::new();
+        for &sequence in &conclusions.lost_sequences {
+            deleted_sequences.extend(sent.load_message(transaction, sequence)?.is_none().then_some(sequence));
+        }
+        if !deleted_sequences.is_empty() && record_rollback(router, transaction, log.id, Rollback::Peer)? {
+            deleted_sequences.into_iter().for_each(|sequence| sent.stream.revoke_confirmation(sequence));
+        }
         // The confirmation of a repeat lists the ranges that this header has omitted.
         let requests_confirmation = acknowledgement.omitted_sequence > 0;
         queue_repeats(router, transaction, (log.id, sent), &conclusions.repeated_sequences, requests_confirmation)?;
     }
     if is_copy {
         fork_stream(router, transaction, log)?;
+        record_rollback(router, transaction, log.id, Rollback::Local)?;
         if !log.list_queries(transaction)?.is_empty() {
-            queue_report(router, transaction, log)?;
+            queue_report(router, transaction, log, true)?;
         }
     }
     Ok(())
@@ -191,7 +204,7 @@ fn record_confirmations(
     router: &Router,
     transaction: &mut dyn Transaction,
     sent: &mut SentLog,
-    conclusions: &Conclusions,
+    (conclusions, kind): (&Conclusions, MessageKind),
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     let (acknowledged_sequence, mut entry_ids) = (conclusions.highest_sequence, Vec::new());
@@ -219,7 +232,17 @@ fn record_confirmations(
             {
                 delete_sent_messages(router, transaction, &[id])?;
             }
-            _ => entry_ids.push(unlisted::find_entry_id(transaction, id)?),
+            unlisted => {
+                // An instruction may be the one with which its sender has left.
+                if let Some(mut copy) = unlisted.filter(|_| kind != MessageKind::INSTRUCTION)
+                    && let Some(membership) = copy.get_membership()
+                    && groups::find_recipient(transaction, membership)?.is_some_and(|recipient| recipient.is_joined)
+                {
+                    copy.audience.iter_mut().for_each(|audience| audience.is_confirmed_by_member = true);
+                    copy.save(transaction, id)?;
+                }
+                entry_ids.push(unlisted::find_entry_id(transaction, id)?);
+            }
         }
     }
     for &sequence in &conclusions.lost_sequences {

@@ -7,7 +7,7 @@ use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::identity::SignedRoute;
 use gullwing_protocol::time::Epoch;
 
-use super::attribution::{Relation, Sender, get_legacy_mailbox, precedes_upgrade};
+use super::attribution::{IdentifiedSender, Relation, get_legacy_mailbox, precedes_upgrade};
 use super::contact_changes::merge_stranger;
 use super::routes::is_revoked;
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
@@ -26,7 +26,7 @@ const MAX_MOVE_COUNT: usize = 2;
 /// from a mailbox that it is not yet known to have had.
 pub(super) fn save_early_move(
     transaction: &mut dyn Transaction,
-    sender: &Sender,
+    sender: &IdentifiedSender,
     mailbox_id: MailboxId,
     epoch: Epoch,
     envelope: &OpenedEnvelope,
@@ -56,7 +56,7 @@ pub(super) fn save_early_move(
 }
 
 /// Moves `contact` from `former_mailboxes` to `route`, and on through the early moves that `mailbox_id` has received.
-pub(super) fn follow_moves(
+pub(super) fn apply_moves(
     router: &Router,
     transaction: &mut dyn Transaction,
     contact: &mut ContactRecord,

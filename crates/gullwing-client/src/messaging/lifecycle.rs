@@ -16,6 +16,7 @@ use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Transaction};
+use crate::unlisted::UnlistedMessage;
 use crate::{contacts, groups, timers};
 
 /// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
@@ -41,14 +42,18 @@ fn list_queued_messages(
     Ok(messages)
 }
 
-/// Empties the outbox of the conversation `id`. The user's messages fail.
+/// Empties the outbox of the conversation `id`, except for what ends a membership. The user's messages fail.
 pub(crate) fn withdraw_conversation_messages(
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<(), StoreError> {
     let log = ConversationLog::load(transaction, id)?;
-    let mut messages = list_queued_messages(transaction, &log)?.into_iter().rev();
-    messages.try_for_each(|(record, _)| withdraw_message(transaction, record.seed.derive_id()).map(drop))
+    for id in list_queued_messages(transaction, &log)?.into_iter().rev().map(|(record, _)| record.seed.derive_id()) {
+        if !UnlistedMessage::load(transaction, id)?.is_some_and(|message| message.ends_membership()) {
+            withdraw_message(transaction, id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Deletes the streams and the outbox of the conversation `id`, whose contact must still exist.
@@ -134,7 +139,7 @@ pub(crate) fn merge_conversations(
 /// Closes every stream of a restored or recovered store, whose other copy may have used the next numbers. No poll or
 /// follower sends anything until [`confirm_contact_list`].
 pub(crate) fn start_new_streams(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-    groups::record_restore(transaction)?;
+    groups::record_restore(transaction, router.now())?;
     for conversation in contacts::list_contacts(transaction)?.iter().flat_map(|contact| &contact.conversations) {
         let mut log = ConversationLog::load(transaction, conversation.id)?;
         // The first stream of a conversation is named too, so that a recovery disowns all of a thief's messages.
@@ -164,12 +169,12 @@ pub(crate) fn confirm_conversation(transaction: &mut dyn Transaction, id: Conver
 }
 
 /// Records that the user has checked the contacts, and asks them about the messages that the backup has as unconfirmed.
+/// All get the new route, on which a group that the backup lacks depends.
 pub(crate) fn confirm_contact_list(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for id in UNCHECKED_IDS.delete_partition(transaction, &())? {
         let mut log = ConversationLog::load(transaction, id)?;
-        if !log.list_queries(transaction)?.is_empty() && queue_report(router, transaction, &mut log)? {
-            log.save(transaction)?;
-        }
+        let has_queries = !log.list_queries(transaction)?.is_empty();
+        queue_report(router, transaction, &mut log, has_queries)?;
     }
     Ok(())
 }

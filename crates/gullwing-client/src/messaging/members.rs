@@ -9,8 +9,8 @@ use crate::contacts::{self, ContactRecord, SenderKey, suggestions};
 use crate::groups::{self, GroupRecord};
 use crate::history::HistoryRecord;
 use crate::model::event::Event;
-use crate::model::group::{GroupState, Party, Role};
-use crate::model::ids::LocalIdentityId;
+use crate::model::group::{GroupState, Party, Role, Rollback};
+use crate::model::ids::{ConversationId, LocalIdentityId};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::UnlistedMessage;
@@ -138,6 +138,33 @@ pub(crate) fn is_admitted(
         && !contact.is_blocked
         && Some(record.timestamp) <= group.role.get_reading_end()
         && group.role.list_parties().iter().any(is_author))
+}
+
+/// Lets the groups of the conversation `id` agree again after a `rollback`, and returns whether it has any.
+pub(super) fn record_rollback(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+    rollback: Rollback,
+) -> Result<bool, StoreError> {
+    let Some(contact) = contacts::find_by_conversation(transaction, id)? else { return Ok(false) };
+    let mut has_group = false;
+    for mut group in groups::list_groups(transaction)? {
+        if contact.find_identity_index(group.identity_id) == contact.find_conversation_index(id)
+            && let Some(party) = group.role.list_recipients().iter().find(|party| is_party(&contact, party))
+        {
+            match &mut group.role {
+                Role::Administrator(administration) => administration.record_rollback(party.id, rollback),
+                Role::Member(participation) => {
+                    participation.record_rollback(party.id, rollback, (router.now(), router.get_current_epoch()));
+                }
+            }
+            groups::save_group(transaction, &group)?;
+            groups::request_synchronization(transaction, Epoch(0))?;
+            has_group = true;
+        }
+    }
+    Ok(has_group)
 }
 
 /// Returns whether the sent message `id` is for a member of a group that either of the two has since left.

@@ -121,7 +121,7 @@ pub(crate) fn move_to_successors(
 
 /// Moves `conversation` to `mailbox_id`, to which its peer has written, if that succeeds its retired mailbox and has its
 /// identity. The peer has the new link then, even if it was not told.
-pub(super) fn follow_peer_to_successor(
+pub(super) fn move_to_successor_mailbox(
     router: &Router,
     transaction: &mut dyn Transaction,
     conversation: &mut Conversation,

@@ -19,13 +19,19 @@ use crate::withheld::{self, WithheldMessage};
 /// How long a message waits for what it depends on. It covers the final repeat of that.
 pub(super) const MAX_WITHHOLDING_TIME: Duration = Duration::from_hours(40 * 24);
 
+/// Returns whether `message` is direct, or belongs to its group.
+pub(crate) fn has_thread(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: &WithheldMessage,
+) -> Result<bool, StoreError> {
+    let Some(id) = message.record.group_id.filter(|_| message.record.notice.is_none()) else { return Ok(true) };
+    groups::get_group(transaction, id)?
+        .map_or(Ok(false), |group| is_admitted(router, transaction, &group, &message.record, message.arrival))
+}
+
 fn is_ready(router: &Router, transaction: &mut dyn Transaction, message: &WithheldMessage) -> Result<bool, StoreError> {
-    let is_admitted = match message.record.group_id.filter(|_| message.record.notice.is_none()) {
-        Some(id) => groups::get_group(transaction, id)?
-            .map_or(Ok(false), |group| is_admitted(router, transaction, &group, &message.record, message.arrival))?,
-        None => true,
-    };
-    Ok(is_admitted && is_file_complete(transaction, message)?)
+    Ok(has_thread(router, transaction, message)? && is_file_complete(transaction, message)?)
 }
 
 /// Adds the new `message` to the history, or withholds it.

@@ -43,17 +43,19 @@ fn is_reporting(transaction: &mut dyn Transaction, id: ConversationId) -> Result
     REPORT_SETTINGS.get(transaction, &identity_id)?.map_or_else(|| is_default_identity(transaction, id), Ok)
 }
 
-/// Queues a report if the identity [`is_reporting`], unless the contact is a stranger or blocked. The caller saves `log`.
+/// Queues a control message if the identity [`is_reporting`], unless the contact is a stranger or blocked. It requests
+/// one in return if `is_report`.
 pub(crate) fn queue_report(
     router: &Router,
     transaction: &mut dyn Transaction,
     log: &mut ConversationLog,
-) -> Result<bool, StoreError> {
-    if !is_accepted(transaction, log.id)? || !is_reporting(transaction, log.id)? {
-        return Ok(false);
+    is_report: bool,
+) -> Result<(), StoreError> {
+    if is_accepted(transaction, log.id)? && is_reporting(transaction, log.id)? {
+        queue_control(router, transaction, log, ControlPurpose { is_report, is_announcement: false }, true)?;
+        log.save(transaction)?;
     }
-    let purpose = ControlPurpose { is_report: true, is_announcement: false };
-    queue_control(router, transaction, log, purpose, true).map(|()| true)
+    Ok(())
 }
 
 /// Records that no message of an epoch before `epoch` is unfetched.
@@ -102,9 +104,7 @@ pub(crate) fn queue_automatic_messages(
     if old_epoch < get_oldest_retained_epoch(router) {
         for conversation in contacts::list_contacts(transaction)?.iter().flat_map(|contact| &contact.conversations) {
             let mut log = ConversationLog::load(transaction, conversation.id)?;
-            if queue_report(router, transaction, &mut log)? {
-                log.save(transaction)?;
-            }
+            queue_report(router, transaction, &mut log, true)?;
         }
     }
     if start_time.is_some() && old_epoch < new_epoch {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::identity::{Credentials, RecoveryKey, Revocation, RevocationId};
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_routing::revocations::{
     RevocationStatus, get_revocation_status, list_known_revocations, list_unknown_revocations, take_new_revocations,
 };
@@ -13,7 +13,7 @@ use super::lifecycle;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Table, Transaction};
 use crate::tokens::TokenWallet;
-use crate::{ClientError, contacts};
+use crate::{ClientError, contacts, groups};
 
 /// The revocations of this user's lost devices that are not certified yet.
 const PENDING_REVOCATIONS: Table<RevocationId, Revocation> = Table::backed_up("pending_revocations");
@@ -51,6 +51,7 @@ pub(crate) fn apply_new_revocations(transaction: &mut dyn Transaction) -> Result
             contacts::find_by_revocation(transaction, id)?.iter().flat_map(|contact| &contact.conversations)
         {
             lifecycle::record_peer_change(transaction, conversation.id)?;
+            groups::request_synchronization(transaction, Epoch(0))?;
         }
     }
     Ok(())

@@ -1,9 +1,11 @@
 //! The two ends of an envelope. [`resolve_destination`] is the only function that decides whether one may be sealed.
 
+use std::sync::OnceLock;
+
 use gullwing_protocol::directory::GuardHalf;
 use gullwing_protocol::identity::{Certificate, Credentials, IdentityId, RevocationId, Route, SignedRoute};
 use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
-use gullwing_protocol::mailbox::MailboxKeys;
+use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::voucher::Voucher;
 use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 use rand::RngExt as _;
@@ -15,10 +17,12 @@ use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::{ClientError, identities};
 
-/// All that sealing needs.
+/// All that sealing needs. Most callers only check that it exists, so whatever takes a curve operation is computed on use.
 pub(crate) struct Destination {
     pub credentials: Credentials,
-    pub sender_route: SignedRoute,
+    sender_secret: MailboxSecret,
+    sender_revision: u32,
+    sender_route: OnceLock<SignedRoute>,
     /// Whether the peer has written to `sender_route`.
     pub is_route_acknowledged: bool,
     /// Whether `sender_route` replaces one that the peer may still use.
@@ -28,8 +32,19 @@ pub(crate) struct Destination {
     pub recipient: MailboxKeys,
     pub recipient_key: Option<AdvertisedKey>,
     pub voucher: Option<Voucher>,
-    pub guard_half: GuardHalf,
     pub version: PeerVersion,
+}
+
+impl Destination {
+    pub(crate) fn get_sender_route(&self) -> &SignedRoute {
+        self.sender_route.get_or_init(|| {
+            self.credentials.sign_route(Route { revision: self.sender_revision, mailbox: *self.sender_secret.keys() })
+        })
+    }
+
+    pub(crate) fn derive_guard_half(&self) -> GuardHalf {
+        self.sender_secret.derive_guard_half(&self.recipient)
+    }
 }
 
 /// Why nothing may be sealed in a conversation.
@@ -50,6 +65,11 @@ pub(crate) enum Hold {
     Conflict,
     #[error("the contact's local mailbox is erased or revoked: move the contact to another mailbox")]
     NoLocalMailbox,
+    #[error(
+        "the group's member list is from a backup, and may lack a removal: wait for the administrator's answer, or as the \
+         administrator for another member's, or add this member again"
+    )]
+    RestoredGroup,
     /// [`Router::look_up_revocation`] ends it, through the guards that the send will use.
     #[error("no relay has confirmed yet that the contact's device is not revoked")]
     UnknownRevocation(RevocationId, GuardHalf),
@@ -84,6 +104,15 @@ pub(crate) fn resolve_destination(
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<Result<Destination, Hold>, StoreError> {
+    resolve_route(transaction, id, false)
+}
+
+/// Like [`resolve_destination`], also for a blocked contact if `ignores_block`.
+pub(super) fn resolve_route(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+    ignores_block: bool,
+) -> Result<Result<Destination, Hold>, StoreError> {
     let Some((contact, conversation)) = find_conversation(transaction, id)? else { return Ok(Err(Hold::Removed)) };
     let mut unknown_id = None;
     let route = conversation.peer.select_route(|certificate| {
@@ -92,7 +121,7 @@ pub(crate) fn resolve_destination(
         Ok::<_, StoreError>(status == RevocationStatus::Revoked)
     })?;
     let route = match route {
-        _ if contact.is_blocked => return Ok(Err(Hold::Blocked)),
+        _ if contact.is_blocked && !ignores_block => return Ok(Err(Hold::Blocked)),
         _ if contact.has_open_claim() || contact.has_state_conflict() => return Ok(Err(Hold::Conflict)),
         _ if matches!(contact.sender, SenderKey::RevokedDevice(_)) => return Ok(Err(Hold::Revoked)),
         Err(RouteError::Revoked) => return Ok(Err(Hold::Revoked)),
@@ -105,16 +134,16 @@ pub(crate) fn resolve_destination(
         Some(secrets) if !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked => secrets,
         _ => return Ok(Err(Hold::NoLocalMailbox)),
     };
-    let guard_half = secrets.secret.derive_guard_half(&route.route().mailbox);
     if let Some(id) = unknown_id {
-        return Ok(Err(Hold::UnknownRevocation(id, guard_half)));
+        return Ok(Err(Hold::UnknownRevocation(id, secrets.secret.derive_guard_half(&route.route().mailbox))));
     }
     let credentials = identities::get_identity(transaction, conversation.identity_id)?.credentials;
     let (recipient, version) = (route.route().mailbox, PeerVersion::from(route));
     Ok(Ok(Destination {
-        sender_route: credentials
-            .sign_route(Route { revision: conversation.revision, mailbox: *secrets.secret.keys() }),
         credentials,
+        sender_secret: secrets.secret,
+        sender_revision: conversation.revision,
+        sender_route: OnceLock::new(),
         is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,
         is_moved: conversation.is_moved(),
         recipient_id: conversation.peer.certificate().identity_id(),
@@ -122,10 +151,19 @@ pub(crate) fn resolve_destination(
         recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),
         // The tokens of a link's voucher would relate the identity in a group to the one that has added the link.
         voucher: contact.voucher.filter(|_| conversation.is_accepted || conversation.is_used),
-        guard_half,
         key_chain: secrets.key_chain,
         version,
     }))
+}
+
+/// Returns the route at which the user receives in `conversation`, unless its mailbox is erased.
+pub(super) fn sign_own_route(
+    transaction: &mut dyn Transaction,
+    conversation: &Conversation,
+) -> Result<Option<SignedRoute>, StoreError> {
+    let credentials = identities::get_identity(transaction, conversation.identity_id)?.credentials;
+    let mailbox = identities::get_secrets(transaction, conversation.mailbox_id)?.map(|secrets| *secrets.secret.keys());
+    Ok(mailbox.map(|mailbox| credentials.sign_route(Route { revision: conversation.revision, mailbox })))
 }
 
 /// Returns the device and mailbox at which the peer of the conversation `id` receives, unless that device is revoked.
@@ -216,4 +254,23 @@ pub(crate) fn create_conversation(
     let early_state = contacts::take_early_state(transaction, (sender, identity_id))?;
     conversation.peer = early_state.map_or(peer, |state| peer.merge(state));
     Ok(conversation)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messaging::accept::tests::create_client;
+
+    #[test]
+    fn a_destination_signs_its_route_only_on_use() {
+        let client = create_client(&[]);
+        let resolve_conversation = |transaction: &mut dyn Transaction| {
+            let conversation = contacts::find_contact(transaction, "bob")?.get_reply_conversation().clone();
+            let destination = resolve_destination(transaction, conversation.id)?.unwrap();
+            Ok::<_, ClientError>((destination, sign_own_route(transaction, &conversation)?))
+        };
+        let (destination, expected_route) = client.store().read(resolve_conversation).unwrap();
+        assert!(destination.sender_route.get().is_none());
+        assert_eq!(Some(*destination.get_sender_route()), expected_route);
+    }
 }

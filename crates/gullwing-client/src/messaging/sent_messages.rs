@@ -7,6 +7,7 @@ use super::file_sending::{compute_saved_length, list_unconfirmed_chunks};
 use super::messages::find_message;
 use super::outbox::{OutboxRecord, get_oldest_retained_epoch};
 use super::routes::get_peer_version;
+use super::submission::is_erased_save;
 use crate::conversations::{Confirmation, SentMessage};
 use crate::model::event::Event;
 use crate::model::message::{DeliveryState, Message, MessageCopy, MessageDirection};
@@ -27,10 +28,15 @@ pub(crate) fn describe_sent_message(
         (message.delivery, message.list) =
             (Some(compute_whole_delivery(router, transaction, message, message.id, &sent)?), sent.list);
     } else if message.group.is_some() {
+        let mut copies = Vec::new();
         for id in unlisted::list_child_ids(transaction, message.id)? {
-            let copy = describe_copy(router, transaction, message, id)?;
-            message.copies.extend(copy);
+            copies.extend(describe_copy(router, transaction, message, id)?);
         }
+        // The unsaved copy of a former member is no failure, unless the user itself has nobody left to write to.
+        if copies.iter().any(|(_, is_recipient)| *is_recipient) {
+            copies.retain(|(copy, is_recipient)| *is_recipient || !(copy.is_pending || copy.is_failed));
+        }
+        message.copies = copies.into_iter().map(|(copy, _)| copy).collect();
         message.copies.sort_by(|first, second| first.contact.cmp(&second.contact));
         message.is_pending = message.copies.iter().any(|copy| copy.is_pending);
         message.is_failed = !message.is_pending && message.copies.iter().any(|copy| copy.is_failed);
@@ -49,28 +55,27 @@ pub(crate) fn describe_sent_message(
     Ok(())
 }
 
+/// Returns the copy `id`, and whether its recipient is still invited or a member.
 fn describe_copy(
     router: &Router,
     transaction: &mut dyn Transaction,
     entry: &Message,
     id: MessageId,
-) -> Result<Option<MessageCopy>, StoreError> {
+) -> Result<Option<(MessageCopy, bool)>, StoreError> {
     let Some(sent) = SentMessage::load(transaction, id)? else { return Ok(None) };
     let Some(contact) = contacts::find_by_conversation(transaction, sent.conversation_id)? else { return Ok(None) };
-    let membership = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_membership());
-    let is_joined = membership.map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
+    let Some(copy) = UnlistedMessage::load(transaction, id)? else { return Ok(None) };
+    let recipient =
+        copy.get_membership().map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
+    let is_shown = recipient.is_some_and(|other| other.is_joined)
+        || copy.audience.is_some_and(|other| other.is_confirmed_by_member);
     let delivery = match compute_whole_delivery(router, transaction, entry, id, &sent)? {
         // The device of an invitee or a former member acknowledges what it does not show.
-        DeliveryState::Confirmed if membership.is_some() && is_joined != Some(true) => DeliveryState::Unconfirmed,
+        DeliveryState::Confirmed if !is_shown => DeliveryState::Unconfirmed,
         delivery => delivery,
     };
-    Ok(Some(MessageCopy {
-        id,
-        contact: contact.name,
-        is_pending: sent.is_pending(),
-        is_failed: sent.is_failed(),
-        delivery,
-    }))
+    let (is_pending, is_failed) = (sent.is_pending(), sent.is_failed());
+    Ok(Some((MessageCopy { id, contact: contact.name, is_pending, is_failed, delivery }, recipient.is_some())))
 }
 
 /// Like [`compute_delivery`], for the message `id` of `entry`. A file is confirmed only once all its chunks are.
@@ -126,5 +131,6 @@ pub(crate) fn read_saved_report(
         return Ok(None);
     }
     let last_save = SentMessage::load(transaction, id)?.and_then(|message| message.last_save);
-    Ok(last_save.map(|save| SendReport::from_relays(id, save.relays)))
+    let relays = last_save.map(|save| save.relays).or(is_erased_save(transaction, id)?.then(Vec::new));
+    Ok(relays.map(|relays| SendReport::from_relays(id, relays)))
 }

@@ -18,6 +18,7 @@ use crate::conversations::{Confirmation, ConversationLog, SentMessage};
 use crate::error::ClientError;
 use crate::groups;
 use crate::limits::MAX_IDEMPOTENCY_KEY_LENGTH;
+use crate::model::ids::ConversationId;
 use crate::names::normalize_name;
 use crate::routing::Router;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
@@ -28,6 +29,8 @@ const SUBMISSIONS: Table<String, Submission> = Table::backed_up("idempotency_key
 const KEYS_BY_ID: Table<MessageId, String> = Table::backed_up("idempotency_keys_by_id");
 /// Each key, with an epoch until whose expiry it is kept at least.
 const KEYS_BY_EPOCH: Index<(), (Epoch, String)> = Index::backed_up("idempotency_keys_by_epoch");
+/// The conversations of the messages with a key that were saved, and have since been deleted or have disappeared.
+const ERASED_SAVES: Table<MessageId, ConversationId> = Table::backed_up("idempotency_erased_saves");
 
 /// Replaces the hash of a deleted text, against which a guess could be tested.
 const ERASED_REQUEST_HASH: [u8; 32] = [0; 32];
@@ -47,6 +50,7 @@ struct Submission {
     epoch: Epoch,
     /// [`ERASED_REQUEST_HASH`] once all the messages are deleted.
     request_hash: [u8; 32],
+    /// Empty from then on.
     list: Option<String>,
     ids: Vec<MessageId>,
 }
@@ -79,7 +83,17 @@ pub(crate) fn submit_message(
             if ![request_hash, ERASED_REQUEST_HASH].contains(&submission.request_hash) {
                 return Err(ClientError::IdempotencyKeyConflict(key.clone()));
             }
-            return Ok((submission.list, resume_messages(router, transaction, &submission.ids, written_at)?));
+            let messages = resume_messages(router, transaction, &submission.ids, written_at)?;
+            let contact = contacts::find_by_name(transaction, name)?;
+            if submission.request_hash == ERASED_REQUEST_HASH
+                && contact.map(|contact| contact.name) != submission.list.is_none().then(|| messages[0].0.clone())
+            {
+                return Err(ClientError::IdempotencyKeyConflict(key.clone()));
+            }
+            return Ok((
+                submission.list.map(|list| if list.is_empty() { normalize_name(name) } else { list }),
+                messages,
+            ));
         }
     }
     let (list, unqueued_messages) = match groups::find_by_name(transaction, name)? {
@@ -111,7 +125,7 @@ pub(crate) fn submit_message(
     Ok((list, messages))
 }
 
-/// Queues those of the messages `ids` that have failed. It omits deleted ones, unless all are.
+/// Queues those of the messages `ids` that have failed. It omits those that were deleted unsaved, unless all were.
 fn resume_messages(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -120,14 +134,21 @@ fn resume_messages(
 ) -> Result<Vec<QueuedMessage>, ClientError> {
     let mut messages = Vec::new();
     for &id in ids {
-        let Some(message) = SentMessage::load(transaction, id)? else { continue };
-        let Some(contact) = contacts::find_by_conversation(transaction, message.conversation_id)? else { continue };
-        match if message.last_save.is_some() { Ok(()) } else { queue_message(router, transaction, id, written_at) } {
+        let message =
+            SentMessage::load(transaction, id)?.map(|other| (other.conversation_id, other.last_save.is_some()));
+        let erased_save = ERASED_SAVES.get(transaction, &id)?.map(|conversation_id| (conversation_id, true));
+        let Some((conversation_id, is_saved)) = message.or(erased_save) else { continue };
+        let Some(contact) = contacts::find_by_conversation(transaction, conversation_id)? else { continue };
+        match if is_saved { Ok(()) } else { queue_message(router, transaction, id, written_at) } {
             Err(error @ ClientError::Store(_)) => return Err(error),
             result => messages.push((contact.name, id, result)),
         }
     }
     if messages.is_empty() { Err(ClientError::UnknownMessage(ids[0])) } else { Ok(messages) }
+}
+
+pub(super) fn is_erased_save(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    ERASED_SAVES.contains(transaction, &id)
 }
 
 pub(crate) fn has_submission(transaction: &mut dyn Transaction, options: &SendOptions) -> Result<bool, StoreError> {
@@ -224,9 +245,15 @@ pub(crate) fn delete_sent_messages(
         let child_ids = unlisted::list_child_ids(transaction, id)?;
         was_queued |= delete_sent_messages(router, transaction, &child_ids)?;
         was_queued |= withdraw_message(transaction, id)?;
+        let key = KEYS_BY_ID.get(transaction, &id)?;
+        if key.is_some()
+            && let Some(SentMessage { conversation_id, last_save: Some(_), .. }) = SentMessage::load(transaction, id)?
+        {
+            ERASED_SAVES.put(transaction, &id, &conversation_id)?;
+        }
         SentMessage::delete(transaction, id)?;
         UnlistedMessage::delete(transaction, id)?;
-        let Some(key) = KEYS_BY_ID.get(transaction, &id)? else { continue };
+        let Some(key) = key else { continue };
         KEYS_BY_ID.delete(transaction, &id)?;
         let Some(mut submission) = SUBMISSIONS.get(transaction, &key)? else { continue };
         // The epochs of its saves are deleted too.
@@ -236,7 +263,7 @@ pub(crate) fn delete_sent_messages(
             is_erased = is_erased && SentMessage::load(transaction, *id)?.is_none();
         }
         if is_erased {
-            (submission.request_hash, submission.list) = (ERASED_REQUEST_HASH, None);
+            (submission.request_hash, submission.list) = (ERASED_REQUEST_HASH, submission.list.map(|_| String::new()));
         }
         SUBMISSIONS.put(transaction, &key, &submission)?;
     }
@@ -262,7 +289,9 @@ pub(crate) fn delete_expired_submissions(
             KEYS_BY_EPOCH.insert(transaction, &(), &(epoch, entry.1))?;
             continue;
         }
-        ids.iter().try_for_each(|id| KEYS_BY_ID.delete(transaction, id).map(drop))?;
+        ids.iter().try_for_each(|id| {
+            KEYS_BY_ID.delete(transaction, id).and(ERASED_SAVES.delete(transaction, id)).map(drop)
+        })?;
         SUBMISSIONS.delete(transaction, &entry.1)?;
     }
     Ok(())

@@ -35,6 +35,13 @@ pub enum GroupState {
 /// The administrator's generation, and when it has started to number its changes anew.
 pub(crate) type Era = (u16, Timestamp);
 
+/// Which end of a conversation has returned with an old disk, as its peer's header claims.
+#[derive(Clone, Copy)]
+pub(crate) enum Rollback {
+    Local,
+    Peer,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Role {
     Administrator(Administration),
@@ -49,6 +56,8 @@ pub(crate) struct Party {
     /// What the administrator calls it. Empty for the administrator.
     pub name: String,
     pub is_joined: bool,
+    /// Whether the user's messages to it wait, because a restore may have lost its removal.
+    pub is_held: bool,
     pub removed_at: Option<Timestamp>,
 }
 

@@ -19,9 +19,10 @@ use crate::conversations::SentMessage;
 use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
 use crate::messaging::file_sending::list_unsent_chunks;
 use crate::messaging::lifecycle::is_unchecked;
+use crate::messaging::members::has_ended_membership;
 use crate::messaging::moves::complete_retirements;
 use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
-use crate::messaging::routes::{Destination, Hold, resolve_destination};
+use crate::messaging::routes::{Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
@@ -54,9 +55,8 @@ pub(super) async fn connect_outbox_guards(client: &Client) -> Result<bool, Store
         for (_, record) in OutboxRecord::list(transaction)?.into_iter().filter(|(_, record)| record.due_at.is_none()) {
             if !is_unchecked(transaction, record.conversation_id)? {
                 match resolve_destination(transaction, record.conversation_id)? {
-                    Ok(Destination { guard_half, .. }) | Err(Hold::UnknownRevocation(_, guard_half)) => {
-                        halves.push(guard_half)
-                    }
+                    Ok(destination) => halves.push(destination.derive_guard_half()),
+                    Err(Hold::UnknownRevocation(_, guard_half)) => halves.push(guard_half),
                     Err(_) => {}
                 }
             }
@@ -156,6 +156,9 @@ fn read_final_result(
     let conversation_id = SentMessage::load(transaction, id)?.map(|message| message.conversation_id);
     Ok(match conversation_id.map_or(Ok(None), |id| contacts::find_by_conversation(transaction, id))? {
         Some(contact) if contact.is_blocked => Err(ClientError::BlockedContact(contact.name)),
+        _ if has_ended_membership(transaction, id)? => {
+            read_saved_report(transaction, id)?.ok_or(ClientError::EndedMembership(id))
+        }
         _ => read_saved_report(transaction, id)?.ok_or(ClientError::UnknownMessage(id)),
     })
 }
@@ -179,7 +182,7 @@ async fn put_message(
         envelope_count: message.parts.len(),
         recipient: &destination.recipient,
         is_queued: &|transaction| Ok(message.find_record(transaction)?.is_some()),
-        guard_half: destination.guard_half,
+        guard_half: destination.derive_guard_half(),
         seal: &seal,
         commit_seal: &commit_seal,
         record_progress,
@@ -188,7 +191,7 @@ async fn put_message(
     loop {
         // The sender connects before a new seal, but would put a stored one at once.
         if !router.is_revocation_log_confirmed() && sender.has_seal(&outgoing)? {
-            router.connect_for_send(destination.guard_half, false).await?;
+            router.connect_for_send(outgoing.guard_half, false).await?;
         }
         let mut error = match sender.send(&outgoing).await {
             Err(SendError::Token(error)) => error,

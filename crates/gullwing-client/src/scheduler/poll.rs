@@ -112,7 +112,7 @@ pub(super) async fn retry_revocations(client: &Client) {
 }
 
 fn is_held(client: &Client, id: MessageId) -> Result<bool, StoreError> {
-    client.store().read(|transaction| compose::is_held(transaction, id))
+    client.store().read(|transaction| Ok(compose::find_hold(transaction, id)?.is_some()))
 }
 
 /// Attempts the messages that have no delay. Returns those for which the rest of the poll can change nothing.

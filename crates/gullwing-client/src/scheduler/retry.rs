@@ -32,7 +32,7 @@ pub(crate) enum RetryPolicy {
 
 /// Returns whether an attempt failed because its message has left the outbox.
 pub(super) fn is_withdrawal(error: &ClientError) -> bool {
-    matches!(error, ClientError::UnknownMessage(_) | ClientError::BlockedContact(_))
+    matches!(error, ClientError::UnknownMessage(_) | ClientError::BlockedContact(_) | ClientError::EndedMembership(_))
 }
 
 /// Returns the messages that a poll or a follower may send.

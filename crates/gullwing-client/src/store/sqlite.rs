@@ -4,6 +4,8 @@
 //! the file shows only the number, order and padded size of the rows of unnamed tables.
 
 mod record_cache;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::io;
@@ -16,7 +18,6 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
-use zeroize::Zeroizing;
 
 use self::record_cache::RecordCache;
 use self::writer::{Savepoint, Writer};
@@ -223,11 +224,9 @@ impl Store for SqliteStore {
 
     fn run_write(&self, operation: &mut WriteOperation<'_>) -> Result<(), StoreError> {
         self.writer.run_transaction(|connection| {
-            operation(&mut SqliteTransaction {
-                connection: Access::Borrowed(connection),
-                cipher: &self.cipher,
-                cache: RecordCache::default(),
-            })
+            let (connection, cache) = (Access::Borrowed(connection), RecordCache::default());
+            let mut transaction = SqliteTransaction { connection, cipher: &self.cipher, cache };
+            if operation(&mut transaction) { transaction.flush_cache().map(|()| true) } else { Ok(false) }
         })
     }
 
@@ -298,9 +297,33 @@ struct SqliteTransaction<'a> {
 
 impl SqliteTransaction<'_> {
     fn open_record(&self, table: &str, key_tag: [u8; 16], ciphertext: &[u8]) -> Result<(Vec<u8>, Value), StoreError> {
-        let (key, value) = self.cipher.open_value(&encode_value(&(table, key_tag)), ciphertext)?;
-        Ok((key, Zeroizing::new(value)))
+        let (key, value): (_, Vec<u8>) = self.cipher.open_value(&encode_value(&(table, key_tag)), ciphertext)?;
+        Ok((key, Value::from(value)))
     }
+
+    /// Writes the replacements that the cache has deferred.
+    fn flush_cache(&mut self) -> Result<(), StoreError> {
+        self.cache.flush(|record_id, value| {
+            let (table, key): (String, Vec<u8>) =
+                borsh::from_slice(record_id).expect("`put_record` has encoded the id");
+            write_row(&self.connection, self.cipher, (&table, &key), value)
+        })
+    }
+}
+
+fn write_row(
+    connection: &Connection,
+    cipher: &Cipher,
+    (table, key): (&str, &[u8]),
+    value: &[u8],
+) -> Result<(), StoreError> {
+    let key_tag = cipher.compute_tag(&(table, key));
+    let ciphertext = cipher.seal_value(&encode_value(&(table, key_tag)), &(key, value));
+    let mut statement = connection.prepare_cached(
+        "INSERT INTO records (table_tag, key_tag, ciphertext) VALUES (?1, ?2, ?3)
+         ON CONFLICT (key_tag) DO UPDATE SET ciphertext = excluded.ciphertext",
+    )?;
+    Ok(statement.execute((cipher.compute_tag(&table), key_tag, ciphertext)).map(drop)?)
 }
 
 impl Transaction for SqliteTransaction<'_> {
@@ -309,34 +332,40 @@ impl Transaction for SqliteTransaction<'_> {
         if let Some(value) = self.cache.get(&record_id) {
             return Ok(value);
         }
+        if self.cache.is_full() {
+            self.flush_cache()?;
+            self.cache = RecordCache::default();
+        }
         let key_tag = self.cipher.compute_tag(&(table, key));
         let mut statement = self.connection.prepare_cached("SELECT ciphertext FROM records WHERE key_tag = ?1")?;
         let ciphertext: Option<Vec<u8>> = statement.query_row([key_tag], |row| row.get(0)).optional()?;
         let record = ciphertext.map(|ciphertext| self.open_record(table, key_tag, &ciphertext)).transpose()?;
-        self.cache.insert(record_id, record.as_ref().map(|(_, value)| value.as_slice()));
+        self.cache.insert(record_id, record.as_ref().map(|(_, value)| &**value));
         Ok(record.map(|(_, value)| value))
     }
 
     fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        let key_tag = self.cipher.compute_tag(&(table, key));
-        let ciphertext = self.cipher.seal_value(&encode_value(&(table, key_tag)), &(key, value));
-        let mut statement = self.connection.prepare_cached(
-            "INSERT INTO records (table_tag, key_tag, ciphertext) VALUES (?1, ?2, ?3)
-             ON CONFLICT (key_tag) DO UPDATE SET ciphertext = excluded.ciphertext",
-        )?;
-        statement.execute((self.cipher.compute_tag(&table), key_tag, ciphertext))?;
-        self.cache.update(encode_value(&(table, key)), Some(value));
+        let record_id = encode_value(&(table, key));
+        if !self.cache.defer_replacement(&record_id, value) {
+            write_row(&self.connection, self.cipher, (table, key), value)?;
+            self.cache.update(record_id, Some(value));
+        }
         Ok(())
     }
 
     fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
+        let record_id = encode_value(&(table, key));
+        if let Some(None) = self.cache.get(&record_id) {
+            return Ok(false);
+        }
         let mut statement = self.connection.prepare_cached("DELETE FROM records WHERE key_tag = ?1")?;
         let row_count = statement.execute([self.cipher.compute_tag(&(table, key))])?;
-        self.cache.update(encode_value(&(table, key)), None);
+        self.cache.update(record_id, None);
         Ok(row_count > 0)
     }
 
     fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+        self.flush_cache()?;
         let mut statement = self
             .connection
             .prepare_cached("SELECT key_tag, ciphertext FROM records WHERE table_tag = ?1 ORDER BY position")?;
@@ -355,7 +384,8 @@ impl Transaction for SqliteTransaction<'_> {
         Ok(row_count as usize)
     }
 
-    fn commit(self: Box<Self>) -> Result<(), StoreError> {
+    fn commit(mut self: Box<Self>) -> Result<(), StoreError> {
+        self.flush_cache()?;
         match self.connection {
             Access::Read(_) | Access::Borrowed(_) => Ok(()),
             Access::Write(savepoint) => savepoint.commit(),

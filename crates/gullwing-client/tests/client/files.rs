@@ -153,11 +153,38 @@ async fn a_resend_gives_a_recovered_contact_the_whole_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_progress_of_an_incoming_file_grows_until_its_delivery_and_only_a_member_sees_it() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = crate::groups::create_users(&network);
+    gusta.create_group("team", &["bob", "carol"], TIMEOUT).await.unwrap();
+    poll_users(&[&bob, &carol]).await;
+    bob.accept_group("team", TIMEOUT).await.unwrap();
+    poll_users(&[&gusta, &bob]).await;
+    save_file(&gusta, "team", &build_file(2 * CHUNK_LENGTH + 1)).await;
+    let mut states = Vec::new();
+    for envelope in take_envelopes(&network) {
+        for user in [&bob, &carol] {
+            deliver_envelopes(&network, user, std::slice::from_ref(&envelope)).await;
+        }
+        assert_eq!(carol.list_incoming_files().unwrap(), []);
+        for file in bob.list_incoming_files().unwrap() {
+            assert_eq!(
+                (&*file.contact, file.group.as_deref(), file.total_length),
+                ("gusta", Some("team"), 3 * CHUNK_LENGTH)
+            );
+            states.push(file.received_length / CHUNK_LENGTH);
+        }
+    }
+    assert!(states.is_sorted() && states.contains(&1) && states.contains(&2), "{states:?}");
+    assert!(bob.list_incoming_files().unwrap().is_empty() && get_last_message(&bob).file.is_some());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_with_a_forged_chunk_is_never_delivered_and_is_reported_as_missing() {
     let (network, alice, bob) = create_mutual_contacts();
     let descriptor_id = save_file(&alice, "bob", &build_file(100)).await;
     let (envelopes, events) = (take_envelopes(&network), bob.record_events());
-    let body = encode_value(&FileChunk { descriptor_id, index: 0, bytes: vec![0; 100] });
+    let body = encode_value(&FileChunk { descriptor_id, index: 0, chunk_count: 1, bytes: vec![0; 100] });
     let parts = split_message(
         MessageSeed([1; 16]),
         MessageKind::FILE_CHUNK,

@@ -47,15 +47,27 @@ async fn create_used_conversation() -> (TestNetwork, User, User, Vec<RelayIndex>
 
 #[tokio::test(start_paused = true)]
 async fn the_interval_decides_how_many_holders_a_routine_poll_asks() {
-    let cases = [(0, [3, 1, 1, 1, 1]), (5, [3, 1, 1, 1, 1]), (9, [3, 1, 3, 1, 3]), (11, [3; 5])];
+    let cases = [(0, [3, 3, 1, 1, 1, 1]), (5, [3, 3, 1, 1, 1, 1]), (9, [3, 3, 1, 3, 1, 3]), (11, [3; 6])];
     for (interval_s, expected_counts) in cases {
         let (network, _, bob, holders) = create_used_conversation().await;
-        let polls = list_asked_relays((&network, &bob), Routine, interval_s * SECOND, 5).await;
+        let polls = list_asked_relays((&network, &bob), Routine, interval_s * SECOND, 6).await;
         assert_eq!(polls.iter().map(BTreeSet::len).collect_vec(), expected_counts, "interval_s={interval_s}");
         for window in polls.windows(3) {
             let relays: BTreeSet<_> = window.iter().flatten().collect();
             assert_eq!(relays, holders[..3].iter().collect(), "interval_s={interval_s}");
         }
+    }
+}
+
+/// The next poll of such a phone can be 15 minutes later.
+#[tokio::test(start_paused = true)]
+async fn the_second_of_two_close_polls_finds_a_message_whichever_holder_lacks_it() {
+    for index in 0..3 {
+        let (network, alice, bob, holders) = create_used_conversation().await;
+        bob.run_poll(Routine).await;
+        alice.save_text("bob", "second").await;
+        network.lock().nodes.fragments.remove(&holders[index]);
+        assert_eq!(bob.receive_texts(Routine).await, ["second"], "index={index}");
     }
 }
 

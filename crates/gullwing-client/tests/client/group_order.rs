@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use gullwing_client::{ClientError, GroupState, SendOptions};
+use gullwing_client::{ClientError, GroupState, SendOptions, SendStatus};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
@@ -11,11 +11,14 @@ use tokio::time::sleep;
 use crate::groups::{
     NAMES, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
 };
-use crate::moves::{Envelope, take_envelopes};
+use crate::moves::{Envelope, get_contact, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
 const SEED_COUNT: u64 = 24;
+/// 69 and 192: a member leaves, backs up and recovers before Gusta's poll. 91: its backup predates the group.
+/// 284 and 381: Gusta's backup predates a member's recovery.
+const REGRESSION_SEEDS: [u64; 5] = [69, 91, 192, 284, 381];
 const STEP_COUNT: usize = 60;
 const USER_COUNT: usize = 5;
 /// This user is invited and removed like the others, and never accepts.
@@ -117,17 +120,23 @@ impl Scenario {
         sleep(Duration::from_secs(5)).await;
     }
 
-    /// Lets the user with `index` exchange links with Gusta, as a backup that predates a recovery requires.
-    fn exchange_links(&self, index: usize) {
-        let (gusta, user) = (&self.users[0], &self.users[index]);
-        gusta.add_contact(NAMES[index], &user.get_link(None).unwrap()).unwrap();
-        user.add_contact("gusta", &gusta.get_link(None).unwrap()).unwrap();
+    /// A backup that predates a recovery has only a revoked link, which the next message of its owner replaces. If both
+    /// ends have such a link, and no member can pass on another, they must exchange links.
+    async fn replace_revoked_links(&self, index: usize) {
+        let ends = [(&self.users[0], "gusta"), (&self.users[index], NAMES[index])];
+        for [(user, name), (other, other_name)] in [ends, [ends[1], ends[0]]] {
+            if get_contact(other, name).is_revoked
+                && user.send(other_name, b"direct", TIMEOUT).await.unwrap().status == SendStatus::Pending
+            {
+                user.add_contact(other_name, &other.get_link(None).unwrap()).unwrap();
+                other.add_contact(name, &user.get_link(None).unwrap()).unwrap();
+            }
+        }
     }
 
     /// Ends all delays, and lets the users go online until nobody has anything left to send.
     async fn settle(&mut self) {
         self.release_envelopes(1.0);
-        (1..USER_COUNT).for_each(|index| self.exchange_links(index));
         for _ in 0..12 {
             let mut token_count = 0;
             sleep(HOUR / 4).await;
@@ -162,6 +171,9 @@ impl Scenario {
             let invitee_count = user.list_groups(None).unwrap()[0].members.len() + 1 - names.len();
             assert_eq!(write_to_team(user, name).await, names.len() - 1 + invitee_count, "{name}");
         }
+        for (user, name) in users().filter(|(_, name)| !is_listed(name)) {
+            assert_ne!(get_state(user), Some(GroupState::Member), "{name}");
+        }
         let lost_devices = self.lost_devices.iter().map(|device| (device, "a lost device"));
         for (user, name) in users().chain(lost_devices) {
             poll_users(&[user]).await;
@@ -192,28 +204,49 @@ impl Drop for Scenario {
     }
 }
 
+/// Returns the number of members that the scenario of `seed` ends with.
+async fn run_scenario(seed: u64) -> usize {
+    eprintln!("seed={seed}");
+    let network = TestNetwork::new();
+    let users = create_users::<USER_COUNT>(&network);
+    users[0].create_group("team", &NAMES[1..USER_COUNT], TIMEOUT).await.unwrap();
+    let mut scenario = Scenario {
+        delayed_envelopes: take_envelopes(&network),
+        network,
+        rng: StdRng::seed_from_u64(seed),
+        backups: users.each_ref().map(|user| user.copy_identity(0)),
+        users,
+        lost_devices: Vec::new(),
+        trace: Vec::new(),
+    };
+    for _ in 0..STEP_COUNT {
+        scenario.run_step().await;
+    }
+    scenario.settle().await;
+    for index in 1..USER_COUNT {
+        scenario.replace_revoked_links(index).await;
+    }
+    scenario.settle().await;
+    scenario.check_group().await
+}
+
+/// `GROUP_SEEDS=100..200` selects other seeds.
 #[tokio::test(start_paused = true)]
 async fn every_order_of_changes_and_recoveries_gives_all_members_one_list() {
+    let seeds = std::env::var("GROUP_SEEDS").map_or(0..SEED_COUNT, |range| {
+        let (start, end) = range.split_once("..").expect("GROUP_SEEDS has the form START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
     let mut member_count = 0;
-    for seed in 0..SEED_COUNT {
-        eprintln!("seed={seed}");
-        let network = TestNetwork::new();
-        let users = create_users::<USER_COUNT>(&network);
-        users[0].create_group("team", &NAMES[1..USER_COUNT], TIMEOUT).await.unwrap();
-        let mut scenario = Scenario {
-            delayed_envelopes: take_envelopes(&network),
-            network,
-            rng: StdRng::seed_from_u64(seed),
-            backups: users.each_ref().map(|user| user.copy_identity(0)),
-            users,
-            lost_devices: Vec::new(),
-            trace: Vec::new(),
-        };
-        for _ in 0..STEP_COUNT {
-            scenario.run_step().await;
-        }
-        scenario.settle().await;
-        member_count += scenario.check_group().await;
+    for seed in seeds.clone() {
+        member_count += run_scenario(seed).await;
     }
-    assert!(member_count as u64 > 2 * SEED_COUNT, "the scenarios have too few members: member_count={member_count}");
+    assert!(member_count > 2 * seeds.count(), "the scenarios have too few members: member_count={member_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_orders_that_once_failed_give_all_members_one_list() {
+    for seed in REGRESSION_SEEDS {
+        run_scenario(seed).await;
+    }
 }

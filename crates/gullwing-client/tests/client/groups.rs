@@ -13,7 +13,7 @@ use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
 pub const NAMES: [&str; 6] = ["gusta", "bob", "carol", "dave", "erin", "frank"];
-const CONFIRMED: SendOptions = SendOptions { requests_confirmation: true, idempotency_key: None };
+pub const CONFIRMED: SendOptions = SendOptions { requests_confirmation: true, idempotency_key: None };
 
 pub fn get_code(index: usize) -> RecoveryCode {
     RecoveryCode::generate(&mut StdRng::seed_from_u64(index as u64))
@@ -113,6 +113,7 @@ async fn a_removed_member_gets_no_pending_message_and_only_its_earlier_messages_
     let earlier_envelopes = take_envelopes(&network);
     network.lock().faults.is_device_offline = true;
     assert_eq!(write_to_team(&gusta, "pending").await, 0);
+    let withdrawn_id = get_last_message(&gusta).copies[1].id;
     gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
     network.lock().faults.is_device_offline = false;
     sleep(HOUR).await;
@@ -124,8 +125,34 @@ async fn a_removed_member_gets_no_pending_message_and_only_its_earlier_messages_
     assert_eq!(list_team_texts(&bob), ["pending", "before"]);
     assert_eq!((get_state(&carol), list_team_texts(&carol)), (Some(GroupState::Removed), vec![]));
     let pending = gusta.list_history(Some("team")).unwrap().into_iter().find(|other| other.body == b"pending").unwrap();
-    assert_eq!(Vec::from_iter(pending.copies.iter().map(|copy| copy.is_failed)), [false, true]);
-    assert!(matches!(gusta.resend_message(pending.copies[1].id, TIMEOUT).await, Err(ClientError::EndedMembership(_))));
+    assert_eq!(
+        (pending.is_failed, Vec::from_iter(pending.copies.iter().map(|copy| &*copy.contact))),
+        (false, vec!["bob"])
+    );
+    assert!(matches!(gusta.resend_message(withdrawn_id, TIMEOUT).await, Err(ClientError::EndedMembership(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_also_saves_a_pending_removal_and_one_that_a_removal_ends_names_it() {
+    let network = TestNetwork::new();
+    let [gusta, bob, _carol] = create_team(&network).await;
+    network.lock().faults.is_device_offline = true;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    network.lock().faults.is_device_offline = false;
+    sleep(HOUR).await;
+    write_to_team(&gusta, "text").await;
+    bob.run_poll(Full).await;
+    assert_eq!(list_members(&bob), ["gusta"]);
+
+    network.lock().faults.is_device_offline = true;
+    let leave_group = async {
+        bob.leave_group("team", TIMEOUT / 100).await.unwrap();
+        network.lock().faults.is_device_offline = false;
+    };
+    let (reports, ()) =
+        futures::future::join(bob.send_message("team", b"text", &CONFIRMED, TIMEOUT), leave_group).await;
+    assert!(matches!(reports.unwrap()[0].result, Err(ClientError::EndedMembership(_))));
+    assert!(get_last_message(&bob).is_failed);
 }
 
 #[tokio::test(start_paused = true)]
@@ -142,6 +169,8 @@ async fn the_sender_sees_who_has_confirmed_and_an_immediate_confirmation_leaves_
     assert_eq!((count_confirmations(), get_last_message(&bob).copies.len()), (1, 3));
     sleep(HOUR).await;
     poll_users(&[&dave, &bob]).await;
+    assert_eq!(count_confirmations(), 2);
+    bob.leave_group("team", TIMEOUT).await.unwrap();
     assert_eq!(count_confirmations(), 2);
     bob.delete_message(get_last_message(&bob).copies[0].id).unwrap();
     assert!(get_last_message(&bob).notice.is_some());
@@ -220,7 +249,7 @@ async fn blocking_removes_a_member_and_leaving_closes_the_group_of_an_administra
     gusta.block_contact("dave").unwrap();
     carol.leave_group("team", TIMEOUT).await.unwrap();
     poll_users(&[&gusta, &bob, &dave]).await;
-    assert_eq!(list_members(&bob), ["gusta"]);
+    assert_eq!((list_members(&bob), get_state(&dave)), (vec!["gusta".into()], Some(GroupState::Removed)));
     assert!(matches!(bob.delete_group("team"), Err(ClientError::NotMember { .. })));
     gusta.leave_group("team", TIMEOUT).await.unwrap();
     bob.run_poll(Full).await;
@@ -274,9 +303,13 @@ async fn the_members_follow_a_retirement_and_a_member_that_blocks_the_administra
     bob.block_contact("gusta").unwrap();
     let result = bob.send_message("team", b"text", &SendOptions::default(), TIMEOUT).await;
     assert!(matches!(result, Err(ClientError::NotMember { state: GroupState::Left, .. })), "{result:?}");
-    bob.unblock_contact("gusta").unwrap();
-    poll_users(&[&bob, &gusta]).await;
-    assert_eq!(list_members(&gusta), ["carol"]);
+    poll_users(&[&bob, &gusta, &carol]).await;
+    assert_eq!([&gusta, &carol].map(list_members), [["carol"], ["gusta"]]);
+    // A blocked administrator cannot provoke a second message.
+    let token_count = bob.count_tokens().unwrap();
+    retire_mailbox(&gusta, "default", "new").await;
+    poll_users(&[&bob, &bob]).await;
+    assert_eq!(bob.count_tokens().unwrap(), token_count);
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,6 +22,7 @@ mod frequent_polls;
 mod future_epochs;
 mod gap_searches;
 mod group_order;
+mod group_restores;
 mod groups;
 mod guard_samples;
 mod hedges;

@@ -134,6 +134,8 @@ pub struct NetworkState {
     pub uplink_length: usize,
     pub isolation_keys: BTreeSet<IsolationKey>,
     pub open_link_count: usize,
+    /// Seeded, because a token determines its envelope's id, and with that the order of a listing.
+    pub token_rng: StdRng,
     rng: StdRng,
 }
 
@@ -209,6 +211,7 @@ impl TestNetwork {
             uplink_length: 0,
             isolation_keys: BTreeSet::new(),
             open_link_count: 0,
+            token_rng: StdRng::seed_from_u64(u64::MAX),
             rng: StdRng::seed_from_u64(0),
         };
         Self { genesis, state: Arc::new(Mutex::new(state)), started_at: Instant::now() }

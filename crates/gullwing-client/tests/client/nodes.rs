@@ -321,6 +321,7 @@ impl Nodes {
                 vec![self.handle_revocation_request(relay, request, time)]
             }
             (Destination::Relay(relay), request) => self.handle_recipient_request(relay, request, time),
+            (Destination::Issuer(_), Request::GetAllowance { .. }) => vec![Response::Allowance(None)],
             (Destination::Issuer(_), Request::IssueTokens { voucher, blinded_tokens, .. }) => {
                 match self.voucher_refusals.iter().find(|(refused, _)| refused.secret == voucher) {
                     // An issuer answers a query of the quota without its key.

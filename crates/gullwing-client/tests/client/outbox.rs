@@ -229,8 +229,9 @@ async fn a_deleted_message_leaves_no_hash_of_its_text_and_no_relays() {
     alice.open_event_log().unwrap();
     alice.send_message("bob", b"yes", &options, TIMEOUT).await.unwrap();
     alice.delete_conversation("bob").unwrap();
-    let guess_text = async |text| alice.send_message("bob", text, &options, TIMEOUT).await.unwrap_err().to_string();
-    assert_eq!(guess_text(b"yes").await, guess_text(b"no").await);
+    let guess_text = async |text| alice.send_message("bob", text, &options, TIMEOUT).await.unwrap().remove(0).result;
+    let report = guess_text(b"yes").await.unwrap();
+    assert_eq!((&report, &report.relays), (&guess_text(b"no").await.unwrap(), &vec![]));
     assert_eq!(alice.read_event_log(Some(0), 9).unwrap().events, []);
 }
 

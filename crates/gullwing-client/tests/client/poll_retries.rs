@@ -130,6 +130,49 @@ async fn a_phone_wakes_early_for_acknowledgements_that_have_failed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_phone_wakes_early_whenever_its_timeout_ends_between_a_delivery_and_the_deletion() {
+    let mut wake_count = 0;
+    for timeout_ms in (300..2000).step_by(50) {
+        let (network, alice, bob) = create_conversation();
+        let holders = alice.save_text("bob", "text").await;
+        network.lock().faults.storage_delays.insert(holders[4], Duration::from_millis(200));
+        let report = bob.poll(Routine, Duration::from_millis(timeout_ms)).await.unwrap();
+        bob.suspend();
+        let delay = bob.draw_poll_delay(DAY * 1000);
+        if delay <= POLL_TIMEOUT {
+            wake_count += report.delivered.len();
+            sleep(delay).await;
+            bob.run_poll(Routine).await;
+        }
+        let fragment_count = network.lock().nodes.count_fragments();
+        assert!(fragment_count < 3, "timeout_ms={timeout_ms}, fragment_count={fragment_count}, delay={delay:?}");
+    }
+    assert!(wake_count > 0, "no timeout ended between a delivery and its deletion");
+}
+
+/// The newer epochs of a catch-up take the relays of the same phase, so the holders can be deferred.
+#[tokio::test(start_paused = true)]
+async fn a_full_poll_after_an_absence_repeats_the_acknowledgements_that_have_failed() {
+    for day_count in 1..7 {
+        let (network, alice, bob) = create_conversation();
+        alice.save_text("bob", "text").await;
+        alice.suspend();
+        let cutoff = network.genesis.parameters.calendar.get_put_cutoff(FIRST_EPOCH);
+        sleep(cutoff.saturating_duration_since(network.get_time()) + HOUR).await;
+        network.publish_directory(&[]);
+        network.set_storage_fault(&list_all_relays(&network), StorageFault::RefusesAcknowledgements);
+        assert_eq!(bob.poll(Routine, POLL_TIMEOUT).await.unwrap().delivered.len(), 1);
+        bob.suspend();
+        end_faults(&network);
+        sleep(DAY * day_count).await;
+        network.publish_directory(&[]);
+        assert!(bob.run_poll(Full).await.is_complete);
+        let fragment_count = network.lock().nodes.count_fragments();
+        assert!(fragment_count < 3, "day_count={day_count}, fragment_count={fragment_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_day_offline_adds_few_wake_ups_and_does_not_delay_the_next_retry() {
     let (network, bob) = create_faulty_conversation(Fault::DeviceIsOffline, 2).await;
     let (start_time, mut wake_count) = (Instant::now(), 0);

@@ -424,6 +424,42 @@ async fn a_poll_is_incomplete_if_its_directory_lacks_the_issuer_key_of_a_message
     }
 }
 
+/// Polls for a message whose issuer key the recipient's directory lacks, as does that of the receive guards if
+/// `is_withheld`. Asserts that it is delivered, and returns the send guards that the poll dialed.
+async fn poll_with_new_issuer_key(is_withheld: bool) -> BTreeSet<RelayIndex> {
+    let (network, alice, bob) = create_conversation();
+    alice.save_text("bob", "hello").await;
+    alice.suspend();
+    let publish_keys = |keys| {
+        network.publish_version(|directory| {
+            (directory.issuers[0].keys, directory.issuers[0].updated_at) = (keys, directory.timestamp);
+        })
+    };
+    let old_directory = publish_keys(Vec::new());
+    bob.import_directory(&old_directory.encode_file()).unwrap();
+    sleep(Duration::from_mins(10)).await;
+    let directory = publish_keys(network.genesis.directory.issuers[0].keys.clone());
+    let guards = list_receive_forwarders(&network).into_iter().filter(|_| is_withheld);
+    network.lock().faults.stale_directories = guards.map(|guard| (guard, old_directory.clone())).collect();
+    network.lock().connections.clear();
+    network.lock().hellos.clear();
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+    let class = OperatorClass { phase: (FIRST_EPOCH + 1).phase(), direction: Direction::Send };
+    let state = network.lock();
+    let guards = state.connections.iter().chain(&state.hellos).copied();
+    guards.filter(|guard| directory.get_active_relays(class).contains(guard)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_dials_no_send_guard_if_the_receive_guard_supplies_the_issuer_key() {
+    assert_eq!(poll_with_new_issuer_key(false).await, BTreeSet::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_takes_the_issuer_key_from_the_send_guards_if_the_receive_guard_withholds_it() {
+    assert_eq!(poll_with_new_issuer_key(true).await.len(), 2);
+}
+
 #[tokio::test(start_paused = true)]
 async fn takes_the_directory_from_other_guards_if_that_of_the_receive_guard_is_stale() {
     for is_following in [false, true] {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError, Transaction};
-use gullwing_client::{Client, ClientError, ClientOptions, Event, PollMode, SendOptions, StoreKey};
+use gullwing_client::{Client, ClientError, ClientOptions, Event, PollMode, SendOptions, SendStatus, StoreKey};
 use itertools::iproduct;
 use tokio::time::{sleep, timeout};
 
@@ -379,6 +379,18 @@ async fn a_send_whose_disk_is_full_at_any_write_fails_only_if_nothing_is_deliver
         let delivered_count = bob.receive_texts(PollMode::Full).await.len();
         assert_eq!(delivered_count, usize::from(result.is_ok()), "write_count={write_count}: {result:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_takes_one_write_each_for_its_submission_its_seal_and_its_save() {
+    let (network, alice, _bob) = create_conversation();
+    alice.mint_tokens(2);
+    let store = Arc::new(LimitedStore { store: alice.store.clone(), remaining_write_count: usize::MAX.into() });
+    let sender = User::open(&network, store.clone(), 3);
+    sender.save_text("bob", "connects").await;
+    let initial_count = store.remaining_write_count.load(SeqCst);
+    assert_eq!(sender.send("bob", b"text", TIMEOUT).await.unwrap().status, SendStatus::Saved);
+    assert_eq!(initial_count - store.remaining_write_count.load(SeqCst), 3);
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
-use gullwing_client::{Client, ClientError, ClientOptions, Notice, SendStatus};
+use gullwing_client::{Client, ClientError, ClientOptions, Notice, RecipientReport, SendOptions, SendStatus};
 use tokio::time::{sleep, timeout};
 
 use crate::files::{build_file, count_records, save_file};
@@ -127,5 +127,26 @@ async fn a_backup_has_nothing_of_a_disappearing_message_and_the_store_keeps_it()
     for (table, expected_count) in [("message_bodies", 2), ("file_chunks", 0), ("partial_messages_v4", 0)] {
         let count = <dyn gullwing_client::store::Store>::read(&store, |transaction| transaction.count_records(table));
         assert_eq!(count.unwrap(), expected_count, "{table}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_send_reports_the_save_of_a_message_that_has_disappeared_and_sends_nothing() {
+    let network = crate::network::TestNetwork::new();
+    let [gusta, _bob, _carol] = crate::groups::create_team(&network).await;
+    for (name, other_name) in [("bob", "carol"), ("team", "bob")] {
+        gusta.set_timer(name, Some(60), TIMEOUT).await.unwrap();
+        let options = SendOptions { idempotency_key: Some(name.into()), ..SendOptions::default() };
+        let send_text = async |name| {
+            let reports = gusta.send_message(name, b"text", &options, TIMEOUT).await?.into_iter();
+            let describe_report =
+                |other: RecipientReport| (other.contact, other.list, other.id, other.result.unwrap().status);
+            Ok::<_, ClientError>(Vec::from_iter(reports.map(describe_report)))
+        };
+        let (reports, token_count) = (send_text(name).await.unwrap(), gusta.count_tokens().unwrap());
+        sleep(HOUR).await;
+        assert!(gusta.list_history(Some(name)).unwrap().iter().all(|message| message.body.is_empty()));
+        assert_eq!((send_text(name).await.unwrap(), gusta.count_tokens().unwrap()), (reports, token_count));
+        assert!(matches!(send_text(other_name).await, Err(ClientError::IdempotencyKeyConflict(_))));
     }
 }

@@ -1,12 +1,15 @@
 //! Voucher redemption.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use gullwing_client::send::SendError;
+use gullwing_client::send::{OutgoingMessage, SendError, Sender};
 use gullwing_client::store::{AccessMode, MemoryStore, Store, StoreError, Transaction};
 use gullwing_client::tokens::TokenError;
 use gullwing_client::{Client, ContactLink, SendOptions, SendStatus};
+use gullwing_protocol::directory::GuardHalf;
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_protocol::voucher::Voucher;
@@ -287,6 +290,32 @@ async fn concurrent_sends_share_their_redemptions() {
     alice.add_voucher(&generate_voucher(&network)).unwrap();
     let sends = futures::future::join_all((0..100).map(|_| assert_saved(&alice, "bob")));
     timeout(Duration::from_secs(15), sends).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_waiting_sends_check_the_outbox_200_times_a_second_and_all_notice_their_withdrawal() {
+    let (network, device) = create_device_with_voucher(1000);
+    network.lock().nodes.issuer_overload_end = network.get_time() + Duration::from_secs(3600);
+    let (check_count, withdrawal_time) = (AtomicUsize::new(0), Instant::now() + Duration::from_secs(20));
+    let message = OutgoingMessage {
+        id: MessageId([0; 16]),
+        envelope_count: 1,
+        recipient: device.recipient.keys(),
+        is_queued: &|_| {
+            check_count.fetch_add(1, Ordering::Relaxed);
+            Ok(Instant::now() < withdrawal_time)
+        },
+        guard_half: GuardHalf(false),
+        seal: &|_, _| panic!("the issuer has signed no token"),
+        commit_seal: &|_| Ok(true),
+        record_progress: &|| {},
+    };
+    let sender = Sender::new(device.router.clone(), device.wallet.clone(), device.store.clone());
+    let sends = (0..1000).map(|_| async { sender.with_link_voucher(None).send(&message).await });
+    let results = timeout(Duration::from_secs(27), futures::future::join_all(sends)).await.unwrap();
+    assert!(results.iter().all(|result| matches!(result, Err(SendError::NotQueued))));
+    // Each attempt also has a first and a last check.
+    assert!(check_count.into_inner() <= 20 * 200 + 2 * 1000);
 }
 
 #[tokio::test(start_paused = true)]

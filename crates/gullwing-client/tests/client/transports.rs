@@ -111,6 +111,18 @@ async fn a_refused_client_waits_for_a_slow_guard() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_routine_poll_uses_a_guard_that_admits_it_after_two_late_refusals() {
+    let guards = find_receive_guards().await;
+    let (network, alice, bob) = create_conversation();
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    alice.save_text("bob", "text").await;
+    network.lock().faults.guards_refusing_connections.extend(&guards[..2]);
+    let delays = guards.iter().copied().zip([500, 600, 600].map(Duration::from_millis));
+    network.lock().faults.handshake_delays.extend(delays);
+    assert_eq!(bob.poll(PollMode::Routine, Duration::from_secs(3)).await.unwrap().delivered.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_routine_poll_sends_slow_guards_only_three_hellos() {
     let (network, _alice, bob) = create_conversation();
     let relays = network.genesis.directory.relays.iter();

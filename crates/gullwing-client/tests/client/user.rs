@@ -128,8 +128,17 @@ impl User {
         Self::open_in_memory(&self.network, self.memory_store.as_deref().unwrap().clone(), seed)
     }
 
+    /// Like [`User::copy_identity`], without the tokens that this user may spend.
+    pub fn copy_without_tokens(&self, seed: u64) -> Self {
+        self.copy_store(seed, false)
+    }
+
     /// Like [`User::copy_identity`], as the restore of a backup, which has no tokens and no recovery in progress.
     pub fn restore_identity(&self, seed: u64) -> Self {
+        self.copy_store(seed, true)
+    }
+
+    fn copy_store(&self, seed: u64, is_restore: bool) -> Self {
         let store = self.memory_store.as_deref().unwrap().clone();
         let result = <dyn Store>::write(&store, |transaction| {
             for table in ["tokens", "interrupted_recovery"] {
@@ -137,7 +146,9 @@ impl User {
                     transaction.delete_record(table, &key)?;
                 }
             }
-            transaction.put_record("pending_restore", &[], &[])?;
+            if is_restore {
+                transaction.put_record("pending_restore", &[], &[])?;
+            }
             Ok::<_, StoreError>(())
         });
         result.map(|()| Self::open_in_memory(&self.network, store, seed)).unwrap()
@@ -189,7 +200,8 @@ impl User {
     }
 
     pub fn mint_tokens(&self, token_count: usize) {
-        self.import_tokens((0..token_count).map(|_| TOKEN_SIGNER.mint_token(&mut rand::rng())).collect()).unwrap();
+        let tokens = (0..token_count).map(|_| TOKEN_SIGNER.mint_token(&mut self.network.lock().token_rng)).collect();
+        self.import_tokens(tokens).unwrap();
     }
 
     /// Saves `text` with new tokens, and returns the relays that hold it.

@@ -25,6 +25,7 @@ use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU16, NZU64, NZUsize};
 
 use super::restored_files::{find_contiguous_height, limit_processed_height, remove_foreign_votes};
+use crate::archive::Archive;
 use crate::block::Block;
 use crate::execution::ArchiveReporter;
 use crate::network::{Channel, Oracle, ReportingBlocker};
@@ -50,9 +51,6 @@ const VOTE_PARTITION: &str = "votes";
 const SECTION_LENGTH: NonZeroU64 = NZU64!(32);
 /// The committee never changes, so the whole chain is one consensus epoch.
 const CONSENSUS_EPOCH_LENGTH: NonZeroU64 = NonZeroU64::MAX;
-
-/// The store of finalized blocks, which fetches the missing ones from the peers.
-pub(crate) type Archive = marshal::core::Mailbox<GatedScheme, Standard<Block>>;
 
 /// Returns the length of the longest message that the actors send. It must not decrease while blocks are stored.
 pub(super) fn compute_max_message_length(validator_count: u32) -> u32 {

@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::evidence::EvidenceRecorder;
 use super::message::{Message, Report, Request, Response};
-use crate::engine::Archive;
+use crate::archive::Archive;
 use crate::execution::RETAINED_BLOCK_COUNT;
 use crate::network::{Channel, SharedSender};
 use crate::progress::SharedProgress;

@@ -25,7 +25,7 @@ use std::time::Duration;
 use futures::FutureExt as _;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverFragment;
-use gullwing_protocol::directory::{Direction, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::fragment::{Fragment, VerifiedFragment};
 use gullwing_protocol::request::{Response, ServedFragment};
 use gullwing_protocol::time::{Phase, Timestamp};
@@ -38,7 +38,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use self::acknowledgement_queue::AcknowledgementQueue;
 use self::interrupted_searches::InterruptedSearches;
 use self::source::{FetchSource, SourceState, list_sources};
-use super::assembler::{Assembler, Rejection};
+use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::departures::{Departures, has_just_returned};
 use super::plan::{Plan, Scope};
@@ -196,7 +196,7 @@ impl<'a> AddressFetch<'a> {
         self.sources.is_empty()
             || self.needs_newer_directory
             || (self.plan.progress.repair_time.is_some() && !self.plan.departures.may_hide_messages)
-            || self.has_unknown_key()
+            || self.has_unknown_key(&self.plan.directory)
             || unknown_count > tolerated_count.into()
     }
 
@@ -204,9 +204,9 @@ impl<'a> AddressFetch<'a> {
         self.last_response_at.is_some()
     }
 
-    /// Returns whether the directory lacks the issuer key of a served fragment.
-    pub(super) fn has_unknown_key(&self) -> bool {
-        self.sources.iter().any(|source| source.has_unknown_key)
+    /// Returns whether both `directory` and that of the plan lack the issuer key of a served fragment.
+    pub(super) fn has_unknown_key(&self, directory: &DirectoryView) -> bool {
+        self.sources.iter().flat_map(|source| &source.unknown_key_ids).any(|id| directory.get_issuer_key(id).is_none())
     }
 
     /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
@@ -353,11 +353,12 @@ impl<'a> AddressFetch<'a> {
     fn handle_fragment(&mut self, relay: RelayIndex, fragment: Fragment) {
         let Some(source) = self.sources.iter_mut().find(|source| source.relay == relay) else { return };
         let search_start = get_search_start(&self.plan, source, fragment.manifest.public.token.compute_id().into());
+        let key_id = fragment.manifest.public.token.issuer_key_id;
         let result =
             self.assembler.add_fragment(relay, fragment, &self.plan.key, &self.plan.directory, Some(search_start));
         source.record_fragment(result.ok().map(Into::into));
         source.has_verified_fragment = result.is_ok();
-        source.has_unknown_key |= result == Err(Rejection::UnknownIssuerKey);
+        source.unknown_key_ids.extend((result == Err(Rejection::UnknownIssuerKey)).then_some(key_id));
     }
 
     fn assign_cover(&mut self) -> Result<(), StoreError> {
@@ -503,13 +504,22 @@ impl<'a> AddressFetch<'a> {
         self.has_enough_responses()
             && !self.assembler.has_overflowed()
             && !self.has_unreported_envelopes
-            && !self.acknowledgements.has_unerased_envelope(&self.plan, false)
+            && !self.has_unerased_envelope(false)
     }
 
     /// Returns whether k holders of an envelope have not confirmed its deletion. Cover counts, or a guard could drop the
     /// acknowledgements and recognize a message by the retry.
     pub(super) fn has_failed_acknowledgements(&self) -> bool {
-        self.acknowledgements.has_unerased_envelope(&self.plan, true)
+        self.has_unerased_envelope(true)
+    }
+
+    /// That includes an opened envelope whose acknowledgements are not queued, because the time ended during its search.
+    fn has_unerased_envelope(&self, includes_cover: bool) -> bool {
+        let is_searched = |assembly: &Assembly| {
+            assembly.is_opened() && !assembly.is_withheld && (includes_cover || !assembly.is_cover())
+        };
+        self.acknowledgements.has_unerased_envelope(&self.plan, includes_cover)
+            || self.assembler.iter().any(is_searched)
     }
 
     /// Examines the inactive members that have not listed their fragments.

@@ -15,7 +15,8 @@ use super::address::AddressId;
 /// For how long a listing replaces a request, and so the most by which lying holders delay a message.
 const MAX_LISTING_AGE: Duration = Duration::from_secs(15);
 
-/// After a longer time without a listing of an address, a poll omits none of its holders.
+/// A poll omits holders only if it and the poll before it each followed another within this time. Two close polls do not
+/// show that a third will follow soon, to find what the second has missed.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// For how long a holder that was late is not asked alone. Routing attributes the silence of a single request to the
@@ -30,7 +31,8 @@ pub(super) struct AddressHistory {
     /// The last listing by each first choice, oldest first.
     listings: Vec<(RelayIndex, Timestamp)>,
     late_times: BTreeMap<RelayIndex, Timestamp>,
-    updated_at: Timestamp,
+    /// The last three fetches, oldest first.
+    fetch_times: [Timestamp; 3],
 }
 
 impl AddressHistory {
@@ -52,7 +54,8 @@ impl AddressHistory {
     pub(super) fn list_recent_relays(&self, now: Timestamp) -> impl Iterator<Item = RelayIndex> {
         // A clock that was set back to before a listing makes it too old.
         let is_within = move |time: Timestamp, duration| (time..time + duration).contains(&now);
-        let is_frequent = self.listings.iter().any(|&(_, time)| is_within(time, MAX_POLL_INTERVAL));
+        let is_frequent = self.fetch_times[1] < self.fetch_times[0] + MAX_POLL_INTERVAL
+            && self.listings.iter().any(|&(_, time)| is_within(time, MAX_POLL_INTERVAL));
         let listings = self.listings.iter().rev();
         listings.filter(move |&&(_, time)| is_frequent && is_within(time, MAX_LISTING_AGE)).map(|&(relay, _)| relay)
     }
@@ -75,9 +78,11 @@ impl RecentListings {
         use_history: impl FnOnce(&mut AddressHistory) -> T,
     ) -> T {
         let mut histories = self.0.lock();
-        histories.retain(|_, history| time < history.updated_at + LATENESS_MEMORY);
+        histories.retain(|_, history| time < history.fetch_times[2] + LATENESS_MEMORY);
         let history = histories.entry(address).or_default();
-        history.updated_at = time;
+        if !history.fetch_times.contains(&time) {
+            history.fetch_times = [history.fetch_times[1], history.fetch_times[2], time];
+        }
         use_history(history)
     }
 }

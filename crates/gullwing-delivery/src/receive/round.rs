@@ -290,7 +290,9 @@ impl<'a> FetchRound<'a> {
 
     /// Returns whether the receive guard may lack a newer directory, and other guards are due to be asked for it.
     fn start_directory_comparison(&self) -> bool {
-        let interval_count = if self.fetches.iter().any(AddressFetch::has_unknown_key) {
+        // A comparison reveals to the send guards that a fragment was served, so a key installed since causes none.
+        let directory = self.receiver.router().get_directory();
+        let interval_count = if self.fetches.iter().any(|fetch| fetch.has_unknown_key(&directory)) {
             1
         } else if self.receiver.router().is_directory_stale() && self.fetches.iter().any(AddressFetch::has_response) {
             STALE_COMPARISON_INTERVAL_COUNT

@@ -12,8 +12,9 @@ use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
+use gullwing_protocol::time::Timestamp;
 use gullwing_routing::{CircuitKey, Event, EventKind, Exchange, RequestId, Router};
-use gullwing_runtime::store::{Store, StoreError};
+use gullwing_runtime::store::{Store, StoreError, Transaction};
 use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -60,9 +61,13 @@ pub(super) struct Upload<'a> {
     store: &'a dyn Store,
     message: &'a OutgoingMessage<'a>,
     progress: UploadState,
+    /// False until [`Self::store_seal`] has committed a new seal.
+    is_stored: bool,
     coding: Coding,
     exchange: Exchange,
     directory: Arc<DirectoryView>,
+    /// When `directory` may be outdated, by the calendar clock, which also advances while the device is suspended.
+    staleness_time: Timestamp,
     placement: Arc<Placement>,
     /// See [`list_unknown_relays`].
     unknown_relays: BTreeMap<RelayIndex, Instant>,
@@ -121,8 +126,10 @@ impl<'a> Upload<'a> {
             message,
             due_envelopes: (0..progress.envelopes.len()).collect(),
             progress,
+            is_stored: true,
             coding,
             exchange,
+            staleness_time: now + directory.parameters().directory_interval(),
             directory,
             placement,
             unknown_relays,
@@ -137,12 +144,30 @@ impl<'a> Upload<'a> {
         }
     }
 
+    /// Stores a new seal with its first assignments, in one transaction, and submits their puts. Returns `None` unless
+    /// `accept_seal` returns true in that transaction.
+    pub(crate) fn store_seal(
+        mut self,
+        accept_seal: impl FnOnce(&mut dyn Transaction) -> Result<bool, SendError> + Send,
+    ) -> Result<Option<Self>, SendError> {
+        let (positions, candidates) = (self.take_due_positions(), self.rank_candidates());
+        let new_puts = self.assign_fragments(positions, &candidates);
+        self.is_stored = false;
+        self.is_stored = self.store.write(|transaction| {
+            let is_accepted = accept_seal(transaction)?;
+            is_accepted.then(|| PROGRESS.put(transaction, &self.message.id, &self.progress)).transpose()?;
+            Ok::<_, SendError>(is_accepted)
+        })?;
+        Ok(self.is_stored.then(|| {
+            self.submit_puts(new_puts);
+            self
+        }))
+    }
+
     /// Returns [`UploadOutcome::TokenReused`] only if `allows_reseal`.
     pub(crate) async fn run(mut self, allows_reseal: bool) -> Result<UploadOutcome, SendError> {
         let has_earlier_holders =
             self.progress.envelopes.iter().flat_map(|envelope| &envelope.holders).any(Option::is_some);
-        // The calendar clock also advances while the process or the device is suspended.
-        let staleness_time = self.router.now() + self.directory.parameters().directory_interval();
         self.submit_missing_fragments()?;
         while !self.is_saved()
             && !self.is_epoch_closed()
@@ -162,7 +187,7 @@ impl<'a> Upload<'a> {
                 self.save_progress()?;
                 sleep_until(time).await;
             }
-            if has_earlier_holders || self.router.now() >= staleness_time {
+            if has_earlier_holders || self.router.now() >= self.staleness_time {
                 self.save_progress()?;
                 self.update_directory().await?;
             }
@@ -305,14 +330,19 @@ impl<'a> Upload<'a> {
         self.last_error = error;
     }
 
-    /// Submits the puts that `due_envelopes` need, after storing their assignments.
-    fn submit_missing_fragments(&mut self) -> Result<(), SendError> {
-        let positions: Vec<_> = std::mem::take(&mut self.due_envelopes)
+    /// Empties `due_envelopes`, and returns their fragments that need a put.
+    fn take_due_positions(&mut self) -> Vec<FragmentPosition> {
+        std::mem::take(&mut self.due_envelopes)
             .into_iter()
             .cartesian_product(0..self.coding.fragment_count)
             .map(|(envelope_index, fragment_index)| FragmentPosition { envelope_index, fragment_index })
             .filter(|&position| self.needs_put(position))
-            .collect();
+            .collect()
+    }
+
+    /// Submits the puts that `due_envelopes` need, after storing their assignments.
+    fn submit_missing_fragments(&mut self) -> Result<(), SendError> {
+        let positions = self.take_due_positions();
         if positions.is_empty() {
             return Ok(());
         }
@@ -333,12 +363,17 @@ impl<'a> Upload<'a> {
             }
             Ok::<_, SendError>(new_puts)
         })?;
+        self.submit_puts(new_puts);
+        Ok(())
+    }
+
+    /// The assignments of `new_puts` must have been stored.
+    fn submit_puts(&mut self, new_puts: Vec<Put>) {
         for put @ Put { position, relay, .. } in new_puts {
             let fragments = &self.progress.envelopes[position.envelope_index].fragments;
             let request = Request::Put(Box::new(fragments[usize::from(position.fragment_index)].clone()));
             self.puts.insert(self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone()), put);
         }
-        Ok(())
     }
 
     /// Returns whether the fragment at `position` is unacknowledged, and its puts are all late or failed.
@@ -461,7 +496,8 @@ impl Drop for Upload<'_> {
         // A message stays pending while nothing confirms its epoch, and its next attempt must not repeat the puts.
         let certified_epoch =
             self.directory.parameters().calendar.get_newest_saveable_epoch(self.directory.timestamp());
-        if (!self.is_saved() || self.progress.epoch > certified_epoch)
+        if self.is_stored
+            && (!self.is_saved() || self.progress.epoch > certified_epoch)
             && let Err(error) = self.save_progress()
         {
             tracing::warn!(%error, "the progress of a pending message was not saved");

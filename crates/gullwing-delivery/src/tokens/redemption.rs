@@ -150,13 +150,40 @@ impl TokenWallet {
         if listed_key.is_suspended { Err(TokenError::IssuerSuspended) } else { Ok(listed_key.verifier.clone()) }
     }
 
-    /// Sends `batches` and stores their tokens. Returns the lowest quota that the issuer reported.
-    async fn submit_batches(&self, voucher: Voucher, mut batches: Vec<(BatchId, Batch)>) -> Result<u64, TokenError> {
+    fn find_route(&self, voucher: Voucher) -> Result<(Destination, CircuitKey), TokenError> {
         let directory = self.router.get_directory();
         let issuer_index = voucher.find_issuer(directory.directory()).ok_or(TokenError::UnknownIssuer)?.index;
         let voucher_hash = compute_hash("gullwing/v1/voucher-circuit", &voucher);
-        let mut exchange =
-            self.router.open_exchange(CircuitKey::Voucher { epoch: self.router.get_current_epoch(), voucher_hash });
+        Ok((
+            Destination::Issuer(issuer_index),
+            CircuitKey::Voucher { epoch: self.router.get_current_epoch(), voucher_hash },
+        ))
+    }
+
+    /// Returns the content of the issuer's [`Response::Allowance`].
+    pub(super) async fn fetch_allowance(
+        &self,
+        voucher: Voucher,
+        is_published: bool,
+    ) -> Result<Option<u64>, TokenError> {
+        let (issuer, circuit) = self.find_route(voucher)?;
+        let mut exchange = self.router.open_exchange(circuit);
+        exchange.submit(issuer, move |_| Request::GetAllowance { voucher: voucher.secret, is_published });
+        loop {
+            match exchange.next_event().await.expect("a request ends with an event").kind {
+                EventKind::Completed(Response::Allowance(daily_count)) => return Ok(daily_count),
+                EventKind::Completed(Response::Refused(refusal)) => return Err(TokenError::Refused(refusal)),
+                EventKind::Completed(_) => return Err(TokenError::MalformedResponse),
+                EventKind::Failed(error) => return Err(error.into()),
+                EventKind::Late | EventKind::Fragment(_) => {}
+            }
+        }
+    }
+
+    /// Sends `batches` and stores their tokens. Returns the lowest quota that the issuer reported.
+    async fn submit_batches(&self, voucher: Voucher, mut batches: Vec<(BatchId, Batch)>) -> Result<u64, TokenError> {
+        let (issuer, circuit) = self.find_route(voucher)?;
+        let mut exchange = self.router.open_exchange(circuit);
         let mut submitted_batches = BTreeMap::new();
         let mut result = Ok(u64::MAX);
         loop {
@@ -164,7 +191,7 @@ impl TokenWallet {
                 && let Some((batch_id, batch)) = batches.pop()
             {
                 let request = batch.build_request();
-                let request_id = exchange.submit(Destination::Issuer(issuer_index), move |_| request.clone());
+                let request_id = exchange.submit(issuer, move |_| request.clone());
                 submitted_batches.insert(request_id, (batch_id, batch));
             }
             let Some(first_event) = exchange.next_event().await else { return result };

@@ -1,6 +1,7 @@
 //! The effects of blocks that a restart must not undo, because relays erase their receipts or stop once they see them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read as _};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::{GroupKey, GroupSignature, NetworkId};
@@ -11,6 +12,10 @@ use gullwing_protocol::token::IssuerKeyId;
 
 use super::StateSummary;
 use super::query::{AnswerError, ReportHeader};
+use crate::transaction::Transfer;
+
+/// Precedes the transfers, where a report without any starts with its number of unsettled keys.
+const TRANSFERS_MARKER: [u8; 4] = [u8::MAX; 4];
 
 /// What one relay has earned, and whether it has retired.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,11 +25,40 @@ pub(crate) struct RelayCredit {
     pub retired_at: Option<Timestamp>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The transfers of one account.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TransferRecord {
+    pub last_payment: Option<Transfer>,
+    /// All that it has received, less all that it has paid.
+    pub net_amount: i128,
+}
+
+/// Without transfers, it has the encoding and hash of release 0.3.0.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct CreditReport {
     pub unsettled_keys: BTreeSet<IssuerKeyId>,
     /// Each relay that has credit or has retired, including those removed in the current term.
     pub relays: BTreeMap<NodeId, RelayCredit>,
+    pub transfers: BTreeMap<AccountId, TransferRecord>,
+}
+
+impl BorshSerialize for CreditReport {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.transfers.is_empty() {
+            (TRANSFERS_MARKER, &self.transfers).serialize(writer)?;
+        }
+        (&self.unsettled_keys, &self.relays).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for CreditReport {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (transfers, (unsettled_keys, relays)) = match <[u8; 4]>::deserialize_reader(reader)? {
+            TRANSFERS_MARKER => BorshDeserialize::deserialize_reader(reader)?,
+            prefix => (BTreeMap::new(), BorshDeserialize::deserialize_reader(&mut prefix.chain(reader))?),
+        };
+        Ok(Self { unsettled_keys, relays, transfers })
+    }
 }
 
 impl CreditReport {
@@ -33,7 +67,7 @@ impl CreditReport {
     }
 }
 
-/// The payments and retirements up to one block, with the certificate of that block's state.
+/// The payments, transfers and retirements up to one block, with the certificate of that block's state.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedCredits {
     pub(super) header: ReportHeader,

@@ -47,6 +47,7 @@ impl State {
         CreditReport {
             unsettled_keys: self.settlements.keys().copied().collect(),
             relays: credits.chain(self.removed_relays.clone()).collect(),
+            transfers: self.transfers.clone(),
         }
     }
 
@@ -88,7 +89,7 @@ impl State {
         let accounts = self.accounts.balances.iter().map(|(account, &balance)| {
             let is_issuer = self.issuers.values().any(|node| node.id.0 == account.0);
             let role = if is_issuer { AccountRole::Issuer } else { AccountRole::Operator };
-            let last_transfer = self.last_transfers.get(account).copied();
+            let last_transfer = self.transfers.get(account).and_then(|record| record.last_payment);
             BalanceReport { account: account.to_string(), role, balance, last_transfer }
         });
         let escrows =

@@ -25,8 +25,9 @@ impl Network {
     }
 
     /// Restarts from this state, with what the validators keep of `lost`.
-    fn restart_after_loss(&mut self, lost: &Self) {
-        let (view, credits) = (lost.ledger.directory(), lost.certify_credits());
+    pub fn restart_after_loss(&mut self, lost: &Self) {
+        let view = lost.ledger.directory();
+        let credits: CertifiedCredits = borsh::from_slice(&borsh::to_vec(&lost.certify_credits()).unwrap()).unwrap();
         credits.verify(view.network_id(), view.group_key()).unwrap();
         self.ledger.apply_restart_block(lost.ledger.timestamp() + MINUTE, Some(view.directory()), Some(&credits));
     }

@@ -54,3 +54,38 @@ fn replays_in_any_order_and_across_snapshots_pay_once_and_keep_the_supply() {
         assert_eq!(parties.map(|party| network.sum_balances([party])), expected_balances);
     }
 }
+
+#[test]
+fn a_restart_from_any_backup_keeps_each_transfer_and_pays_none_again() {
+    for seed in 0..16 {
+        let (rng, mut network) = (&mut StdRng::seed_from_u64(seed), Network::new(build_plan(24)));
+        let (parties, mut applied) = ([Party::Issuer(0), Party::Operator(0), Party::Operator(1)], Vec::new());
+        for first_nonce in [0, 12] {
+            let mut backups = Vec::new();
+            for nonce in first_nonce..first_nonce + 12 {
+                backups.push(network.clone());
+                let (payer, amount) = (rng.random_range(0..3), rng.random_range(1..ISSUER_BALANCE / 4));
+                let action = build_transfer(parties[(payer + rng.random_range(1..3)) % 3], amount, nonce);
+                if network.apply_action(parties[payer], action.clone()).is_ok() {
+                    applied.push((parties[payer], action));
+                }
+            }
+            let lost = std::mem::replace(&mut network, backups.swap_remove(rng.random_range(0..backups.len())));
+            network.restart_after_loss(&lost);
+            assert!(applied.iter().all(|(payer, action)| network.apply_action(*payer, action.clone()).is_err()));
+            let [balances, expected] =
+                [&network, &lost].map(|network| parties.map(|party| network.sum_balances([party])));
+            assert_eq!(balances, expected, "seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn a_restart_pays_a_transfer_from_a_lost_grant_out_of_the_treasury() {
+    let (mut network, [payer, recipient]) = (Network::new(build_plan(24)), [90, 0].map(Party::Operator));
+    let mut lost = network.clone();
+    lost.approve_decision(Decision::Grant { account: payer.derive_account(), amount: 100 });
+    lost.apply_action(payer, build_transfer(recipient, 70, 1)).unwrap();
+    network.restart_after_loss(&lost);
+    assert_eq!([payer, recipient].map(|party| network.sum_balances([party])), [0, 70]);
+}

@@ -4,22 +4,10 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
-use super::IssuerIndex;
-use crate::genesis::ValidatorEntry;
 use crate::key_recovery::RecoverySettings;
-use crate::signature::NodeId;
+use crate::registry::{IssuerIndex, Mirror, ValidatorEntry};
 use crate::time::Timestamp;
-
-/// A server of the ledger API from which a client that reaches no relay downloads the directory.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Mirror {
-    /// The identity key.
-    pub id: NodeId,
-    /// The `host:port`.
-    pub address: String,
-}
 
 /// What has changed since genesis besides relays, issuers and keys. The default is the state at genesis. An update
 /// contains the settings only if they have changed.

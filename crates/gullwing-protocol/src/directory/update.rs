@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{
     CertifiedDirectory, Directory, DirectoryError, IssuerEntry, IssuerIndex, NetworkSettings, RelayEntry, RelayIndex,
 };
-use crate::genesis::GroupSignature;
+use crate::certificate::GroupSignature;
 use crate::revocation_log::LogSummary;
 use crate::time::Timestamp;
 

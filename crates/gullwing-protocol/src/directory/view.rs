@@ -12,12 +12,13 @@ use super::{
     CertifiedDirectory, Directory, IssuerEntry, IssuerIndex, Mirror, OperatorClass, PlacementGroup, RelayEntry,
     RelayIndex,
 };
-use crate::certificate::CertificateError;
-use crate::directory_page::PartialDirectory;
-use crate::genesis::{Genesis, GroupKey, GroupSignature, NetworkId, Parameters, ValidatorEntry};
+use crate::certificate::{CertificateError, GroupKey, GroupSignature};
 use crate::hash::encode_value;
 use crate::key_recovery::RecoveryError;
-use crate::placement::{Placement, PlacementCache};
+use crate::network_id::NetworkId;
+use crate::parameters::Parameters;
+use crate::placement::{DrawInputs, Placement, PlacementCache};
+use crate::registry::ValidatorEntry;
 use crate::signature::{AccountId, NodeId};
 use crate::time::{Epoch, Timestamp};
 use crate::token::{IssuerKey, IssuerKeyId, TokenVerifier};
@@ -59,11 +60,11 @@ pub struct ListedIssuerKey {
 }
 
 /// The part of a genesis that every version shares.
-struct TrustAnchor {
-    network_id: NetworkId,
-    founding_group_key: GroupKey,
-    parameters: Parameters,
-    founding_validators: Vec<ValidatorEntry>,
+pub(crate) struct TrustAnchor {
+    pub(crate) network_id: NetworkId,
+    pub(crate) founding_group_key: GroupKey,
+    pub(crate) parameters: Parameters,
+    pub(crate) founding_validators: Vec<ValidatorEntry>,
 }
 
 /// Tables that depend on the relay entries only, so that versions without a relay change share them.
@@ -97,22 +98,11 @@ pub struct DirectoryView {
 }
 
 impl DirectoryView {
-    /// Returns version 0 of the network that `genesis` founds.
-    pub fn from_genesis(genesis: &Genesis) -> Arc<Self> {
-        let network_id = genesis.compute_network_id();
-        let anchor = TrustAnchor {
-            network_id,
-            founding_group_key: genesis.group_key,
-            parameters: genesis.parameters.clone(),
-            founding_validators: genesis.validators.clone(),
-        };
-        Arc::new(Self {
-            anchor: Arc::new(anchor),
-            directory: genesis.directory.clone(),
-            signature: None,
-            relay_tables: Arc::new(RelayTables::new(&genesis.directory.relays)),
-            issuer_keys: index_issuer_keys(&genesis.directory, &BTreeMap::new()),
-        })
+    /// Returns the view of the founding `directory`.
+    pub(crate) fn from_anchor(anchor: TrustAnchor, directory: Directory) -> Arc<Self> {
+        let relay_tables = Arc::new(RelayTables::new(&directory.relays));
+        let issuer_keys = index_issuer_keys(&directory, &BTreeMap::new());
+        Arc::new(Self { anchor: Arc::new(anchor), directory, signature: None, relay_tables, issuer_keys })
     }
 
     /// Returns a view of another version of this network **without verifying it**. Only for a directory that
@@ -152,16 +142,7 @@ impl DirectoryView {
         self.apply_update_to_base(&self.directory, bytes)
     }
 
-    /// Like [`Self::apply_update`], for the update that follows a complete pass of `partial`.
-    pub fn apply_update_after_pages(
-        &self,
-        partial: &PartialDirectory,
-        bytes: &[u8],
-    ) -> Result<Arc<Self>, DirectoryError> {
-        self.apply_update_to_base(&partial.directory, bytes)
-    }
-
-    fn apply_update_to_base(&self, base: &Directory, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
+    pub(crate) fn apply_update_to_base(&self, base: &Directory, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
         let update: DirectoryUpdate = borsh::from_slice(bytes)?;
         self.require_newer(update.version)?;
         self.verify_successor(update.apply_to(base)?)
@@ -172,8 +153,8 @@ impl DirectoryView {
         encode_value(&(FILE_MAGIC, FILE_FORMAT_VERSION, &self.directory, self.signature))
     }
 
-    /// Parses and verifies the result of [`Self::encode_file`].
-    pub fn decode_file(genesis: &Genesis, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
+    /// Parses and verifies the result of [`Self::encode_file`]. `self` is version 0.
+    pub(crate) fn verify_file(self: Arc<Self>, bytes: &[u8]) -> Result<Arc<Self>, DirectoryError> {
         let mut body = bytes.strip_prefix(&FILE_MAGIC).ok_or(DirectoryError::NotDirectoryFile)?;
         let directory = match u32::deserialize(&mut body)? {
             1 => Directory::read_version_1(&mut body)?,
@@ -181,10 +162,9 @@ impl DirectoryView {
             FILE_FORMAT_VERSION => Directory::deserialize(&mut body)?,
             format_version => return Err(DirectoryError::UnsupportedFormat(format_version)),
         };
-        let initial = Self::from_genesis(genesis);
         match (directory, borsh::from_slice(body)?) {
-            (directory, Some(signature)) => initial.verify_successor(CertifiedDirectory { directory, signature }),
-            (directory, None) if directory == genesis.directory => Ok(initial),
+            (directory, Some(signature)) => self.verify_successor(CertifiedDirectory { directory, signature }),
+            (directory, None) if directory == self.directory => Ok(self),
             (_, None) => Err(CertificateError.into()),
         }
     }
@@ -286,13 +266,24 @@ impl DirectoryView {
 
     /// Returns the relays that store the mailboxes of `group` in `epoch`. The result is cached.
     pub fn get_placement(&self, epoch: Epoch, group: PlacementGroup) -> Arc<Placement> {
-        self.relay_tables.placements.get_placement(self, epoch, group)
+        self.relay_tables.placements.get_placement(self.get_draw_inputs(), epoch, group)
     }
 
     /// Returns the groups of `epoch` whose [`Placement::members`] include `relay`, in ascending order. The
     /// result is cached; computing it visits every group.
     pub fn get_relay_groups(&self, epoch: Epoch, relay: RelayIndex) -> Arc<[PlacementGroup]> {
-        self.relay_tables.placements.get_relay_groups(self, epoch, relay)
+        let Some(relay) = self.get_relay(relay) else { return Arc::default() };
+        self.relay_tables.placements.get_relay_groups(self.get_draw_inputs(), epoch, relay)
+    }
+
+    fn get_draw_inputs(&self) -> DrawInputs<'_> {
+        let Directory { relays, history_start, .. } = &self.directory;
+        DrawInputs {
+            network_id: self.network_id(),
+            parameters: self.parameters(),
+            relays,
+            history_start: *history_start,
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 
 use super::EnvelopeContent;
 use super::plaintext::{Mac, verify_mac};
-use crate::genesis::Coding;
+use crate::coding::Coding;
 use crate::hash::compute_hash;
 use crate::identity::{Certificate, SignedRoute};
 use crate::key_chain::AdvertisedKey;

@@ -12,8 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use subtle::ConstantTimeEq as _;
 
 use super::{EnvelopeContent, OpenError, SealInput};
+use crate::coding::Coding;
 use crate::encryption::SEAL_OVERHEAD;
-use crate::genesis::Coding;
 use crate::hash::{compute_hash, encode_value};
 use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, Route, SignedRoute};
 use crate::key_chain::AdvertisedKey;

@@ -1,8 +1,9 @@
 //! Construction of a genesis from its founding nodes.
 
 use super::{GENESIS_FORMAT_VERSION, Genesis, GenesisBalance, GenesisError, GroupKey, Parameters, ValidatorEntry};
-use crate::directory::{Directory, IssuerEntry, IssuerIndex, NodeDescriptor, RelayEntry, RelayIndex, assign_operator};
+use crate::directory::Directory;
 use crate::placement::derive_salt;
+use crate::registry::{IssuerEntry, IssuerIndex, NodeDescriptor, RelayEntry, RelayIndex, assign_operator};
 use crate::signature::AccountId;
 use crate::time::Timestamp;
 use crate::token::IssuerKey;

@@ -6,12 +6,10 @@ use std::ops::RangeInclusive;
 
 use super::{GENESIS_FORMAT_VERSION, Genesis, Parameters};
 use crate::coding::{CodingError, validate_coding};
-use crate::directory::{AddressError, Directory, OperatorClass, validate_address};
+use crate::directory::Directory;
+use crate::registry::{AddressError, MIN_CLASS_OPERATOR_COUNT, OperatorClass, validate_address};
 use crate::signature::{AccountId, NodeId};
 use crate::token::{IssuerKey, TokenVerifier};
-
-/// The fewest operators in each class at genesis.
-pub const MIN_CLASS_OPERATOR_COUNT: usize = 4;
 
 const MAX_EPOCH_MS: u64 = 366 * 24 * 60 * 60 * 1000;
 const MAX_PERIOD_EPOCHS: u64 = 64;

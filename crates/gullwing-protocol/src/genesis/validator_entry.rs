@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::ValidatorEntry;
-use crate::directory::{AddressError, MAX_ADDRESS_LENGTH, validate_address};
+use crate::registry::{AddressError, MAX_ADDRESS_LENGTH, validate_address};
 use crate::signature::NodeId;
 
 const MAX_LABEL_LENGTH: usize = 63;

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::certificate::{CertificateForm, ENDORSEMENT_LABEL, derive_device_factor};
 use super::{Certificate, DeviceKey, Endorsement, Revocation};
 use crate::blinding::{BlindedSigningKey, BlindingFactor};
-use crate::genesis::NetworkId;
 use crate::mailbox::{MailboxKeys, MailboxSecret};
+use crate::network_id::NetworkId;
 use crate::secret::Secret;
 
 /// The private half of a [`DeviceKey`]. It opens no envelope, so it can outlast a mailbox's secret.

@@ -11,8 +11,8 @@ use zeroize::Zeroizing;
 use super::certificate::{CERTIFICATE_LABEL, CertificateBody, CertificateForm, Origin, compute_identity_id};
 use super::{Certificate, Credentials, DeviceSecret, IdentityId, Revocation, RevocationId};
 use crate::blinding::{BlindedSigningKey, BlindingFactor, derive_root_key, read_root_key};
-use crate::genesis::NetworkId;
 use crate::hash::{compute_hash, compute_truncated_hash};
+use crate::network_id::NetworkId;
 use crate::secret::Secret;
 
 const WORD_COUNT: usize = 12;

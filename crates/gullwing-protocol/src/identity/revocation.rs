@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::blinding::BlindedSigningKey;
 use crate::define_bytes_type;
-use crate::genesis::NetworkId;
 use crate::hash::compute_truncated_hash;
+use crate::network_id::NetworkId;
 use crate::signature::{Signature, SignatureError, verify_signature};
 
 const REVOCATION_LABEL: &str = "gullwing/v4/revocation";

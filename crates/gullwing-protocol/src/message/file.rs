@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::MessageId;
-use crate::genesis::Coding;
+use crate::coding::Coding;
 use crate::hash::compute_hash;
 
 /// The longest file in bytes.
@@ -44,7 +44,9 @@ pub struct FileChunk {
     /// The message with the file's descriptor. Only its sender and its recipient know that id.
     pub descriptor_id: MessageId,
     /// The bytes start at `index * CHUNK_LENGTH`.
-    pub index: u32,
+    pub index: u16,
+    /// That of the file, for showing the progress before the descriptor arrives.
+    pub chunk_count: u16,
     /// At most [`CHUNK_LENGTH`].
     pub bytes: Vec<u8>,
 }
@@ -52,8 +54,11 @@ pub struct FileChunk {
 impl FileChunk {
     /// Returns the chunk in `body`, if that can be one of a valid file.
     pub fn decode(body: &[u8]) -> Option<Self> {
-        let is_valid =
-            |chunk: &Self| chunk.bytes.len() <= CHUNK_LENGTH && chunk.index as usize <= MAX_FILE_LENGTH / CHUNK_LENGTH;
+        let is_valid = |chunk: &Self| {
+            chunk.bytes.len() <= CHUNK_LENGTH
+                && chunk.index < chunk.chunk_count
+                && usize::from(chunk.chunk_count) <= MAX_FILE_LENGTH.div_ceil(CHUNK_LENGTH)
+        };
         borsh::from_slice(body).ok().filter(is_valid)
     }
 }

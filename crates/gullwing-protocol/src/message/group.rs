@@ -72,9 +72,11 @@ pub struct GroupUpdate {
     pub members: Vec<MemberEntry>,
     /// Ended memberships, perhaps the recipient's.
     pub removals: Vec<Removal>,
+    /// If `removals` is complete, the latest [`MemberReport::requested_at`] that the administrator had received.
+    pub requested_at: Option<Timestamp>,
 }
 
-/// The answer to an invitation, which is repeated in each era and after a restore.
+/// The answer to an invitation, which is repeated in each era and whenever either end has another route.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MemberReport {
     /// The sender's membership.
@@ -83,4 +85,10 @@ pub struct MemberReport {
     pub is_member: bool,
     /// The removals that the sender knows.
     pub removals: Vec<Removal>,
+    /// That of the sender's latest update.
+    pub era_start: Timestamp,
+    /// Since when the sender waits for the whole list, because it may lack updates.
+    pub requested_at: Option<Timestamp>,
+    /// The routes of recovered members that the list lacks. Not verified by the decoder.
+    pub routes: Vec<SignedRoute>,
 }

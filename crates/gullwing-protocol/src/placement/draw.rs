@@ -11,9 +11,9 @@ use aes::cipher::{BlockCipherEncrypt as _, KeyInit as _};
 use aes::{Aes128Enc, Block};
 
 use super::timeline::Timeline;
-use super::{Placement, get_candidacy_start, get_directory_lag, get_history_start, get_partition_start};
-use crate::directory::{DirectoryView, PlacementGroup, RelayEntry, RelaySalt};
+use super::{DrawInputs, Placement, get_candidacy_start, get_directory_lag, get_history_start, get_partition_start};
 use crate::hash::compute_hash;
+use crate::registry::{PlacementGroup, RelayEntry, RelaySalt};
 use crate::time::{Epoch, Timestamp};
 
 /// The number of relays that are scored, or sorted, at a time.
@@ -39,9 +39,9 @@ pub(super) struct EpochDraw {
 }
 
 impl EpochDraw {
-    pub(super) fn new(view: &DirectoryView, epoch: Epoch) -> Self {
-        let (parameters, relays) = (view.parameters(), &view.directory().relays);
-        let hash = compute_hash("gullwing/v1/draw-key", &(view.network_id(), epoch));
+    pub(super) fn new(inputs: DrawInputs<'_>, epoch: Epoch) -> Self {
+        let (parameters, relays) = (inputs.parameters, inputs.relays);
+        let hash = compute_hash("gullwing/v1/draw-key", &(inputs.network_id, epoch));
         let key: [u8; 16] = std::array::from_fn(|index| hash[index]);
         // Before the first relay became active the list is empty, and filling it would visit every relay.
         let first_activation = relays.iter().filter_map(|relay| relay.activity_changes.first().copied()).min();
@@ -64,7 +64,7 @@ impl EpochDraw {
         };
         let departures = draw.positions.iter().filter_map(|&position| draw.find_stale_departure(&relays[position]));
         if let Some(first_departure) = departures.min() {
-            let known_since = view.directory().history_start.max(first_activation.unwrap_or_default());
+            let known_since = inputs.history_start.max(first_activation.unwrap_or_default());
             draw.stale_window.start = (first_departure - draw.directory_lag).max(known_since).min(start);
         }
         draw

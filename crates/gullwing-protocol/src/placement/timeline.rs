@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::directory::RelayEntry;
+use crate::registry::RelayEntry;
 use crate::time::Timestamp;
 
 /// A period in which the list has free slots.

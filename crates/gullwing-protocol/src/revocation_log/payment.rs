@@ -2,12 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::directory::DirectoryView;
-use crate::genesis::NetworkId;
 use crate::identity::Revocation;
-use crate::request::Refusal;
+use crate::network_id::NetworkId;
+use crate::refusal::Refusal;
 use crate::signature::{Signature, verify_signature};
-use crate::time::Epoch;
 use crate::token::{SpendableToken, Token};
 
 const PAYMENT_LABEL: &str = "gullwing/v4/revocation-payment";
@@ -30,15 +28,10 @@ impl RevocationPayment {
         Self { revocation, token: token.token().clone(), signature }
     }
 
-    /// Verifies the three signatures, and that the token is valid in `epoch` according to `view`.
-    pub fn verify(&self, view: &DirectoryView, epoch: Epoch) -> Result<(), Refusal> {
-        let key = view.get_issuer_key(&self.token.issuer_key_id).ok_or(Refusal::UnknownIssuerKey)?;
-        if key.is_suspended {
-            return Err(Refusal::IssuerSuspended);
-        }
-        key.verifier.verify_token(&self.token, epoch, view.parameters())?;
-        let id = self.revocation.verify(view.network_id()).map_err(|_| Refusal::Invalid)?;
-        verify_signature(&self.token.one_time_key, PAYMENT_LABEL, &(view.network_id(), id), &self.signature)
+    /// Verifies the signatures of the revocation and of the token's one-time key.
+    pub(crate) fn verify_signatures(&self, network_id: &NetworkId) -> Result<(), Refusal> {
+        let id = self.revocation.verify(network_id).map_err(|_| Refusal::Invalid)?;
+        verify_signature(&self.token.one_time_key, PAYMENT_LABEL, &(network_id, id), &self.signature)
             .map_err(|_| Refusal::Invalid)
     }
 }

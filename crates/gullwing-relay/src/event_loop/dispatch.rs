@@ -4,9 +4,7 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
-use gullwing_transport::cell::{
-    Cell, Chain, ChainEntry, CircuitTag, Destination, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry,
-};
+use gullwing_transport::cell::{Cell, Chain, CircuitTag, Destination, ForwardFailure, MAX_CHUNK_LENGTH, ResponseEntry};
 
 use super::EventLoop;
 use crate::chain::{forward_chain, is_chain_admissible, send_to_middle};
@@ -16,6 +14,7 @@ use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks, send_ch
 use crate::links::{LinkEvent, LinkId};
 use crate::metrics::Metrics;
 use crate::request_queue::{Role, SealedRequest};
+use crate::transfer::TransferStage;
 
 /// Requests taken from each queue per iteration. It bounds an iteration to about 20 ms.
 const BATCH_LENGTH: usize = 128;
@@ -57,11 +56,13 @@ impl EventLoop {
     }
 
     fn handle_frame(&mut self, link: LinkId, frame: Bytes) {
-        let RelayContext { directory, links, now, metrics, revocations, .. } = &mut self.context;
+        let RelayContext { directory, links, now, metrics, revocations, transfer_stage, .. } = &mut self.context;
         let peer = links.record_activity(link, directory, *now);
         let length = frame.len();
         metrics.count_received_cell(length);
         match (Cell::from_frame(frame), peer) {
+            // After a refusal, a client would wait and ask this guard again.
+            (_, None) if transfer_stage.has_reached(TransferStage::Refusing) => links.close_link(link),
             (Ok(Cell::ToGuard { tag, middle, layer }), _) => self.handle_client_request(link, tag, middle, layer),
             (Ok(Cell::StatusRequest), _) => {
                 // A relay that probes on a link has missed a response, so the datagrams to it may be lost.
@@ -171,10 +172,7 @@ impl EventLoop {
                 self.middle.queue_response(tag, ResponseEntry { destination, layer }, self.context.now);
             }
             (Cell::FromChain { tag, responses }, Some(Destination::Relay(_))) => {
-                for ChainEntry { relay, layer } in responses {
-                    let response = ResponseEntry { destination: Destination::Relay(relay), layer: Ok(layer) };
-                    self.middle.queue_response(tag, response, self.context.now);
-                }
+                self.middle.queue_chain_responses(tag, responses, self.context.now);
             }
             (Cell::Peer(bytes), Some(Destination::Relay(_))) => {
                 self.context.links.record_replication(peer);
@@ -187,7 +185,7 @@ impl EventLoop {
             (Cell::FailureHint(relays), Some(Destination::Relay(index))) => {
                 let own_class = self.context.get_own_entry().map(|entry| entry.class);
                 if let Some(source) = directory.get_relay(index).filter(|source| Some(source.class) == own_class) {
-                    self.context.links.handle_hint(source, &relays, directory, self.context.now);
+                    self.context.links.handle_failure_hint(source, &relays, directory, self.context.now);
                 }
             }
             _ => {}
@@ -209,7 +207,8 @@ impl EventLoop {
             _ => &mut self.receive_requests,
         };
         let request = SealedRequest { role, peer: relay.index, tag, layer, chain, received_at: context.now };
-        let is_admitted = context.links.admit_request_bytes(request.layer.len(), context.now);
+        let is_admitted = (role == Role::Storage || !context.transfer_stage.has_reached(TransferStage::Refusing))
+            && context.links.admit_request_bytes(request.layer.len(), context.now);
         if let Err(request) = if is_admitted { queue.push(request) } else { Err(request) } {
             refuse_request(context, request);
         }

@@ -1,6 +1,5 @@
 //! The failure detector's part in a chain, whose relays do not respond to the one that sent them their request.
 
-use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::signature::NodeId;
 
 use super::Links;
@@ -15,12 +14,5 @@ impl Links {
     /// Returns whether a chain may be sent to `node`. Unless that is already suspected, no response is awaited.
     pub(crate) fn admit_chain(&mut self, node: &NodeId) -> bool {
         !self.is_suspected(node) || self.peers.update_peer(*node, Peer::admit_request)
-    }
-
-    /// Probes `node`, as if it had left a request unanswered.
-    pub(crate) fn suspect_peer(&mut self, node: &NodeDescriptor) {
-        self.check_peer(node);
-        let timeout = self.get_timeouts(&node.id).probe;
-        self.peers.update_peer(node.id, |peer| peer.extend_silence(timeout));
     }
 }

@@ -11,7 +11,7 @@ use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIn
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{Cell, RelaySet};
-use gullwing_transport::datagram::Delivery;
+use gullwing_transport::datagram::{Delivery, ProbeCause};
 use siphasher::sip::SipHasher13;
 use tokio::time::Instant;
 
@@ -76,7 +76,7 @@ impl Monitor {
     }
 
     /// Returns whether a hint from `operator` may cause a probe of `target`.
-    fn admit_hint(&mut self, operator: AccountId, target: RelayIndex, now: Instant) -> bool {
+    fn admit_failure_hint(&mut self, operator: AccountId, target: RelayIndex, now: Instant) -> bool {
         let budget =
             self.budgets.entry(operator).or_insert_with(|| TokenBucket::new(HINTS_PER_SECOND, HINT_BURST_COUNT));
         let is_admitted = self.received_hints.get(&target).is_none_or(|&time| now >= time + HINTED_PROBE_INTERVAL)
@@ -135,16 +135,19 @@ impl Links {
         suspects
             .iter()
             .filter_map(|&index| directory.get_relay(index))
-            .for_each(|suspect| self.check_peer(&suspect.node));
+            .for_each(|suspect| self.check_peer(&suspect.node, ProbeCause::Suspicion));
         self.suspect_late_targets(directory);
         let failed_relays = self.check_scheduled_probes(directory);
-        self.send_hint(relay, failed_relays, directory);
+        self.send_failure_hint(relay, failed_relays, directory);
         let round = time.0 / ROUND_INTERVAL.as_millis() as u64;
         if std::mem::replace(&mut self.monitor.round, round) != round {
             for target in self.monitor.targets[(round % MONITOR_COUNT as u64) as usize].clone() {
                 self.monitor.pending_probes.entry(target).or_default();
                 self.monitor.unmeasured_probes.entry(target).or_insert(self.last_tick.0);
-                directory.get_relay(target).into_iter().for_each(|target| self.check_peer(&target.node));
+                directory
+                    .get_relay(target)
+                    .into_iter()
+                    .for_each(|target| self.check_peer(&target.node, ProbeCause::Schedule));
             }
         }
     }
@@ -162,7 +165,7 @@ impl Links {
             };
             if !delay.is_zero() {
                 if !self.monitor.slow_relays.is_suspect(index) {
-                    self.check_peer(&target.node);
+                    self.check_peer(&target.node, ProbeCause::Suspicion);
                 }
                 self.monitor.slow_relays.add_suspect(index, true, self.last_tick.0);
             }
@@ -184,7 +187,11 @@ impl Links {
                 return false;
             }
             let has_failed = *waiting_time >= self.get_timeouts(&node.id).report;
-            if has_failed && self.monitor.sent_hints.get(&target).is_none_or(|&time| now >= time + HINT_INTERVAL) {
+            // The guards already probe a slow relay.
+            if has_failed
+                && !self.monitor.slow_relays.is_listed(target)
+                && self.monitor.sent_hints.get(&target).is_none_or(|&time| now >= time + HINT_INTERVAL)
+            {
                 failed_relays.push(target);
             }
             !has_failed
@@ -193,7 +200,7 @@ impl Links {
         failed_relays
     }
 
-    fn send_hint(&mut self, relay: &RelayEntry, mut relays: Vec<RelayIndex>, directory: &DirectoryView) {
+    fn send_failure_hint(&mut self, relay: &RelayEntry, mut relays: Vec<RelayIndex>, directory: &DirectoryView) {
         let (Monitor { broadcasts, sent_hints, slow_relays, .. }, now) = (&mut self.monitor, self.last_tick.0);
         if !relays.is_empty() && broadcasts[0].admit_broadcast(now) {
             sent_hints.extend(relays.iter().map(|&target| (target, now)));
@@ -213,7 +220,7 @@ impl Links {
     }
 
     /// Probes the `relays` of a hint from `source`, within the budgets.
-    pub(crate) fn handle_hint(
+    pub(crate) fn handle_failure_hint(
         &mut self,
         source: &RelayEntry,
         relays: &RelaySet,
@@ -224,9 +231,10 @@ impl Links {
             if self.monitor.is_active()
                 && !self.is_overloaded()
                 && target.node.id != self.own_id
-                && self.monitor.admit_hint(source.operator, target.index, now)
+                && !self.monitor.slow_relays.is_listed(target.index)
+                && self.monitor.admit_failure_hint(source.operator, target.index, now)
             {
-                self.check_peer(&target.node);
+                self.check_peer(&target.node, ProbeCause::Suspicion);
                 self.monitor.slow_relays.add_suspect(target.index, false, now);
                 let probe_timeout = self.get_timeouts(&target.node.id).probe;
                 self.peers.update_peer(target.node.id, |peer| peer.extend_silence(probe_timeout));
@@ -270,11 +278,11 @@ mod tests {
     fn limits_hints_per_operator_and_per_target() {
         let (mut monitor, now) = (Monitor::default(), Instant::now());
         let admitted_count =
-            (0..1000).filter(|&index| monitor.admit_hint(AccountId([1; 32]), RelayIndex(index), now)).count();
+            (0..1000).filter(|&index| monitor.admit_failure_hint(AccountId([1; 32]), RelayIndex(index), now)).count();
         assert_eq!(admitted_count as u64, HINT_BURST_COUNT);
         let hints = [(0, now), (999, now), (0, now + HINTED_PROBE_INTERVAL)];
         assert_eq!(
-            hints.map(|(index, time)| monitor.admit_hint(AccountId([2; 32]), RelayIndex(index), time)),
+            hints.map(|(index, time)| monitor.admit_failure_hint(AccountId([2; 32]), RelayIndex(index), time)),
             [false, true, true]
         );
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayEntry, RelayIndex};
 use gullwing_protocol::time::{Calendar, Phase, Timestamp};
+use gullwing_transport::datagram::ProbeCause;
 
 use super::Links;
 
@@ -124,7 +125,7 @@ impl Links {
         for index in self.warm_up.relays.split_off(self.warm_up.relays.len().saturating_sub(probe_count)) {
             // During congestion, requests open the sessions that they need.
             if let Some(other) = directory.get_relay(index).filter(|_| self.network_delay.is_zero()) {
-                self.check_peer(&other.node);
+                self.check_peer(&other.node, ProbeCause::Schedule);
             }
         }
     }

@@ -18,7 +18,7 @@ const DATAGRAM_TIMEOUT: Duration = Duration::from_millis(1100);
 const MIN_BLOCKED_SILENCE: Duration = Duration::from_millis(200);
 /// The silence after which requests are refused, so that clients use another path at once.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The least time between the probes of a peer. Without a queueing delay, each tick sends one.
+/// The least time between the probes of a peer while packets are lost. Without a queueing delay, each tick sends one.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(90);
 /// The least time between the probes of a peer that is reported as silent.
 const SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,7 +51,7 @@ const MAX_TIMEOUT_FACTOR: f32 = 30.0;
 /// The timeouts that depend on the round-trip time.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Timeouts {
-    /// The silence from which a peer is probed repeatedly.
+    /// The silence from which a peer is probed.
     pub(super) probe: Duration,
     /// The silence from which it is reported to clients.
     pub(super) report: Duration,
@@ -62,6 +62,8 @@ pub(super) struct Timeouts {
     /// Multiplies all timeouts.
     factor: f32,
     cause: SilenceCause,
+    /// Whether a probe is repeated before the report. Without loss, that would only add to a late peer's queue.
+    has_loss: bool,
 }
 
 /// The likely reason for a peer's silence.
@@ -88,7 +90,12 @@ impl Timeouts {
             relay_count: 0,
             factor: 1.0,
             cause: SilenceCause::Unknown,
+            has_loss: true,
         }
+    }
+
+    pub(super) fn with_loss(self, has_loss: bool) -> Self {
+        Self { has_loss, ..self }
     }
 
     pub(super) fn with_queueing_delay(self, delay: Duration) -> Self {
@@ -293,7 +300,8 @@ impl Peer {
         if duration < silence.next_probe.map_or(timeouts.probe, |time| time + retry_delay) {
             return None;
         }
-        let interval = if silence.is_reported { SILENT_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
+        let interval =
+            if silence.is_reported || !timeouts.has_loss { SILENT_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
         let next_probe = duration + interval + backoff;
         Some(if silence.next_probe.replace(next_probe).is_none() { PeerAction::Probe } else { PeerAction::RepeatProbe })
     }
@@ -330,6 +338,15 @@ pub(super) mod tests {
         peer.record_activity(None);
         assert!(peer.admit_request());
         assert_eq!(run_ticks(&mut peer, 1), [PeerAction::Resume]);
+    }
+
+    #[test]
+    fn probes_once_a_second_while_no_packet_is_lost() {
+        let (mut peer, timeouts) = (Peer::default(), build_timeouts().with_relay_count(3000));
+        let timeouts = timeouts.with_cause(SilenceCause::Peer).with_loss(false);
+        peer.admit_request();
+        let ticks = (0..30).map(|_| peer.handle_tick((Instant::now() + TICK, TICK), || timeouts, &mut rand::rng()));
+        assert_eq!(Vec::from_iter(ticks.flatten()), [Probe, RepeatProbe, RepeatProbe]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, RelayEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::traffic_budget::Retry;
 use gullwing_transport::cell::Cell;
-use gullwing_transport::datagram::{DatagramEndpoint, Delivery};
+use gullwing_transport::datagram::{DatagramEndpoint, Delivery, ProbeCause};
 use rand::seq::SliceRandom as _;
 use tokio::time::Instant;
 
@@ -40,6 +40,7 @@ fn compute_timeouts(
     let round_trip_time =
         endpoint.get_session_round_trip_time(node).unwrap_or_else(|| 2 * endpoint.get_round_trip_time());
     Timeouts::new(round_trip_time, forwards_sends, endpoint.get_timeout_extension())
+        .with_loss(endpoint.has_significant_loss())
         .with_queueing_delay(queueing_delay.max(endpoint.get_link_delay(node, Instant::now())))
 }
 
@@ -61,8 +62,8 @@ impl Links {
     }
 
     /// Asks `node` for a response, so that it becomes silent without one.
-    pub(super) fn check_peer(&mut self, node: &NodeDescriptor) {
-        if self.peers.get_peer(&node.id).is_some_and(Peer::is_probed) || self.probe_sessions(&node.id) {
+    pub(super) fn check_peer(&mut self, node: &NodeDescriptor, cause: ProbeCause) {
+        if self.peers.get_peer(&node.id).is_some_and(Peer::is_probed) || self.probe_sessions(&node.id, cause) {
             self.peers.update_peer(node.id, Peer::admit_request);
         } else {
             // A refusal means that the node is already known to be unreachable.
@@ -115,17 +116,17 @@ impl Links {
                     self.peers.remove_peer(&node);
                 }
                 (PeerAction::Probe, _) => {
-                    if let (false, Some(id)) = (self.probe_sessions(&node), link) {
+                    if let (false, Some(id)) = (self.probe_sessions(&node, ProbeCause::Silence), link) {
                         self.probe_link(&node, id);
                     }
                 }
                 (PeerAction::RepeatProbe, _) => {
                     if self.budget.admit_retry(Retry::Probe) {
-                        self.probe_sessions(&node);
+                        self.probe_sessions(&node, ProbeCause::Silence);
                     }
                 }
                 (PeerAction::Resume, _) => {
-                    self.probe_sessions(&node);
+                    self.probe_sessions(&node, ProbeCause::Silence);
                     let is_connecting =
                         |entry: &LinkEntry| matches!(entry.connection.state, ConnectionState::Connecting(_));
                     if let Some(id) = link.filter(|id| self.entries.get(id).is_some_and(is_connecting)) {
@@ -182,8 +183,8 @@ impl Links {
     }
 
     /// Returns whether one of the probed sessions carries cells.
-    fn probe_sessions(&mut self, node: &NodeId) -> bool {
-        self.datagrams.as_mut().is_some_and(|endpoint| endpoint.send_probe(node, Instant::now()))
+    fn probe_sessions(&mut self, node: &NodeId, cause: ProbeCause) -> bool {
+        self.datagrams.as_mut().is_some_and(|endpoint| endpoint.send_probe(node, cause, Instant::now()))
     }
 
     /// A response on `link` says nothing about datagrams, so they are suspended.
@@ -195,6 +196,6 @@ impl Links {
     /// Sends no cells in datagrams to `node` until it has acknowledged a probe.
     pub(crate) fn suspend_sessions(&mut self, node: &NodeId) {
         self.datagrams.iter_mut().for_each(|endpoint| endpoint.suspend_sessions(node));
-        self.probe_sessions(node);
+        self.probe_sessions(node, ProbeCause::Silence);
     }
 }

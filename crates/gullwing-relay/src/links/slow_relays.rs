@@ -1,7 +1,8 @@
 //! The next hops that respond, but late. A senders' guard reports them like silent ones, so that sends avoid them.
 //!
 //! A late scheduled probe or a hint only makes a relay a suspect. It is listed once another of this relay's own round
-//! trips to it is late.
+//! trips to it is late. A busy host delays a few packets of every relay, so a monitor needs more evidence for a hint, which
+//! every guard of the network must verify.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +12,11 @@ use tokio::time::Instant;
 
 /// A suspect is forgotten after this many timely probes in a row. A starved host delays only some of its packets.
 const TIMELY_PROBE_COUNT: u8 = 4;
+/// The same before it is listed.
+const INITIAL_PROBE_COUNT: u8 = 2;
+/// A monitor lists a relay after this many further late probes, or once their delays add up to [`MONITOR_DELAY_SUM`].
+const MONITOR_LATE_PROBE_COUNT: u32 = 3;
+const MONITOR_DELAY_SUM: Duration = Duration::from_millis(450);
 /// A probe without a response within this time counts as timely. Silence is left to the failure detector.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time between the probes of a listed relay, and its growth with the network. All senders' guards probe it, and
@@ -26,10 +32,20 @@ const HINT_INTERVAL: Duration = Duration::from_secs(30);
 struct Suspect {
     is_listed: bool,
     remaining_probe_count: u8,
+    /// The sum of delays that further probes must show before it is listed.
+    missing_delay: Duration,
     probed_at: Instant,
     is_awaited: bool,
     /// When a hint is due, if a scheduled probe has found it late.
     hint_time: Option<Instant>,
+}
+
+impl Suspect {
+    fn record_late_probe(&mut self, delay: Duration) {
+        self.missing_delay = self.missing_delay.saturating_sub(delay.max(MONITOR_DELAY_SUM / MONITOR_LATE_PROBE_COUNT));
+        self.is_listed = self.missing_delay.is_zero();
+        self.remaining_probe_count = if self.is_listed { TIMELY_PROBE_COUNT } else { INITIAL_PROBE_COUNT };
+    }
 }
 
 #[derive(Default)]
@@ -42,7 +58,8 @@ impl SlowRelays {
     pub(super) fn add_suspect(&mut self, relay: RelayIndex, is_monitor: bool, now: Instant) {
         let suspect = self.suspects.entry(relay).or_insert(Suspect {
             is_listed: false,
-            remaining_probe_count: TIMELY_PROBE_COUNT,
+            remaining_probe_count: INITIAL_PROBE_COUNT,
+            missing_delay: MONITOR_DELAY_SUM * is_monitor.into(),
             probed_at: now,
             is_awaited: true,
             hint_time: None,
@@ -52,6 +69,10 @@ impl SlowRelays {
 
     pub(super) fn is_suspect(&self, relay: RelayIndex) -> bool {
         self.suspects.contains_key(&relay)
+    }
+
+    pub(super) fn is_listed(&self, relay: RelayIndex) -> bool {
+        self.suspects.get(&relay).is_some_and(|suspect| suspect.is_listed)
     }
 
     pub(super) fn list_relays(&self) -> impl Iterator<Item = RelayIndex> {
@@ -75,9 +96,10 @@ impl SlowRelays {
                     None if now < suspect.probed_at + PROBE_TIMEOUT => return true,
                     None | Some(Duration::ZERO) => suspect.remaining_probe_count -= 1,
                     Some(_) if !suspect.is_listed && free_count == 0 => return false,
-                    Some(_) => {
-                        free_count -= usize::from(!suspect.is_listed);
-                        (suspect.is_listed, suspect.remaining_probe_count) = (true, TIMELY_PROBE_COUNT);
+                    Some(delay) => {
+                        let was_listed = suspect.is_listed;
+                        suspect.record_late_probe(delay);
+                        free_count -= usize::from(suspect.is_listed && !was_listed);
                     }
                 }
             }
@@ -128,8 +150,8 @@ mod tests {
 
     #[test]
     fn lists_a_suspect_only_while_its_own_probes_are_late() {
-        assert_eq!(run_minute(60, |_| Some(0)), (0, 3));
-        assert_eq!(run_minute(60, |_| None), (0, 3));
+        assert_eq!(run_minute(60, |_| Some(0)), (0, 1));
+        assert_eq!(run_minute(60, |_| None), (0, 1));
         assert_eq!(run_minute(60, |_| Some(1)), (600, 60));
         assert_eq!(run_minute(3000, |_| Some(1)), (600, 12));
         assert_eq!(run_minute(60, |tick| Some((tick < 100).into())), (130, 13));
@@ -137,11 +159,23 @@ mod tests {
     }
 
     #[test]
+    fn a_monitor_sends_a_hint_only_after_frequent_or_long_delays() {
+        for (delays_ms, expected) in [([1, 0, 1, 0, 0], false), ([1, 0, 1, 0, 1], true), ([450, 0, 0, 0, 0], true)] {
+            let (mut relays, now) = (SlowRelays::default(), Instant::now());
+            relays.add_suspect(RELAY, true, now);
+            for delay in delays_ms.map(Duration::from_millis) {
+                relays.handle_tick(|_, _| Some(delay), 3000, now);
+            }
+            assert_eq!(!relays.take_due_hint(|| true, now).is_empty(), expected, "delays_ms={delays_ms:?}");
+        }
+    }
+
+    #[test]
     fn bounds_the_list_and_repeats_a_monitors_hint() {
         let (mut relays, now) = (SlowRelays::default(), Instant::now());
         (0..1000).for_each(|index| relays.add_suspect(RelayIndex(index), index == RELAY.0, now));
         assert!(relays.take_due_hint(|| true, now).is_empty());
-        relays.handle_tick(|_, _| Some(TICK), 3000, now);
+        relays.handle_tick(|_, _| Some(MONITOR_DELAY_SUM), 3000, now);
         assert_eq!(relays.list_relays().count(), 3000 / CAPACITY_DIVISOR);
         let hints = [(false, 0), (true, 0), (true, 29), (true, 30)]
             .map(|(is_admitted, time_s)| relays.take_due_hint(|| is_admitted, now + Duration::from_secs(time_s)));

@@ -124,7 +124,7 @@ impl RequestChecker<'_> {
             }
             Request::LookUpRevocation(id) => Ok(Operation::LookUpRevocation(id)),
             Request::PayRevocation(payment) => Ok(Operation::PayRevocation(payment)),
-            Request::IssueTokens { .. } => Err(Refusal::Invalid),
+            Request::IssueTokens { .. } | Request::GetAllowance { .. } => Err(Refusal::Invalid),
         }
     }
 

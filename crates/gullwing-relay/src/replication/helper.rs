@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::node::Node;
-use super::probe::{Probe, probe_envelope};
+use super::probe::{Probe, probe_envelope_as_helper};
 use super::reservations::{RESERVATION_DURATION, Reservations};
 use super::wire::TermRequest;
 use crate::store::{EnvelopeKey, Grant, GroupId, HeldFragment, MAX_GRANT_COUNT, StoreError};
@@ -64,7 +64,7 @@ impl HelperState {
 /// different indexes at once, the helper that starts last therefore sees the other set's grants, and refuses.
 async fn probe_with_tentative_grant(node: &Node, group: GroupId, key: EnvelopeKey, grant: Grant) -> Probe {
     node.helper.tentative_grants.lock().entry(key).or_default().push(grant);
-    let probe = probe_envelope(node, group, key).await;
+    let probe = probe_envelope_as_helper(node, group, key).await;
     let mut tentative_grants = node.helper.tentative_grants.lock();
     let grants = tentative_grants.entry(key).or_default();
     let position = grants.iter().position(|other| *other == grant);

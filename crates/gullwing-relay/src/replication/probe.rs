@@ -58,6 +58,16 @@ pub(super) struct Probe {
 
 /// Asks the other members of `group` about an envelope, and stores the tombstones that they return.
 pub(super) async fn probe_envelope(node: &Node, group: GroupId, key: EnvelopeKey) -> Probe {
+    collect_probe(node, group, key, true).await
+}
+
+/// The same for a peer's request, whose own repair window has paced it. A helper that waited for its window too would
+/// miss the requester's timeout, and so fail audits.
+pub(super) async fn probe_envelope_as_helper(node: &Node, group: GroupId, key: EnvelopeKey) -> Probe {
+    collect_probe(node, group, key, false).await
+}
+
+async fn collect_probe(node: &Node, group: GroupId, key: EnvelopeKey, is_paced: bool) -> Probe {
     let directory = node.get_directory();
     let mut peers = node.list_members(&directory, group);
     let member_operators = peers.iter().map(|relay| relay.operator).collect();
@@ -66,8 +76,10 @@ pub(super) async fn probe_envelope(node: &Node, group: GroupId, key: EnvelopeKey
     peers.retain(|relay| relay.node.id != node.id);
     let active_peer_count = peers.iter().filter(|relay| relay.is_active()).count();
     let mut absent_peers: Vec<_> = peers.extract_if(.., |relay| get_silence_start(relay).is_some()).collect();
-    let responses =
-        join_all(peers.iter().map(|peer| node.rpc.call_peer(peer.index, group, Request::ProbeEnvelope(key)))).await;
+    let responses = join_all(
+        peers.iter().map(|peer| node.rpc.send_request(peer.index, group, Request::ProbeEnvelope(key), is_paced)),
+    )
+    .await;
     let erased_count = node.metrics.erased_stale_fragments.get();
     for (peer, response) in std::iter::zip(&peers, &responses) {
         apply_tombstones(node, group, peer.index, response.as_ref());

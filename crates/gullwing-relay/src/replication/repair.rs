@@ -193,10 +193,12 @@ impl RepairBatch<'_> {
         if let Some((_, other_sets)) = helper_sets.split_first_mut() {
             rand::seq::SliceRandom::shuffle(other_sets, &mut *node.rng.lock());
         }
-        let mut helper_sets = helper_sets.into_iter();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let helpers =
-                helper_sets.find(|set| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay)))?;
+            // An honest helper also refuses if another of its set has lied to it. So an overdue repair tries every set.
+            let is_available =
+                |set: &Vec<&Holder>| set.iter().all(|holder| !unavailable_helpers.contains(&holder.relay));
+            let fallback_position = (overrides_claims && !helper_sets.is_empty()).then_some(0);
+            let helpers = helper_sets.remove(helper_sets.iter().position(is_available).or(fallback_position)?);
             let manifest_source = helpers[probe.key.prefix.0 as usize % helpers.len()].relay;
             let send_requests =
                 |is_dry_run| request_shard(node, group, probe.key, index, &helpers, overrides_claims, is_dry_run);

@@ -65,6 +65,8 @@ pub(super) struct PeerStatus {
     last_seen_at: Option<Instant>,
     /// The start of the first and the end of the last request that timed out since its last packet.
     silence: Option<(Instant, Instant)>,
+    /// The first timeout since its last packet that has not counted, because the grace period had not passed.
+    overdue_since: Option<Instant>,
 }
 
 impl PeerStatus {
@@ -119,6 +121,11 @@ pub(super) struct Rpc {
     message_queued: Notify,
     /// For how long requests to a congested peer fail without being sent, from its second timeout on.
     congestion_backoff: Backoff,
+    /// For how long after its last timeout a request still waits for a peer that is not known to be silent. A failure
+    /// makes every member of each of the peer's groups run rounds, so a late response must not count as one.
+    grace_period: Duration,
+    /// The first rounds have no grace period, because fetches wait for them.
+    started_at: Instant,
     budget: TrafficBudget,
     metrics: ReplicationMetrics,
 }
@@ -127,13 +134,22 @@ impl Rpc {
     pub(crate) fn new(
         rng: &mut StdRng,
         max_backoff: Duration,
+        grace_period: Duration,
         budget: TrafficBudget,
         metrics: ReplicationMetrics,
     ) -> Self {
         // A random first id keeps a late response to the previous process from matching a request of this one.
         let state = RpcState { next_id: rng.next_u32(), ..RpcState::default() };
         let congestion_backoff = Backoff::new(max_backoff / 4, max_backoff);
-        Self { state: Mutex::new(state), message_queued: Notify::new(), congestion_backoff, budget, metrics }
+        Self {
+            state: Mutex::new(state),
+            message_queued: Notify::new(),
+            congestion_backoff,
+            grace_period,
+            started_at: Instant::now(),
+            budget,
+            metrics,
+        }
     }
 
     pub(crate) fn get_peer_status(&self, peer: RelayIndex) -> PeerStatus {
@@ -151,6 +167,19 @@ impl Rpc {
 
     /// Returns the response of `peer` to `request`, or `None` after a timeout.
     pub(crate) async fn call_peer(&self, peer: RelayIndex, group: GroupId, request: Request) -> Option<Response> {
+        // A hint completes a send.
+        let is_paced = !matches!(request, Request::AddHint(_));
+        self.send_request(peer, group, request, is_paced).await
+    }
+
+    /// Like [`Self::call_peer`], but waits for the repair window only if `is_paced`.
+    pub(crate) async fn send_request(
+        &self,
+        peer: RelayIndex,
+        group: GroupId,
+        request: Request,
+        is_paced: bool,
+    ) -> Option<Response> {
         let is_term = matches!(request, Request::GetTerm(_));
         let window = {
             let mut state = self.state.lock();
@@ -161,8 +190,8 @@ impl Rpc {
         if self.is_backing_off(peer) || !self.admit_retry(peer) {
             return None;
         }
-        // A hint completes a send. The wait precedes the timeout, so congestion makes no peer look silent.
-        if !matches!(request, Request::AddHint(_)) {
+        // The wait precedes the timeout, so congestion makes no peer look silent.
+        if is_paced {
             self.budget.wait_for_repair_window(request.estimate_response_length() as usize).await;
         }
         let started_at = Instant::now();
@@ -174,19 +203,27 @@ impl Rpc {
             MIN_RETRANSMISSION_INTERVAL * (TRANSMISSION_COUNT + 1)
         } else {
             (self.get_round_trip_time() * 3).clamp(MIN_RETRANSMISSION_INTERVAL, MAX_RETRANSMISSION_INTERVAL)
-        } + 2 * self.budget.get_queueing_delay();
-        for transmission_index in 0..TRANSMISSION_COUNT {
-            if transmission_index == 0 || self.admit_retry(peer) {
+        } + 2 * self.budget.get_repair_delay();
+        let status = self.get_peer_status(peer);
+        let has_grace = !is_term
+            && status.silence.is_none()
+            && status.overdue_since.is_none_or(|time| started_at < time + self.grace_period)
+            && started_at >= self.started_at + self.grace_period;
+        // A repair cannot wait that long, since another candidate would take it over.
+        let grace_period = self.grace_period * (has_grace && matches!(traffic_class, TrafficClass::AntiEntropy)).into();
+        for transmission_number in 1..=TRANSMISSION_COUNT {
+            if transmission_number == 1 || self.admit_retry(peer) {
                 self.queue_message(peer, &message, traffic_class);
             }
-            if let Ok(response) = timeout(interval, &mut receiver).await {
+            let duration = interval + grace_period * (transmission_number == TRANSMISSION_COUNT).into();
+            if let Ok(response) = timeout(duration, &mut receiver).await {
                 if !is_term {
                     self.budget.record_round_trip(SampleSource::Replication, peer, started_at.elapsed());
                 }
                 return response.ok();
             }
         }
-        self.record_timeout(peer, id, started_at);
+        self.record_timeout(peer, id, started_at, has_grace && grace_period < self.grace_period);
         None
     }
 
@@ -219,10 +256,16 @@ impl Rpc {
         (id, receiver)
     }
 
-    fn record_timeout(&self, peer: RelayIndex, id: u32, started_at: Instant) {
+    fn record_timeout(&self, peer: RelayIndex, id: u32, started_at: Instant, is_in_grace_period: bool) {
         let mut state = self.state.lock();
         state.pending_requests.remove(&(peer, id));
         let Peer { status, timeouts, .. } = state.peers.entry(peer).or_default();
+        if is_in_grace_period {
+            if status.last_seen_at.is_none_or(|time| time <= started_at) {
+                status.overdue_since.get_or_insert_with(Instant::now);
+            }
+            return;
+        }
         if status.last_seen_at.is_none_or(|time| time <= started_at) {
             status.silence = Some((status.silence.map_or(started_at, |(start, _)| start), Instant::now()));
         }
@@ -235,7 +278,7 @@ impl Rpc {
 
     pub(crate) fn handle_header(&self, peer: RelayIndex, header: Header) {
         self.state.lock().peers.entry(peer).or_default().status =
-            PeerStatus { header, last_seen_at: Some(Instant::now()), silence: None };
+            PeerStatus { header, last_seen_at: Some(Instant::now()), ..PeerStatus::default() };
     }
 
     pub(crate) fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
@@ -291,6 +334,7 @@ mod tests {
         Rpc::new(
             &mut rand::make_rng(),
             Duration::from_secs(30),
+            Duration::ZERO,
             TrafficBudget::default(),
             ReplicationMetrics::register(&mut Default::default()),
         )

@@ -73,6 +73,8 @@ struct Links {
     inboxes: BTreeMap<usize, mpsc::Sender<(NodeId, Bytes)>>,
     filter: Option<MessageFilter>,
     queueing_delay: Duration,
+    /// The further delay of the packets that a relay sends, by rank.
+    sender_delays: BTreeMap<usize, Duration>,
     /// The ranks of the two ends of each link that drops every packet, the lower first.
     cut_links: BTreeSet<(usize, usize)>,
 }
@@ -88,7 +90,8 @@ async fn forward_packets(links: Arc<Mutex<Links>>, sender: usize, mut outbound: 
             messages.retain_mut(|message| filter(sender, receiver, message));
         }
         let Some(inbox) = links.inboxes.get(&receiver).cloned() else { continue };
-        let delay = ONE_WAY_DELAY + links.queueing_delay;
+        let delay =
+            ONE_WAY_DELAY + links.queueing_delay + links.sender_delays.get(&sender).copied().unwrap_or_default();
         tokio::spawn(async move {
             sleep(delay).await;
             for packet in pack_messages(header, &messages) {
@@ -352,6 +355,10 @@ impl Cluster {
 
     pub fn set_queueing_delay(&self, delay: Duration) {
         self.links.lock().queueing_delay = delay;
+    }
+
+    pub fn set_sender_delay(&self, rank: usize, delay: Duration) {
+        self.links.lock().sender_delays.insert(rank, delay);
     }
 
     /// Returns the sum of a counter over all relays.

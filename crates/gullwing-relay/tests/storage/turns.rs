@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::slice;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_relay::replication::wire::{Message, Request};
 use parking_lot::Mutex;
@@ -100,6 +101,25 @@ async fn measure_deletion_s(seed: u64, stored_count: usize, partition_s: u64) ->
 async fn a_settled_group_costs_a_fleet_under_100_000_messages_a_second() {
     let (count, counts) = count_messages(false).await;
     assert!(count * 8.0 * 8192.0 / 60.0 < 100_000.0, "counts={counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_seconds_late_for_minutes_causes_few_further_packets() {
+    let mut packet_counts = Vec::new();
+    for delay_s in [0, 1, 3, 6] {
+        let mut packet_count = 0;
+        for seed in 0..4 {
+            let (cluster, _) = start_cluster(seed, STORED_COUNT, STORED_COUNT).await;
+            let initial_count = cluster.read_counter("replication_sent_packets");
+            for delay_s in [delay_s, 0] {
+                cluster.set_sender_delay(0, Duration::from_secs(delay_s));
+                sleep_seconds(120).await;
+            }
+            packet_count += cluster.read_counter("replication_sent_packets") - initial_count;
+        }
+        packet_counts.push(packet_count);
+    }
+    assert!(packet_counts.iter().all(|&count| count < packet_counts[0] * 3 / 2), "packet_counts={packet_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,13 +8,13 @@ use futures::{FutureExt as _, StreamExt as _};
 use gullwing_protocol::directory::{Direction, NodeDescriptor};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::datagram::Ticket;
+use gullwing_transport::late_timer::run_with_timeout;
 use gullwing_transport::link::{FrameStream, Link, LinkProtocol, SessionOptions};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::shared::Shared;
 use crate::context::Context;
 use crate::guard_link::{LinkPlan, Transport};
-use crate::link_table::OVERLOAD_BACKOFF_FACTOR;
 
 /// A guard whose host has accepted the fallback dial gets the dial's duration divided by this to respond to the hello.
 /// An overloaded guard would otherwise do both handshakes.
@@ -69,22 +69,22 @@ impl Dialer<'_> {
     }
 
     async fn connect_to_guard(&self, ticket: Option<Ticket>, lookup_duration: Duration) -> io::Result<Link> {
-        let LinkPlan { id, transport, has_backoff, .. } = self.plan;
+        let LinkPlan { id, transport, backoff_factor, .. } = self.plan;
         let hello_timeout =
             self.shared.update_context(|context| context.links.handle_task_start(id, lookup_duration, context.now));
         if transport == Transport::Tcp {
             return self.connect_tcp(false).await;
         }
-        let hello_timeout = hello_timeout * if has_backoff { OVERLOAD_BACKOFF_FACTOR } else { 1 };
+        let hello_timeout = hello_timeout * backoff_factor;
         let dial_delay = if transport == Transport::Datagrams { hello_timeout } else { Duration::ZERO };
         let mut session = pin!(self.connect_datagrams(hello_timeout, ticket).fuse());
         // A refusal is the guard's response too, so TCP is not tried after it.
         let is_response = |result: &io::Result<Link>| {
             result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::ResourceBusy)
         };
-        let has_sent_hello = match timeout(dial_delay, &mut session).await {
-            Ok(result) if is_response(&result) => return result,
-            Ok(Err(error)) => error.kind() != io::ErrorKind::Unsupported,
+        let has_sent_hello = match run_with_timeout(dial_delay, &mut session).await {
+            Some(result) if is_response(&result) => return result,
+            Some(Err(error)) => error.kind() != io::ErrorKind::Unsupported,
             _ => true,
         };
         tokio::select! {

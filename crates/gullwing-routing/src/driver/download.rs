@@ -10,9 +10,10 @@ use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::Cell;
 use gullwing_transport::directory_download::{download_page, download_update};
+use gullwing_transport::late_timer::sleep_with_postponement;
 use rand::RngExt as _;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::shared::Shared;
 use crate::context::Context;
@@ -64,7 +65,7 @@ impl Shared {
             })
         };
         let (guard, set, hedge_delay) = get_link(link_id)?;
-        sleep(hedge_delay).await;
+        sleep_with_postponement(hedge_delay).await;
         let (mut asked_guards, mut confirmation_count) = (vec![guard], 0);
         for _ in 0..HEDGE_COUNT {
             let status = self.wait_for_other_status(set, 1, &asked_guards, |_, _| true).await.ok()?;
@@ -216,14 +217,7 @@ impl Shared {
             let request_id = self.update_context(|context| context.rng.random());
             let chunks = self.receive_chunks(link_id, receiver);
             let result = download_page(request_id, query, length, |cell| self.request_chunks(link_id, cell), chunks);
-            let Ok(page) = result.await else {
-                if (log.partial.get_pass_count(), query.position) == (0, 0) {
-                    // A guard of release 0.2.0 serves no pages.
-                    log.clear_pages()?;
-                }
-                return Err(RoutingError::Timeout);
-            };
-            log.add_page(page)?;
+            log.add_page(result.await.map_err(|_| RoutingError::Timeout)?)?;
             let is_fast = started_at.elapsed() < Timers::PAGE_DURATION;
             length = if is_fast { length.saturating_mul(2) } else { MIN_PAGE_LENGTH.max(length - length / 4) };
         }

@@ -1,8 +1,10 @@
 //! The handling of responses and refusals.
 
+use std::time::Duration;
+
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::request::{Refusal, Response};
-use gullwing_transport::cell::{Destination, ForwardFailure};
+use gullwing_transport::cell::{Destination, ForwardFailure, MAX_CHAIN_ALLOWANCE};
 
 use super::RequestTable;
 use crate::context::Context;
@@ -24,7 +26,8 @@ impl RequestTable {
         requests.find_map(|request| Some((request.id, request.attempts.iter().position(|attempt| attempt.id == id)?)))
     }
 
-    /// Applies `failure` to the unanswered attempts on a path, or only to those for `destination`.
+    /// Applies `failure` to the unanswered attempts on a path, or only to those for `destination`. A middle's notice
+    /// extends the timeout of its chain instead.
     pub fn handle_failure(
         &mut self,
         path_id: PathId,
@@ -32,6 +35,16 @@ impl RequestTable {
         failure: ForwardFailure,
         context: &mut Context,
     ) {
+        if let ForwardFailure::Late { allowance_ms } = failure
+            && destination == Some(Destination::Relay(path_id.middle))
+        {
+            let allowance = MAX_CHAIN_ALLOWANCE.min(Duration::from_millis(allowance_ms.into()));
+            let attempts = self.requests.values_mut().flat_map(|request| &mut request.attempts);
+            for attempt in attempts.filter(|attempt| attempt.id.path_id == path_id && attempt.is_chained()) {
+                attempt.backoff = attempt.backoff.max(allowance);
+            }
+            return;
+        }
         let is_affected = |&&Attempt { id, state, .. }: &&Attempt| {
             state == AttemptState::Sent
                 && id.path_id == path_id

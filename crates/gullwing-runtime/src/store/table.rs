@@ -4,9 +4,8 @@ use std::marker::PhantomData;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::encode_value;
-use zeroize::Zeroizing;
 
-use super::{StoreError, Transaction};
+use super::{StoreError, Transaction, Value};
 
 /// The names of the tables that a backup includes. A table that is declared as backed up enters it with its first record.
 pub const BACKUP_CATALOG: Table<String, ()> = Table::local("backup_catalog");
@@ -64,7 +63,7 @@ impl<K: Record, V: Record> Table<K, V> {
         if self.is_backed_up && transaction.get_record(BACKUP_CATALOG.name, &encode_value(&self.name))?.is_none() {
             BACKUP_CATALOG.put(transaction, &self.name.to_owned(), &())?;
         }
-        transaction.put_record(self.name, &encode_value(key), &Zeroizing::new(encode_value(value)))
+        transaction.put_record(self.name, &encode_value(key), &Value::from(encode_value(value)))
     }
 
     /// Deletes a record, and returns whether it existed.

@@ -9,6 +9,8 @@ use tokio::time::Instant;
 const MIN_SAMPLE_COUNT: usize = 5;
 /// An older sample says nothing about the current queue.
 pub const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
+/// The same for a sender that has reduced its rate, and so gets few samples.
+const HELD_SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 /// By how much the batching at both ends may lengthen a round trip.
 const BATCHING_TOLERANCE: Duration = Duration::from_millis(100);
 /// Distance explains no longer round trip, so a path that was congested from its first sample is recognized too.
@@ -70,6 +72,12 @@ impl<Peer: PartialEq, const PEER_COUNT: usize> DelayEstimator<Peer, PEER_COUNT> 
     pub fn get_delay(&self, now: Instant) -> Option<Duration> {
         let recent_count = self.samples.partition_point(|sample| now < sample.received_at + SAMPLE_LIFETIME);
         (recent_count > 0).then(|| self.compute_median(recent_count, |sample| sample.queueing_delay))
+    }
+
+    /// Returns the median queueing delay of the last few peers, however rarely they have been asked.
+    pub(super) fn get_held_delay(&self, now: Instant) -> Duration {
+        let held_count = self.samples.partition_point(|sample| now < sample.received_at + HELD_SAMPLE_LIFETIME);
+        self.compute_median(held_count.min(MIN_SAMPLE_COUNT), |sample| sample.queueing_delay)
     }
 
     pub(super) fn get_round_trip_time(&self) -> Duration {

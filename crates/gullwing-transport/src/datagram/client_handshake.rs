@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt as _, stream};
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_runtime::backoff::Backoff;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::cipher::Side;
 use super::client_session::ClientSession;
@@ -16,6 +16,7 @@ use super::packet::{ControlMessage, MAX_HELLO_COUNT, Packet, SessionId};
 use super::sealed_stream::SealedStream;
 use super::stream::{PathSummary, REDUNDANCY_DELAY, ReliableStream};
 use super::ticket::{Ticket, TicketSecret};
+use crate::late_timer::run_with_timeout;
 use crate::link::{DatagramLink, SessionOptions};
 use crate::socket::{DatagramChannel, Sockets};
 
@@ -90,7 +91,7 @@ async fn exchange_hellos(
             .send(&ControlMessage::ClientHello { attempt_index, cookie, flight: first_flight.to_vec() }.encode(id))?;
         let is_copied = is_redundant && attempt_index == 0;
         let delay = if is_copied { REDUNDANCY_DELAY } else { backoff.next_upper_bound() };
-        let Ok(response) = timeout(delay, receive_message(channel, id)).await else {
+        let Some(response) = run_with_timeout(delay, receive_message(channel, id)).await else {
             continue;
         };
         match response? {

@@ -163,6 +163,7 @@ impl Sink<Bytes> for ClientSession {
     fn start_send(mut self: Pin<&mut Self>, frame: Bytes) -> io::Result<()> {
         let Self { sealed: SealedStream { stream, .. }, loss_monitor, .. } = &mut *self;
         loss_monitor.take_response_wait().into_iter().for_each(|wait| stream.set_response_wait(wait));
+        stream.set_timeout_allowance(loss_monitor.get_timeout_allowance());
         if Cell::is_deferrable_request(&frame) { stream.write_corked_frame(&frame) } else { stream.write_frame(&frame) }
     }
 

@@ -26,14 +26,17 @@ enum Cause {
     Replication,
     Status,
     Copy,
-    AcknowledgementOrProbe,
+    Acknowledgement,
+    ScheduledProbe,
+    SuspectProbe,
+    SilenceProbe,
     RelayHandshake,
     ClientHandshake,
     ClientStream,
 }
 
 /// In the order of [`Cause`].
-const CAUSE_NAMES: [&str; 12] = [
+const CAUSE_NAMES: [&str; 15] = [
     "send_guard_middle",
     "send_middle_storage",
     "receive_guard_middle",
@@ -42,11 +45,25 @@ const CAUSE_NAMES: [&str; 12] = [
     "replication",
     "status",
     "copy",
-    "acknowledgement_or_probe",
+    "acknowledgement",
+    "scheduled_probe",
+    "suspect_probe",
+    "silence_probe",
     "relay_handshake",
     "client_handshake",
     "client_stream",
 ];
+
+/// Why a relay is probed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ProbeCause {
+    /// A monitor's turn, or the warm-up before an epoch.
+    Schedule,
+    /// A hint, or an earlier late probe.
+    Suspicion,
+    /// An unanswered request or probe.
+    Silence,
+}
 
 /// The counts of one cause.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,7 +81,7 @@ pub struct DatagramCount {
 pub struct DatagramCounters {
     sent_counts: [AtomicU64; CAUSE_NAMES.len()],
     saved_counts: [AtomicU64; CAUSE_NAMES.len()],
-    /// The packets of [`Self::count_first_transmission`] that have not reached the socket. Any other is a copy.
+    /// The counted packets that have not reached the socket. Any other is a copy or an acknowledgement.
     expected_count: AtomicU64,
 }
 
@@ -83,6 +100,17 @@ impl DatagramCounters {
         if frames.len() > 1 {
             self.saved_counts[cause as usize].fetch_add(count_circuits(frames) as u64 - 1, Ordering::Relaxed);
         }
+    }
+
+    /// Counts the probe that is about to be sent.
+    pub(super) fn count_probe(&self, cause: ProbeCause) {
+        let cause = match cause {
+            ProbeCause::Schedule => Cause::ScheduledProbe,
+            ProbeCause::Suspicion => Cause::SuspectProbe,
+            ProbeCause::Silence => Cause::SilenceProbe,
+        };
+        self.expected_count.fetch_add(1, Ordering::Relaxed);
+        self.count_datagram(cause, &[]);
     }
 
     /// Counts the packet with `frames` that is about to be sent, under the cause of its first cell.
@@ -112,7 +140,7 @@ pub fn count_circuits(frames: &[Bytes]) -> usize {
     frames.chunk_by(|first, second| get_circuit(first).is_some() && get_circuit(first) == get_circuit(second)).count()
 }
 
-/// Counts every datagram that [`DatagramCounters::count_first_transmission`] has not counted.
+/// Counts every datagram that its sender has not counted.
 pub(super) struct CountingSocket {
     pub socket: Box<dyn DatagramSocket>,
     pub counters: Arc<DatagramCounters>,
@@ -135,10 +163,10 @@ impl DatagramSocket for CountingSocket {
 
     fn send_frames_to(&mut self, datagram: &[u8], frames: &[Bytes], address: SocketAddr) {
         let DatagramCounters { expected_count, .. } = &*self.counters;
-        if frames.is_empty() {
-            self.counters.count_datagram(Cause::AcknowledgementOrProbe, frames);
-        } else if expected_count.load(Ordering::Relaxed) > 0 {
+        if expected_count.load(Ordering::Relaxed) > 0 {
             expected_count.fetch_sub(1, Ordering::Relaxed);
+        } else if frames.is_empty() {
+            self.counters.count_datagram(Cause::Acknowledgement, frames);
         } else {
             self.counters.count_datagram(Cause::Copy, frames);
         }

@@ -251,6 +251,10 @@ impl Session {
         self.transmit_packet(&[], true, 0, output);
     }
 
+    pub(super) fn has_pending_probe(&self) -> bool {
+        self.pending_probe.is_some()
+    }
+
     fn send_mtu_probe(&mut self, probe: MtuProbe, output: &mut Output<'_>) {
         if probe == MtuProbe::Padded && !self.cipher.is_exhausted() {
             self.mtu.record_padded_probe(self.cipher.sent_count());
@@ -349,8 +353,10 @@ impl Session {
         let header = Header::deserialize(&mut cells).ok()?;
         self.received_packets.add_packet(number);
         self.measure_round_trip(&header, now);
-        self.apply_acknowledgement(header.acknowledgement, now, loss_rate);
         self.is_peer_congested = header.flags & Header::IS_CONGESTED != 0;
+        // The drops of one overloaded peer's queue must not cause copies for all others.
+        let loss_rate = if self.is_congested(now) { &mut LossRate::default() } else { loss_rate };
+        self.apply_acknowledgement(header.acknowledgement, now, loss_rate);
         let requests_acknowledgement = header.flags & Header::REQUESTS_ACKNOWLEDGEMENT != 0;
         let weight = if requests_acknowledgement { MAX_UNACKNOWLEDGED_COUNT } else { (!cells.is_empty()).into() };
         self.unacknowledged_count = self.unacknowledged_count.saturating_add(weight);

@@ -33,6 +33,10 @@ use crate::link::LossStatus;
 const MAX_WINDOW_LENGTH: usize = 1024;
 /// The longest response that a guard repeats. It holds the acknowledgements of two envelopes' puts.
 const MAX_REPEATED_RESPONSE_LENGTH: usize = 640;
+/// A guard's least retransmission timeout for a polling client that is silent, as in RFC 6298.
+const POLL_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds how much a reported delay slows the repair of a real loss.
+const MAX_TIMEOUT_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The unsent bytes from which further frames do not wait, so that a long page starts to flow.
 const MAX_CORKED_LENGTH: usize = 4096;
 
@@ -114,6 +118,11 @@ impl ReliableStream {
         self.request_mode = AcknowledgementMode::from_response_wait(wait);
     }
 
+    /// Sets by how much a client extends its retransmission timeouts for the queues of the guard and of the device.
+    pub fn set_timeout_allowance(&mut self, allowance: Duration) {
+        self.sender.recovery.allowance = allowance.min(MAX_TIMEOUT_ALLOWANCE);
+    }
+
     /// Queues `frame`, which is at most as long as a cell. The other end discards an empty one.
     pub fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         self.is_corked = false;
@@ -168,6 +177,9 @@ impl ReliableStream {
                 // The client waits for responses, and so notices their loss, until it repeats its acknowledgement.
                 let wait = header.mode.get_delay().filter(|_| header.mode.is_request());
                 self.response_flight = wait.map(|wait| (now + wait + REPETITION_INTERVAL, self.sender.next_index));
+                if is_request && self.sender.is_guard {
+                    (self.sender.serves_polls, self.sender.recovery.silence_timeout) = (true, POLL_SILENCE_TIMEOUT);
+                }
                 self.receiver.record_transmission(transmission_id);
                 self.receiver.handle_segment(header, content, now);
                 if self.sender.is_guard && header.group_offset.is_some() {
@@ -238,6 +250,8 @@ impl ReliableStream {
 
     /// Returns a packet that the other end answers. It may overtake earlier packets without making them count as lost.
     pub(super) fn build_challenge_packet(&mut self) -> StreamPacket {
+        // The flight is withheld, so the loss of this one packet would silence the client.
+        self.sender.recovery.silence_timeout = Duration::ZERO;
         self.sender.recovery.expect_acknowledgement();
         self.build_packet(PacketKind::Probe { transmission_id: 0 }, Bytes::new())
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_runtime::traffic_budget::{SampleSource, TrafficBudget};
 use gullwing_transport::cell::MAX_CHUNK_LENGTH;
-use gullwing_transport::datagram::{Delivery, MAX_DATAGRAM_LENGTH, MIN_WINDOW_PACKET_COUNT};
+use gullwing_transport::datagram::{Delivery, MAX_DATAGRAM_LENGTH, MIN_WINDOW_PACKET_COUNT, ProbeCause};
 use tokio::time::Instant;
 
 use crate::node::{Node, build_frames, connect_nodes};
@@ -172,6 +172,22 @@ async fn repeats_urgent_cells_only_while_packets_are_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_losses_of_a_late_peer_do_not_count_as_those_of_the_network() {
+    let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, 9));
+    for (loss_period, delay_s, expected) in [(usize::MAX, 0, false), (10, 2, false), (10, 0, true)] {
+        for number in 1..1200 {
+            assert!(initiator.try_send(&frames));
+            let datagrams = initiator.take_datagrams().split_off((number % loss_period == 0).into());
+            initiator.advance_time(delay_s).await;
+            responder.receive_frames(datagrams);
+            assert!(responder.try_send(&frames));
+            initiator.receive_frames(responder.take_datagrams());
+        }
+        assert_eq!(initiator.endpoint.has_significant_loss(), expected, "loss_period={loss_period} delay_s={delay_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeats_a_hello_whose_response_is_lost() {
     let (mut initiator, mut responder, frames) = (Node::start(1, 2).await, Node::start(2, 1).await, build_frames(1, 9));
     assert!(initiator.try_send(&frames));
@@ -189,7 +205,7 @@ async fn sends_no_cell_in_a_suspended_session_until_a_probe_is_acknowledged() {
     responder.try_send(&frames);
     responder.deliver_frames(&mut initiator);
     assert!(!initiator.try_send(&frames), "a packet from the peer proves only one direction");
-    assert!(!initiator.endpoint.send_probe(&initiator.peer.id, tokio::time::Instant::now()));
+    assert!(!initiator.endpoint.send_probe(&initiator.peer.id, ProbeCause::Silence, tokio::time::Instant::now()));
     initiator.deliver_frames(&mut responder);
     assert!(initiator.endpoint.drain_responsive_peers().eq([initiator.peer.id]));
     assert!(initiator.try_send(&frames));
@@ -237,7 +253,7 @@ fn exchange_datagrams(sender: &mut Node, receiver: &mut Node, mut arrives: impl 
 async fn returns_the_long_frames_and_stops_using_a_session_whose_mtu_has_fallen() {
     let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(2, MAX_CHUNK_LENGTH));
     assert!(initiator.try_send(&frames));
-    initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+    initiator.endpoint.send_probe(&initiator.peer.id, ProbeCause::Silence, Instant::now());
     assert!(exchange_datagrams(&mut initiator, &mut responder, |datagram| datagram.len() <= 1252).is_empty());
     assert!(initiator.take_returned_frames() == frames, "the dropped frames were not returned");
     assert!(!initiator.try_send(&frames));
@@ -253,7 +269,7 @@ async fn keeps_a_session_that_loses_a_few_long_packets() {
     for _ in 0..3 {
         let mut losses = 0..3;
         assert!(initiator.try_send(&frames));
-        initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+        initiator.endpoint.send_probe(&initiator.peer.id, ProbeCause::Silence, Instant::now());
         let arrives = |datagram: &Vec<u8>| datagram.len() <= 1252 || losses.next().is_none();
         assert!(exchange_datagrams(&mut initiator, &mut responder, arrives).is_empty());
     }
@@ -264,7 +280,7 @@ async fn keeps_a_session_that_loses_a_few_long_packets() {
 async fn keeps_a_session_whose_short_packets_overtake_the_long_ones() {
     let ((mut initiator, mut responder), frames) = (connect_nodes().await, build_frames(1, MAX_CHUNK_LENGTH));
     assert!(initiator.try_send(&frames));
-    initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+    initiator.endpoint.send_probe(&initiator.peer.id, ProbeCause::Silence, Instant::now());
     let mut received_frames = Vec::new();
     for _ in 0..10 {
         // Each flight arrives in reverse order, and is acknowledged packet by packet.
@@ -319,7 +335,7 @@ async fn sends_no_copy_while_either_end_or_the_link_has_a_queueing_delay() {
             node.advance_time(0).await;
         }
         let [initiator, responder] = &mut nodes;
-        initiator.endpoint.send_probe(&initiator.peer.id, Instant::now());
+        initiator.endpoint.send_probe(&initiator.peer.id, ProbeCause::Silence, Instant::now());
         initiator.advance_time(if congested_index == 2 { 2 } else { 0 }).await;
         initiator.deliver_frames(responder);
         initiator.delivery = Delivery::Urgent;

@@ -4,9 +4,11 @@
 //! substitute for the subject. Only if the substitute works does the failure count, so a dead partner or destination,
 //! or a fault of this validator's network, counts against nobody.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry};
@@ -19,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::circuit::CircuitProbe;
-use super::record::Role;
+use super::record::{ForwardingRecord, Role};
 use crate::service::Service;
 
 /// The time from a success to the next trial in that role, in heartbeat intervals: one to five minutes by default.
@@ -32,14 +34,26 @@ const MAX_CONCURRENT_TRIALS: usize = 256;
 /// What a trial with a working path adds to the retry budget. One refills it.
 const TRIAL_RESPONSE_COUNT: usize = 16;
 
-/// The start of each relay's next trial in each role.
-type Schedule = BTreeMap<NodeId, [Instant; 2]>;
+/// The trials of one relay in one role.
+#[derive(Clone, Copy)]
+struct TrialTimes {
+    last: Instant,
+    /// Probation can make it earlier.
+    next: Instant,
+    has_result: bool,
+}
+
+type Schedule = BTreeMap<NodeId, [TrialTimes; 2]>;
 
 pub(crate) async fn test_forwarding(service: Arc<Service>) {
     let heartbeat_interval = get_heartbeat_interval(&service.inputs.genesis.parameters);
     let max_trial_count = MAX_CONCURRENT_TRIALS.min(service.inputs.network.get_descriptor_budget().max_auxiliary_count);
     let mut rng = StdRng::from_seed(service.inputs.probes.seed);
-    let draw_time = |period, rng: &mut StdRng| Instant::now() + heartbeat_interval.mul_f64(rng.random_range(period));
+    let draw_times = |period, has_result, rng: &mut StdRng| TrialTimes {
+        last: Instant::now(),
+        next: Instant::now() + heartbeat_interval.mul_f64(rng.random_range(period)),
+        has_result,
+    };
     let (mut schedule, mut subjects) = (Schedule::new(), BTreeSet::new());
     let mut trials = JoinSet::<(NodeId, Role, Option<[NodeId; 2]>)>::new();
     // While no path works the network may be congested, and every trial would be repeated early.
@@ -56,17 +70,21 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
             let successes =
                 working_path.into_iter().flatten().zip(Role::ALL).map(|(id, role)| (id, role, TRIAL_PERIOD));
             for (id, role, period) in [retry].into_iter().chain(successes) {
-                schedule.entry(id).and_modify(|times| times[role as usize] = draw_time(period, &mut rng));
+                let has_result = working_path.is_some();
+                schedule.entry(id).and_modify(|times| times[role as usize] = draw_times(period, has_result, &mut rng));
             }
         }
         let view = Arc::clone(&service.certified_directory.borrow());
         schedule.retain(|id, _| view.find_relay(id).is_some());
         for id in view.directory().relays.iter().map(|relay| relay.node.id) {
-            let times = *schedule.entry(id).or_insert_with(|| Role::ALL.map(|_| draw_time(TRIAL_PERIOD, &mut rng)));
-            if let Some(role) = Role::ALL
-                .into_iter()
-                .filter(|&role| times[role as usize] <= Instant::now())
-                .min_by_key(|&role| times[role as usize])
+            let times =
+                *schedule.entry(id).or_insert_with(|| Role::ALL.map(|_| draw_times(TRIAL_PERIOD, false, &mut rng)));
+            let due_role = service
+                .relays
+                .lock()
+                .get_record(&id)
+                .and_then(|record| select_due_role(record, times, heartbeat_interval));
+            if let Some(role) = due_role
                 && trials.len() < max_trial_count
                 && service.relays.lock().is_responsive(&id)
                 && !subjects.contains(&id)
@@ -78,6 +96,20 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
             }
         }
     }
+}
+
+/// Returns the role whose trial is most overdue. In probation, that with the most failures goes first.
+fn select_due_role(record: &ForwardingRecord, times: [TrialTimes; 2], heartbeat_interval: Duration) -> Option<Role> {
+    let min_interval = heartbeat_interval.mul_f64(RETRY_PERIOD.start);
+    let rank_role = |role| {
+        let TrialTimes { last, next, has_result } = times[role as usize];
+        // Inconclusive trials may mean congestion, so they are never repeated early.
+        let probation_time = record.get_probation_time(role, last, min_interval).filter(|_| has_result);
+        let time = probation_time.map_or(next, |time| time.min(next));
+        let failure_count = probation_time.map_or(0, |_| record.list_failures(role).len());
+        (time <= Instant::now()).then_some(((Reverse(failure_count), time), role))
+    };
+    Role::ALL.into_iter().filter_map(rank_role).min_by_key(|(rank, _)| *rank).map(|(_, role)| role)
 }
 
 impl Service {

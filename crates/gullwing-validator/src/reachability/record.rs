@@ -8,12 +8,16 @@ use tokio::time::Instant;
 /// The consecutive failures in one role that exclude a relay. In a class whose relays are equally lossy or overloaded,
 /// at most half of the conclusive trials fail.
 const MAX_FAILURE_COUNT: usize = 6;
-/// The length of a first exclusion in heartbeat intervals: 10 minutes by default.
-const FIRST_EXCLUSION_PERIOD: u32 = 40;
-/// An unlisted relay has no clients, so it can recognize probes and forward only those. Its fourth exclusion therefore
-/// follows within a day, and covers the next epoch in which it would store and be paid.
-const EXCLUSION_GROWTH_FACTOR: u32 = 8;
-const MAX_EXCLUSION_EXPONENT: u32 = 3;
+/// The lengths of successive exclusions in heartbeat intervals: 10, 10, 80 and then 240 minutes by default. A flood
+/// cannot be told from a relay that forwards only while it is unlisted, so they are short, and a probation keeps such a
+/// relay's listings shorter still. See `journal/bugs/separate-floods-accumulate-exclusions.md`.
+const EXCLUSION_PERIODS: [u32; 4] = [40, 40, 320, 960];
+/// Exclusions are forgotten once the relay has been listed for as long as the next would last, and at least this long.
+const MIN_MEMORY_PERIOD: u32 = 320;
+/// After an exclusion, the time to the next trial is at most the time since its end divided by this.
+const PROBATION_DIVISOR: u32 = 4;
+/// A failure is verified at once only until that time is this multiple of its minimum: for 4 minutes by default.
+const MAX_URGENT_INTERVAL_RATIO: u32 = 8;
 
 /// A position on a path.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,8 +34,8 @@ impl Role {
 pub(super) struct ForwardingRecord {
     /// For each role, the operator of the other hop in each failure since the last success.
     failures: [Vec<AccountId>; 2],
-    /// The exponent and the end of the last exclusion.
-    exclusion: Option<(u32, Instant)>,
+    /// The index in [`EXCLUSION_PERIODS`] and the end of the last exclusion.
+    exclusion: Option<(usize, Instant)>,
 }
 
 impl ForwardingRecord {
@@ -63,14 +67,34 @@ impl ForwardingRecord {
         operators.truncate(MAX_FAILURE_COUNT - 1);
         operators.push(other_operator);
         if self.is_excluded() && !was_excluded {
-            let get_duration =
-                |exponent| heartbeat_interval * FIRST_EXCLUSION_PERIOD * EXCLUSION_GROWTH_FACTOR.pow(exponent);
-            // A relay that has forwarded for as long as its next exclusion would last gains little from the earlier ones.
-            let next = self.exclusion.map(|(exponent, end)| (MAX_EXCLUSION_EXPONENT.min(exponent + 1), end));
-            let recent = next.filter(|(exponent, end)| end.elapsed() < get_duration(*exponent));
-            let exponent = recent.map_or(0, |(exponent, _)| exponent);
-            self.exclusion = Some((exponent, Instant::now() + get_duration(exponent)));
+            let next = self.exclusion.map(|(index, end)| ((index + 1).min(EXCLUSION_PERIODS.len() - 1), end));
+            let is_recent = |&(index, end): &(usize, Instant)| {
+                end.elapsed() < heartbeat_interval * EXCLUSION_PERIODS[index].max(MIN_MEMORY_PERIOD)
+            };
+            let index = next.filter(is_recent).map_or(0, |(index, _)| index);
+            self.exclusion = Some((index, Instant::now() + heartbeat_interval * EXCLUSION_PERIODS[index]));
         }
+    }
+
+    /// Returns when a trial in `role` is due because the relay was excluded, given the end of the last one. A failure
+    /// is then verified at once. The longer the relay has worked since, the later that is.
+    pub(super) fn get_probation_time(
+        &self,
+        role: Role,
+        last_trial_time: Instant,
+        min_interval: Duration,
+    ) -> Option<Instant> {
+        let (_, end) = self.exclusion.filter(|_| !self.is_excluded())?;
+        let interval = last_trial_time.saturating_duration_since(end) / PROBATION_DIVISOR;
+        let has_failed = !self.list_failures(role).is_empty();
+        Some(
+            last_trial_time
+                + if has_failed && interval < min_interval * MAX_URGENT_INTERVAL_RATIO {
+                    Duration::ZERO
+                } else {
+                    interval.max(min_interval)
+                },
+        )
     }
 }
 
@@ -98,9 +122,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn excludes_a_relay_that_forwards_only_while_unlisted_for_ever_longer() {
+    async fn excludes_a_relay_that_forwards_only_while_unlisted_for_up_to_four_hours() {
         let record = &mut ForwardingRecord::default();
-        for expected_minutes in [10, 80, 640, 5_120, 5_120] {
+        for expected_minutes in [10, 10, 80, 240, 240] {
             record_failures(record, 0..6);
             record.record_success(Role::Middle);
             tokio::time::advance(Duration::from_mins(expected_minutes - 1)).await;
@@ -111,9 +135,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn resets_the_exclusion_of_a_relay_that_has_forwarded_for_eight_times_as_long() {
+    async fn resets_the_exclusion_of_a_relay_that_has_forwarded_for_as_long_as_the_next_would_last() {
         let record = &mut ForwardingRecord::default();
-        for (listed_minutes, expected_minutes) in [(0, 10), (1_440, 10), (80, 10), (79, 80), (639, 640), (5_120, 10)] {
+        for (listed_minutes, expected_minutes) in
+            [(0, 10), (1_440, 10), (80, 10), (79, 10), (79, 80), (239, 240), (240, 10)]
+        {
             tokio::time::advance(Duration::from_mins(listed_minutes)).await;
             record_failures(record, 0..6);
             record.record_success(Role::Middle);

@@ -133,7 +133,7 @@ impl RelayTable {
         result: Result<Option<AddressPrefix>, RelayFault>,
     ) {
         let is_conclusive = match result {
-            Err(RelayFault::Unreachable) => self.record_dial_failure(relay),
+            Err(RelayFault::Unreachable | RelayFault::NoPublicAddress) => self.record_dial_failure(relay),
             Err(_) => true,
             Ok(_) => {
                 self.unreached_relays.clear();
@@ -184,6 +184,11 @@ impl RelayTable {
                     || (is_literal(observation) && occupants.clone().all(is_literal))
             });
         if is_exempt || occupants.count() < MAX_RELAYS_PER_PREFIX { Ok(()) } else { Err(RelayFault::PrefixFull) }
+    }
+
+    /// Returns whether [`Self::check_prefix`] is certain to refuse a further relay in `prefix`.
+    pub(super) fn is_prefix_full(&self, prefix: AddressPrefix) -> bool {
+        self.relays.values().filter(|other| other.prefix == Some(Some(prefix))).count() >= MAX_RELAYS_PER_PREFIX
     }
 
     /// Returns whether `relay` sends heartbeats and accepts links.

@@ -3,7 +3,7 @@
 import { translate, removeDirectionControls } from "./i18n.js";
 import { callMethod } from "./rpc.js";
 
-/** @import {AppState, Conversation, Mailbox, Message, Status, Warning} from "./types.js" */
+/** @import {AppState, Conversation, IncomingFile, Mailbox, Message, Status, Warning} from "./types.js" */
 
 /**
  * @typedef {{kind: "none" | "settings" | "tip-lines"} | {kind: "conversation", name: string, messageId?: string}} Route
@@ -22,6 +22,8 @@ export const store = {
   conversations: [],
   /** @type {Map<string, Conversation>} */
   conversationsByName: new Map(),
+  /** @type {IncomingFile[]} */
+  incomingFiles: [],
   /** @type {Warning[]} */
   warnings: [],
   /** @type {Mailbox[]} */
@@ -74,15 +76,29 @@ function compareConversations(first, second) {
 
 const loadStore = coalesceCalls(async () => {
   const methods = ["status", "conversation.list", "warning.list", "mailbox.list", "proxy.show"];
-  const [status, conversations, warnings, mailboxes, proxy] = await Promise.all(
-    methods.map((method) => callMethod(method)),
-  );
+  const [status, conversations, warnings, mailboxes, proxy] = await Promise.all([
+    ...methods.map((method) => callMethod(method)),
+    refreshIncomingFiles(),
+  ]);
   conversations.reverse().sort(compareConversations);
   store.conversationsByName = new Map(conversations.map((/** @type {Conversation} */ row) => [row.name, row]));
   Object.assign(store, { status, conversations, warnings, mailboxes, proxy: proxy.address });
   scheduleExpiry(store.conversations.flatMap(({ last_message }) => last_message ?? []));
   storeEvents.dispatchEvent(new Event("change"));
 });
+
+/** A chunk has no notification. */
+export const refreshIncomingFiles = coalesceCalls(async () => {
+  const files = await callMethod("conversation.incoming_files");
+  if (JSON.stringify(files) === JSON.stringify(store.incomingFiles)) return;
+  store.incomingFiles = files;
+  storeEvents.dispatchEvent(new Event("change"));
+});
+
+/** @param {string} name The contact or group. */
+export function listIncomingFiles(name) {
+  return store.incomingFiles.filter((file) => (file.group ?? file.from) === name);
+}
 
 export function refreshStore() {
   storeEvents.dispatchEvent(new Event("stale"));
@@ -167,7 +183,13 @@ export function listShownConversations() {
   const { route } = store;
   const isOpen = (/** @type {Conversation} */ { name }) => route.kind === "conversation" && route.name === name;
   return store.conversations.filter(
-    (row) => !row.is_stranger || row.last_message || row.is_blocked || isOpen(row) || needsAttention(row),
+    (row) =>
+      !row.is_stranger ||
+      row.last_message ||
+      listIncomingFiles(row.name).length ||
+      row.is_blocked ||
+      isOpen(row) ||
+      needsAttention(row),
   );
 }
 

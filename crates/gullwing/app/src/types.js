@@ -22,11 +22,13 @@
  * @property {{saved_length: number, total_length: number}} [progress]
  * @property {number} [expires_at_ms]
  * @property {string} [group]
- * @property {Pick<Message, "status" | "delivery" | "to">[]} [recipients] The copies of a message to a group.
+ * @property {Pick<Message, "id" | "status" | "delivery" | "to">[]} [recipients] The copies of a message to a group.
  * @property {HistoryNotice} [notice]
  * @property {boolean} [may_be_forged]
  * @property {string} [revoked_contact]
  */
+
+/** @typedef {{from: string, group: string | null, received_length: number, total_length: number}} IncomingFile */
 
 /** @typedef {{name: string, media_type: string, length: number}} FileInfo */
 

@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 
-import { PASSPHRASE, startProgram } from "./programs.js";
+import { createDirectory, PASSPHRASE, startProgram } from "./programs.js";
 
 export const DESKTOP = { width: 1100, height: 720 };
 export const PHONE = { width: 360, height: 740 };
@@ -17,6 +17,22 @@ export const TIMEOUT_MS = 60_000;
 
 /** A call that does not match the program's methods. */
 const PROTOCOL_ERROR = /"message":"(unknown method|invalid params: (unknown|missing|invalid type))/;
+
+/** Each page has these as methods. */
+const PAGE_METHODS = [
+  attachFile,
+  callMethod,
+  checkScreen,
+  clickButton,
+  completeSetup,
+  confirmSend,
+  findMessage,
+  findRow,
+  selectMenuItem,
+  sendText,
+  unlockApp,
+  waitForText,
+];
 
 const browser = await chromium.launch({
   executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
@@ -51,6 +67,7 @@ export async function openPage(test, url, options) {
     await context.close();
     assert.deepEqual(faults, []);
   });
+  for (const method of PAGE_METHODS) page[method.name] = (...methodArguments) => method(page, ...methodArguments);
   await page.goto(url);
   return page;
 }
@@ -65,43 +82,48 @@ export async function startApp(test, directory) {
   return { program, url: JSON.parse(await program.readLine()).url };
 }
 
+/** Opens the app in `directory`, which by default is empty. */
+export async function openApp(test, directory = createDirectory(), options = {}) {
+  return openPage(test, (await startApp(test, directory)).url, options);
+}
+
 /** Opens the app of the identity in `directory`, and unlocks it. */
 export async function openUnlockedApp(test, directory, options) {
-  const page = await openPage(test, (await startApp(test, directory)).url, options);
+  const page = await openApp(test, directory, options);
   await unlockApp(page);
   return page;
 }
 
-export async function unlockApp(page, passphrase = PASSPHRASE) {
+async function unlockApp(page, passphrase = PASSPHRASE) {
   await page.getByLabel("Passphrase", { exact: true }).fill(passphrase);
   await clickButton(page, "Unlock");
   await page.getByRole("navigation").waitFor();
 }
 
 /** Clicks the button with `name` in the topmost dialog, or else in the page. */
-export async function clickButton(page, name) {
+async function clickButton(page, name) {
   const scope = (await page.getByRole("dialog").count()) ? page.getByRole("dialog").last() : page;
   await scope.getByRole("button", { name, exact: true }).last().click();
 }
 
-export async function selectMenuItem(page, menuName, itemName) {
+async function selectMenuItem(page, menuName, itemName) {
   await clickButton(page, menuName);
   await page.getByRole("menuitem", { name: itemName, exact: true }).click();
 }
 
-export function findRow(page, name) {
+function findRow(page, name) {
   return page.locator(".row").filter({ has: page.locator(".row-name", { hasText: name }) });
 }
 
-export function findMessage(page, text) {
+function findMessage(page, text) {
   return page.locator(".message").filter({ hasText: text });
 }
 
-export function waitForText(page, text) {
+function waitForText(page, text) {
   return page.getByText(text).and(page.locator(":visible:not(.visually-hidden)")).first().waitFor();
 }
 
-export async function sendText(page, text) {
+async function sendText(page, text) {
   await page.getByRole("textbox", { name: "Message to" }).fill(text);
   await page.keyboard.press("Enter");
 }
@@ -125,7 +147,7 @@ async function saveScreenshot(page, name) {
 }
 
 /** Checks the current screen with axe-core, light at a desktop's width and dark at a phone's. Nothing may be too wide. */
-export async function checkScreen(page, name) {
+async function checkScreen(page, name) {
   const viewport = page.viewportSize();
   if (!(await page.evaluate(() => "axe" in window))) await page.evaluate(axe.source);
   for (const [colorScheme, size] of [
@@ -153,6 +175,29 @@ export async function checkScreen(page, name) {
 }
 
 /** Calls a method of the program over the connection of `page`. */
-export function callMethod(page, method, parameters) {
+function callMethod(page, method, parameters) {
   return page.evaluate(async (call) => (await import("/rpc.js")).callMethod(...call), [method, parameters]);
+}
+
+async function attachFile(page, name, mimeType, buffer) {
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Send a photo or file")]);
+  await chooser.setFiles({ name, mimeType, buffer });
+}
+
+async function confirmSend(page) {
+  await page.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+}
+
+/** Answers the last screens of a new identity: the passphrase and the recovery code, which it returns. */
+async function completeSetup(page) {
+  await page.getByLabel("New passphrase").fill(PASSPHRASE);
+  await page.getByLabel("Repeat the passphrase").fill(PASSPHRASE);
+  await clickButton(page, "Continue");
+  await waitForText(page, "Write down your recovery code");
+  const code = (await page.getByRole("listitem").allTextContents()).join(" ");
+  await clickButton(page, "I have written it down");
+  await page.getByLabel("Recovery code").fill(code);
+  await clickButton(page, "Continue");
+  return code;
 }

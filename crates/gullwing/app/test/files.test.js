@@ -3,18 +3,7 @@ import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { describe, test } from "node:test";
 
-import {
-  callMethod,
-  checkScreen,
-  clickButton,
-  findMessage,
-  findRow,
-  openUnlockedApp,
-  selectMenuItem,
-  sendText,
-  waitForText,
-  waitUntil,
-} from "./browser.js";
+import { openUnlockedApp, waitUntil } from "./browser.js";
 import { createContacts, createDirectory, createUser, createVoucher } from "./programs.js";
 
 const PLACE = "GPS 12.3456N 65.4321E";
@@ -32,18 +21,8 @@ async function createPhoto(page) {
   return Buffer.concat([Buffer.from([0xff, 0xd8, 0xff, 0xe1, 0, exif.length + 2]), exif, Buffer.from(bytes.slice(2))]);
 }
 
-async function attachFile(page, name, mimeType, buffer) {
-  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Send a photo or file")]);
-  await chooser.setFiles({ name, mimeType, buffer });
-}
-
-async function confirmSend(page) {
-  await page.getByRole("dialog").getByRole("button", { name: "Send" }).click();
-  await page.getByRole("dialog").waitFor({ state: "detached" });
-}
-
 async function downloadFile(page) {
-  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "Save file")]);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.clickButton("Save file")]);
   return { name: download.suggestedFilename(), content: fs.readFileSync(await download.path()) };
 }
 
@@ -54,37 +33,37 @@ describe("files", { concurrency: true }, () => {
       openUnlockedApp(t, alice.directory, { permissions: ["microphone"] }),
       openUnlockedApp(t, bob.directory),
     ]);
-    await Promise.all([findRow(page, "Bob").click(), findRow(bobPage, "Alice").click()]);
-    await attachFile(page, "IMG_20270110.jpg", "image/jpeg", await createPhoto(page));
-    await waitForText(page, /This costs \d+ tokens/);
-    await checkScreen(page, "send photo");
-    await confirmSend(page);
+    await Promise.all([page.findRow("Bob").click(), bobPage.findRow("Alice").click()]);
+    await page.attachFile("IMG_20270110.jpg", "image/jpeg", await createPhoto(page));
+    await page.waitForText(/This costs \d+ tokens/);
+    await page.checkScreen("send photo");
+    await page.confirmSend();
     const image = bobPage.locator(".photo img");
     await waitUntil(async () =>
       assert.deepEqual(await image.evaluate((image) => [image.naturalWidth, image.naturalHeight]), [1067, 1600]),
     );
     await image.click();
-    await checkScreen(bobPage, "viewer");
+    await bobPage.checkScreen("viewer");
     const photo = await downloadFile(bobPage);
     assert.equal(photo.name, "photo.jpg");
     assert.ok(!photo.content.includes(PLACE) && !photo.content.includes("Exif"));
-    await clickButton(bobPage, "Close");
+    await bobPage.clickButton("Close");
 
     const content = randomBytes(150_000);
-    await attachFile(page, "ledger 2027.pdf", "application/pdf", content);
-    await waitForText(page, "hidden details can reveal");
-    await confirmSend(page);
-    await findMessage(bobPage, "ledger 2027.pdf").waitFor();
+    await page.attachFile("ledger 2027.pdf", "application/pdf", content);
+    await page.waitForText("hidden details can reveal");
+    await page.confirmSend();
+    await bobPage.findMessage("ledger 2027.pdf").waitFor();
     assert.deepEqual(await downloadFile(bobPage), { name: "ledger 2027.pdf", content });
 
-    await clickButton(page, "Record a voice note");
-    await waitForText(page, "00:02");
-    await checkScreen(page, "recording");
-    await clickButton(page, "Stop recording");
-    await confirmSend(page);
-    await findMessage(bobPage, "Voice note").waitFor();
-    await checkScreen(bobPage, "files");
-    await clickButton(bobPage, "Play");
+    await page.clickButton("Record a voice note");
+    await page.waitForText("00:02");
+    await page.checkScreen("recording");
+    await page.clickButton("Stop recording");
+    await page.confirmSend();
+    await bobPage.findMessage("Voice note").waitFor();
+    await bobPage.checkScreen("files");
+    await bobPage.clickButton("Play");
     await bobPage.waitForFunction(() => document.querySelector("audio")?.currentTime > 1);
   });
 
@@ -98,54 +77,54 @@ describe("files", { concurrency: true }, () => {
     fs.writeFileSync(`${directory}/a.jpg`, await createPhoto(page));
     fs.writeFileSync(`${directory}/b.svg`, '<svg xmlns="http://www.w3.org/2000/svg" onload="document.title=1"/>');
     for (const name of ["a.jpg", "b.svg"]) await stranger.run("send", "Alice", "--file", `${directory}/${name}`);
-    await findRow(page, "Unknown").click();
-    await findMessage(page, "b.svg").getByRole("button", { name: "Save file" }).waitFor();
+    await page.findRow("Unknown").click();
+    await page.findMessage("b.svg").getByRole("button", { name: "Save file" }).waitFor();
     assert.equal(await page.locator(".messages img").count(), 0);
-    await clickButton(page, "Show photo");
+    await page.clickButton("Show photo");
     await page.waitForFunction(() => document.querySelector(".photo img").naturalWidth > 0);
 
-    await attachFile(page, "large.bin", "application/octet-stream", Buffer.alloc((10 << 20) + 1));
-    await waitForText(page, "larger than the limit");
-    await clickButton(page, "Close");
-    await attachFile(page, "costly.bin", "application/octet-stream", Buffer.alloc(200_000));
+    await page.attachFile("large.bin", "application/octet-stream", Buffer.alloc((10 << 20) + 1));
+    await page.waitForText("larger than the limit");
+    await page.clickButton("Close");
+    await page.attachFile("costly.bin", "application/octet-stream", Buffer.alloc(200_000));
     await page.getByRole("dialog").getByRole("button", { name: "Send" }).click();
-    await waitForText(page, "too few tokens for this file");
+    await page.waitForText("too few tokens for this file");
     assert.equal((await alice.run("status"))[0].available_count, 100);
 
     const [{ id, from }] = await alice.run("history");
-    await assert.rejects(callMethod(page, "history.export", { id, path: `${directory}/copy` }), /cannot name a path/);
+    await assert.rejects(page.callMethod("history.export", { id, path: `${directory}/copy` }), /cannot name a path/);
     for (const file of [{ path: `${directory}/b.svg` }, [`${directory}/b.svg`, null, null, null]]) {
-      await assert.rejects(callMethod(page, "send", { name: from, file }), /cannot name a path/);
+      await assert.rejects(page.callMethod("send", { name: from, file }), /cannot name a path/);
     }
   });
 
   test("messages disappear from both pages, and a wipe needs no passphrase", async (t) => {
     const { alice, bob } = await createContacts();
     const [page, bobPage] = await Promise.all([alice, bob].map((user) => openUnlockedApp(t, user.directory)));
-    await Promise.all([findRow(page, "Bob").click(), findRow(bobPage, "Alice").click()]);
-    await selectMenuItem(page, "Conversation options", "Disappearing messages");
+    await Promise.all([page.findRow("Bob").click(), bobPage.findRow("Alice").click()]);
+    await page.selectMenuItem("Conversation options", "Disappearing messages");
     await page.getByLabel("8 hours").check();
-    await checkScreen(page, "timer");
-    await clickButton(page, "Save");
-    await waitForText(bobPage, "Alice has set messages to disappear after 8 hours.");
+    await page.checkScreen("timer");
+    await page.clickButton("Save");
+    await bobPage.waitForText("Alice has set messages to disappear after 8 hours.");
     await bob.run("timer", "set", "Alice", "10");
     await page.getByRole("img", { name: "Messages disappear after 10 seconds" }).waitFor();
-    await sendText(page, "short-lived");
-    await findMessage(bobPage, "short-lived").getByRole("img", { name: "Disappears" }).waitFor();
+    await page.sendText("short-lived");
+    await bobPage.findMessage("short-lived").getByRole("img", { name: "Disappears" }).waitFor();
     for (const side of [page, bobPage])
       await waitUntil(async () => assert.doesNotMatch(await side.content(), /short-lived/));
 
-    await clickButton(page, "Lock");
-    await waitForText(page, "Gullwing is locked");
-    await clickButton(bobPage, "Settings");
+    await page.clickButton("Lock");
+    await page.waitForText("Gullwing is locked");
+    await bobPage.clickButton("Settings");
     for (const [side, { directory }] of [
       [page, alice],
       [bobPage, bob],
     ]) {
-      await clickButton(side, "Erase everything");
-      await checkScreen(side, "wipe");
-      await clickButton(side, "Erase now");
-      await waitForText(side, "Welcome to Gullwing");
+      await side.clickButton("Erase everything");
+      await side.checkScreen("wipe");
+      await side.clickButton("Erase now");
+      await side.waitForText("Welcome to Gullwing");
       assert.deepEqual(fs.readdirSync(directory), ["app"]);
     }
   });

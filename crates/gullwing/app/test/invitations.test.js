@@ -1,66 +1,52 @@
 import assert from "node:assert/strict";
+import fs from "node:fs";
 import { test } from "node:test";
 
-import {
-  checkScreen,
-  clickButton,
-  findMessage,
-  findRow,
-  openPage,
-  openUnlockedApp,
-  selectMenuItem,
-  sendText,
-  startApp,
-  waitForText,
-} from "./browser.js";
-import { createDirectory, createUser, createVoucher, PASSPHRASE } from "./programs.js";
+import { openApp, openUnlockedApp } from "./browser.js";
+import { createUser, createVoucher } from "./programs.js";
 
 test("a newcomer joins by a picture of an invitation, and its second user is refused", async (t) => {
   const [gusta, other] = await Promise.all([createUser(), createUser()]);
   const inviter = await openUnlockedApp(t, gusta.directory);
-  await selectMenuItem(inviter, "New conversation", "Invite someone");
+  await inviter.selectMenuItem("New conversation", "Invite someone");
   await inviter.getByLabel("Name").fill("Amal");
   await inviter.getByLabel("Voucher").fill(await createVoucher(200));
-  await clickButton(inviter, "Create invitation");
+  await inviter.clickButton("Create invitation");
   const picture = await inviter.getByRole("img", { name: "QR code" }).screenshot();
-  await checkScreen(inviter, "invitation");
-  await clickButton(inviter, "Close");
+  await inviter.checkScreen("invitation");
+  await inviter.clickButton("Close");
 
-  const page = await openPage(t, (await startApp(t, createDirectory())).url);
+  const page = await openApp(t);
   await page.getByRole("button", { name: "Join with an invitation" }).click();
   await page.getByLabel("Invitation").fill(gusta.link);
   await page.getByLabel("Who invited you?").fill("Gusta");
-  await clickButton(page, "Continue");
-  await waitForText(page, "That is not an invitation.");
-  await checkScreen(page, "join");
-  await clickButton(page, "Scan a QR code");
+  await page.clickButton("Continue");
+  await page.waitForText("That is not an invitation.");
+  await page.checkScreen("join");
+  await page.clickButton("Scan a QR code");
   await page
     .getByLabel("picture of the code")
     .setInputFiles({ name: "other.png", mimeType: "image/png", buffer: await page.screenshot() });
-  await waitForText(page, "No QR code was found");
-  await checkScreen(page, "scanner");
+  await page.waitForText("No QR code was found");
+  // The decoding library fails an assertion on these 64 × 64 pixels.
+  const base64 = fs.readFileSync("test/decoder-panic.gray", "base64");
+  assert.deepEqual(await page.callMethod("app.decode_qr", { width: 64, base64 }), { text: null });
+  await page.checkScreen("scanner");
   await page
     .getByLabel("picture of the code")
     .setInputFiles({ name: "code.png", mimeType: "image/png", buffer: picture });
   await page.getByRole("dialog").waitFor({ state: "detached" });
-  await clickButton(page, "Continue");
-  await page.getByLabel("New passphrase").fill(PASSPHRASE);
-  await page.getByLabel("Repeat the passphrase").fill(PASSPHRASE);
-  await clickButton(page, "Continue");
-  await waitForText(page, "Write down your recovery code");
-  const words = await page.getByRole("listitem").allTextContents();
-  await clickButton(page, "I have written it down");
-  await page.getByLabel("Recovery code").fill(words.join(" "));
-  await clickButton(page, "Continue");
-  await findRow(page, "Gusta").click();
+  await page.clickButton("Continue");
+  await page.completeSetup();
+  await page.findRow("Gusta").click();
 
-  await findRow(inviter, "Amal (not a contact)").click();
-  await waitForText(inviter, "Is this Amal?");
-  await checkScreen(inviter, "invitee");
-  await clickButton(inviter, "Accept");
+  await inviter.findRow("Amal (not a contact)").click();
+  await inviter.waitForText("Is this Amal?");
+  await inviter.checkScreen("invitee");
+  await inviter.clickButton("Accept");
   await inviter.getByRole("textbox", { name: "Message to Amal", exact: true }).waitFor();
-  await sendText(inviter, "Welcome");
-  await findMessage(page, "Welcome").waitFor();
+  await inviter.sendText("Welcome");
+  await page.findMessage("Welcome").waitFor();
 
   const otherPage = await openUnlockedApp(t, other.directory);
   await otherPage.evaluate(
@@ -81,11 +67,11 @@ test("a newcomer joins by a picture of an invitation, and its second user is ref
     },
     [...picture],
   );
-  await selectMenuItem(otherPage, "New conversation", "Add contact");
+  await otherPage.selectMenuItem("New conversation", "Add contact");
   await otherPage.getByLabel("Name").fill("Gusta");
-  await clickButton(otherPage, "Scan a QR code");
+  await otherPage.clickButton("Scan a QR code");
   await otherPage.waitForFunction(() => document.querySelector("textarea").value);
   assert.ok(await otherPage.evaluate(() => !window.cameraStream.active));
-  await clickButton(otherPage, "Add");
-  await findRow(inviter, "Unknown").getByText("tried an invitation that is used").waitFor();
+  await otherPage.clickButton("Add");
+  await inviter.findRow("Unknown").getByText("tried an invitation that is used").waitFor();
 });

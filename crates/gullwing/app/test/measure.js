@@ -5,7 +5,7 @@ import fs from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { callMethod, findMessage, findRow, openPage, openUnlockedApp, startApp, unlockApp } from "./browser.js";
+import { openPage, openUnlockedApp, startApp } from "./browser.js";
 import { createDirectory, createUser, readVoucher } from "./programs.js";
 
 const USERS_PATH = `${process.env.TEST_DIRECTORY}/users.json`;
@@ -28,9 +28,9 @@ async function createLinks(t) {
   while (links.length < CONTACT_COUNT) {
     const app = await startApp(t, (await createUser({ voucher: null })).directory);
     const page = await openPage(t, app.url);
-    await unlockApp(page);
+    await page.unlockApp();
     for (let index = 0; index < 50; index++)
-      links.push((await callMethod(page, "mailbox.create", { name: `${index}` })).link);
+      links.push((await page.callMethod("mailbox.create", { name: `${index}` })).link);
     await app.program.stop();
   }
   return links;
@@ -44,8 +44,8 @@ async function createLargeUser(t, aliceLink) {
   fs.cpSync(bob.directory, memoryDirectory, { recursive: true });
   const app = await startApp(t, memoryDirectory);
   const page = await openPage(t, app.url);
-  await unlockApp(page);
-  await callMethod(page, "contact.add", { name: "Alice", link: aliceLink });
+  await page.unlockApp();
+  await page.callMethod("contact.add", { name: "Alice", link: aliceLink });
   await page.evaluate(async (count) => {
     const { callMethod } = await import("/rpc.js");
     const generateWord = () =>
@@ -61,8 +61,7 @@ async function createLargeUser(t, aliceLink) {
     await Promise.all([sendMessages(), sendMessages()]);
   }, MESSAGE_COUNT);
 
-  for (const [index, link] of links.entries())
-    await callMethod(page, "contact.add", { name: `Contact ${index}`, link });
+  for (const [index, link] of links.entries()) await page.callMethod("contact.add", { name: `Contact ${index}`, link });
   await app.program.stop();
   const directory = createDirectory();
   fs.cpSync(memoryDirectory, directory, { recursive: true });
@@ -71,7 +70,7 @@ async function createLargeUser(t, aliceLink) {
 
 /** Returns the time from a click on the row of Alice to the frame after the one that has her messages. */
 function measureOpening(page) {
-  return findRow(page, "Alice").evaluate(async (row) => {
+  return page.findRow("Alice").evaluate(async (row) => {
     const startMs = performance.now();
     row.click();
     while (!document.querySelector(".message")) await new Promise(requestAnimationFrame);
@@ -92,7 +91,7 @@ test("population", { skip: hasUsers }, async (t) => {
 test("latencies", { skip: !hasUsers }, async (t) => {
   const { alice, bob } = JSON.parse(fs.readFileSync(USERS_PATH, "utf8"));
   const [alicePage, bobPage] = [await openUnlockedApp(t, alice.directory), await openUnlockedApp(t, bob.directory)];
-  await callMethod(bobPage, "voucher.add", { code: readVoucher() });
+  await bobPage.callMethod("voucher.add", { code: readVoucher() });
   const openingDurations = [];
   for (let index = 0; index < 50; index++) {
     await bobPage.keyboard.press("Escape");
@@ -101,7 +100,7 @@ test("latencies", { skip: !hasUsers }, async (t) => {
   }
   printPercentiles("opening a conversation", openingDurations);
 
-  await findRow(alicePage, "Bob").click();
+  await alicePage.findRow("Bob").click();
   await bobPage.evaluate(() => {
     window.latencies = new Map();
     const startMs = Date.now();
@@ -138,7 +137,7 @@ test("latencies", { skip: !hasUsers }, async (t) => {
     await alicePage.getByRole("dialog").getByRole("button", { name: "Send" }).click();
     const startMs = performance.now();
     await alicePage.getByRole("progressbar").waitFor();
-    await findMessage(bobPage, name).waitFor();
+    await bobPage.findMessage(name).waitFor();
     fileDurations.push(performance.now() - startMs);
   }
   printPercentiles("a file of 2 MB to the recipient's screen", fileDurations);
@@ -150,7 +149,7 @@ test("latencies", { skip: !hasUsers }, async (t) => {
     const durations = [];
     for (let index = 0; index < 3; index++) {
       const startMs = performance.now();
-      await callMethod(bobPage, method, parameters);
+      await bobPage.callMethod(method, parameters);
       durations.push(performance.now() - startMs);
     }
     printPercentiles(label, durations);

@@ -3,7 +3,7 @@
 import fs from "node:fs";
 import { test } from "node:test";
 
-import { callMethod, clickButton, findMessage, findRow, openUnlockedApp, waitForText } from "./browser.js";
+import { openUnlockedApp } from "./browser.js";
 import { createUser } from "./programs.js";
 
 const NAMES = ["Amal Haddad", "Boris Petrenko", "Chipo Moyo", "Daniel Okafor", "سلمى منصور"];
@@ -45,37 +45,37 @@ test("screenshot", async (t) => {
   });
   const pages = await Promise.all(members.map((member) => openUnlockedApp(t, member.directory)));
   for (const [index, name] of NAMES.entries()) {
-    await callMethod(page, "contact.add", { name, link: members[index].link });
-    await callMethod(pages[index], "contact.add", { name: "Gusta", link: gusta.link });
+    await page.callMethod("contact.add", { name, link: members[index].link });
+    await pages[index].callMethod("contact.add", { name: "Gusta", link: gusta.link });
   }
-  await callMethod(page, "mailbox.create", { name: "Border desk" });
-  const { link } = await callMethod(page, "mailbox.publish", { name: "Border desk" });
+  await page.callMethod("mailbox.create", { name: "Border desk" });
+  const { link } = await page.callMethod("mailbox.publish", { name: "Border desk" });
   await source.run("contact", "add", "Desk", link);
   await source.run("send", "Desk", "I have the shipping records that you asked about.");
-  await findRow(page, "Unknown").waitFor({ timeout: 120_000 });
-  await callMethod(page, "group.create", { name: "Field team", contacts: NAMES });
+  await page.findRow("Unknown").waitFor({ timeout: 120_000 });
+  await page.callMethod("group.create", { name: "Field team", contacts: NAMES });
   for (const memberPage of pages) {
-    await findRow(memberPage, "Field team").click();
-    await callMethod(memberPage, "group.accept", { name: "Field team" });
+    await memberPage.findRow("Field team").click();
+    await memberPage.callMethod("group.accept", { name: "Field team" });
   }
-  await Promise.all(pages.map((memberPage) => waitForText(memberPage, "6 members")));
-  await callMethod(page, "history.clear", { name: "Field team" });
-  await callMethod(page, "timer.set", { name: "Field team", seconds: 86_400 });
-  const send = (sender, name, content) => callMethod(sender, "send", { name, confirm: true, ...content });
+  await Promise.all(pages.map((memberPage) => memberPage.waitForText("6 members")));
+  await page.callMethod("history.clear", { name: "Field team" });
+  await page.callMethod("timer.set", { name: "Field team", seconds: 86_400 });
+  const send = (sender, name, content) => sender.callMethod("send", { name, confirm: true, ...content });
   await send(page, NAMES[3], { text: "Call me when you reach the depot." });
   await send(pages[4], "Gusta", { text: "الأدوية وصلت إلى العيادة" });
   await send(page, NAMES[2], { text: "Thank you, that list is what I needed." });
   await send(pages[1], "Gusta", { text: "Fuel is sorted for Thursday." });
   await send(page, NAMES[0], { text: "Can you check the bridge?" });
-  await findRow(page, "Field team").click();
+  await page.findRow("Field team").click();
   await send(pages[0], "Field team", { text: "The bridge is closed. This way is still open:" });
   await send(pages[0], "Field team", { file: { name: "route.png", base64: await page.evaluate(drawMap) } });
   await send(pages[4], "Field team", { text: "وصلت القافلة الأولى الساعة 14:30" });
-  await findMessage(page, "14:30").waitFor();
-  await clickButton(pages[3], "Lock");
-  await waitForText(pages[3], "Gullwing is locked");
+  await page.findMessage("14:30").waitFor();
+  await pages[3].clickButton("Lock");
+  await pages[3].waitForText("Gullwing is locked");
   await send(page, "Field team", { text: "Everyone take the northern road. Check in when you arrive." });
-  await waitForText(page, "4 of 5 confirmed");
+  await page.waitForText("4 of 5 confirmed");
   await page.mouse.move(0, 0);
   fs.writeFileSync("../../../docs/app.png", await page.screenshot());
 });

@@ -4,7 +4,7 @@ import http from "node:http";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { findMessage, findRow, openPage, sendText, startApp, unlockApp, waitForText, waitUntil } from "./browser.js";
+import { openApp, openPage, startApp, waitUntil } from "./browser.js";
 import { createDirectory, createUser, runCommand, startProgram } from "./programs.js";
 
 const UPGRADE_HEADERS = {
@@ -65,17 +65,17 @@ test("refuses another host, another origin, a wrong token and a reused launch co
   const { headers } = await sendRequest(url, "/", {});
   assert.match(headers["content-security-policy"], /^default-src 'none';.* frame-ancestors 'none'/);
   assert.equal(headers["cache-control"], "no-store");
-  await waitForText(await openPage(t, url.href), "This address has already been used");
+  await (await openPage(t, url.href)).waitForText("This address has already been used");
 });
 
 test("a second command opens the running app, whose locked identity answers no call", async (t) => {
   const { directory } = await createUser();
   const first = await startApp(t, directory);
-  await waitForText(await openPage(t, first.url), "Gullwing is locked");
+  await (await openPage(t, first.url)).waitForText("Gullwing is locked");
   const second = await startApp(t, directory);
   assert.equal(await second.program.exitCode, 0);
   const page = await openPage(t, second.url);
-  await waitForText(page, "Gullwing is locked");
+  await page.waitForText("Gullwing is locked");
   const otherOptionsProgram = startProgram(["--data-dir", directory, "--tcp-only", "ui", "--no-open"]);
   assert.equal(await otherOptionsProgram.exitCode, 1);
   const callHistory = async () => (await import("/rpc.js")).callMethod("history").catch((error) => error.code);
@@ -95,7 +95,7 @@ test("starts a browser with its own profile and no secret in its arguments, and 
   const [, url, code] = /url=(.*#(.*))"/.exec(fs.readFileSync(fileURLToPath(pageUrl), "utf8"));
   assert.ok(!browserArguments.includes(code));
   assert.equal(fs.statSync(profileDirectory).mode & 0o077, 0);
-  await waitForText(await openPage(t, url), "Welcome to Gullwing");
+  await (await openPage(t, url)).waitForText("Welcome to Gullwing");
   fs.writeFileSync(`${programDirectory}/chromium.closed`, "");
   assert.equal(await program.exitCode, 0);
   assert.ok(!fs.existsSync(profileDirectory));
@@ -108,20 +108,20 @@ test("the demo serves two contacts", async (t) => {
   const [alice, bob] = await Promise.all(
     ["Alice", "Bob"].map((name) => openPage(t, records.find((record) => record.name === name).url)),
   );
-  await Promise.all([findRow(alice, "Bob").click(), findRow(bob, "Alice").click()]);
-  await sendText(alice, "Hello");
-  await findMessage(bob, "Hello").waitFor();
+  await Promise.all([alice.findRow("Bob").click(), bob.findRow("Alice").click()]);
+  await alice.sendText("Hello");
+  await bob.findMessage("Hello").waitFor();
   assert.equal(await program.stop(), 0);
 });
 
 test("locks the identity after its last page is closed", async (t) => {
   const { directory } = await createUser();
-  const page = await openPage(t, (await startApp(t, directory)).url);
-  await unlockApp(page);
+  const page = await openApp(t, directory);
+  await page.unlockApp();
   assert.ok(fs.existsSync(`${directory}/client.db-wal`));
   await page.goto("about:blank");
   await waitUntil(() => assert.ok(!fs.existsSync(`${directory}/client.db-wal`)));
-  await waitForText(await openPage(t, (await startApp(t, directory)).url), "Gullwing is locked");
+  await (await openApp(t, directory)).waitForText("Gullwing is locked");
 });
 
 test("removes only its own files from the data directory, and a wipe removes those of a killed app", async (t) => {

@@ -4,19 +4,7 @@ import { once } from "node:events";
 import net from "node:net";
 import { test } from "node:test";
 
-import {
-  checkScreen,
-  clickButton,
-  findMessage,
-  findRow,
-  openPage,
-  openUnlockedApp,
-  sendText,
-  startApp,
-  unlockApp,
-  waitForText,
-  waitUntil,
-} from "./browser.js";
+import { openApp, openPage, openUnlockedApp, startApp, waitUntil } from "./browser.js";
 import {
   createContacts,
   createDirectory,
@@ -29,24 +17,24 @@ import {
 
 test("creates an identity, and refuses each bad input before it stores anything", async (t) => {
   const directory = createDirectory();
-  const page = await openPage(t, (await startApp(t, directory)).url);
-  await waitForText(page, "Welcome to Gullwing");
-  await checkScreen(page, "welcome");
+  const page = await openApp(t, directory);
+  await page.waitForText("Welcome to Gullwing");
+  await page.checkScreen("welcome");
   await page.getByRole("button", { name: "Create an identity" }).click();
-  await clickButton(page, "Continue");
-  await waitForText(page, "This is required.");
+  await page.clickButton("Continue");
+  await page.waitForText("This is required.");
   await page
     .getByLabel("Network file")
     .setInputFiles({ name: "photo.jpg", mimeType: "image/jpeg", buffer: Buffer.from([255, 216, 0]) });
-  await clickButton(page, "Continue");
-  await waitForText(page, "not a valid network file");
+  await page.clickButton("Continue");
+  await page.waitForText("not a valid network file");
   await page.getByLabel("Network file").setInputFiles(NETWORK_FILE);
   await page.getByLabel("Voucher").fill(readVoucher().slice(0, -3));
-  await clickButton(page, "Continue");
-  await waitForText(page, "not a valid voucher");
-  await checkScreen(page, "network");
+  await page.clickButton("Continue");
+  await page.waitForText("not a valid voucher");
+  await page.checkScreen("network");
   await page.getByLabel("Voucher").fill(readVoucher());
-  await clickButton(page, "Continue");
+  await page.clickButton("Continue");
 
   const passphrase = await page.locator(".suggestion strong").textContent();
   for (const [first, second, expectedText] of [
@@ -55,25 +43,25 @@ test("creates an identity, and refuses each bad input before it stores anything"
   ]) {
     await page.getByLabel("New passphrase").fill(first);
     await page.getByLabel("Repeat the passphrase").fill(second);
-    await clickButton(page, "Continue");
-    await waitForText(page, expectedText);
+    await page.clickButton("Continue");
+    await page.waitForText(expectedText);
   }
-  await checkScreen(page, "passphrase");
+  await page.checkScreen("passphrase");
   await page.getByLabel("Repeat the passphrase").fill(passphrase);
-  await clickButton(page, "Continue");
+  await page.clickButton("Continue");
 
-  await waitForText(page, "Write down your recovery code");
-  await checkScreen(page, "recovery code");
+  await page.waitForText("Write down your recovery code");
+  await page.checkScreen("recovery code");
   const words = await page.getByRole("listitem").allTextContents();
-  await clickButton(page, "I have written it down");
+  await page.clickButton("I have written it down");
   await page.getByLabel("Recovery code").fill(words.with(4, "wrongword").join(" "));
-  await clickButton(page, "Continue");
-  await waitForText(page, "Word 5 is missing or different");
+  await page.clickButton("Continue");
+  await page.waitForText("Word 5 is missing or different");
   assert.deepEqual(fs.readdirSync(directory), ["app"]);
   await page.getByLabel("Recovery code").fill(words.join(", ").toUpperCase());
-  await clickButton(page, "Continue");
-  await waitForText(page, "No conversations yet");
-  await checkScreen(page, "empty");
+  await page.clickButton("Continue");
+  await page.waitForText("No conversations yet");
+  await page.checkScreen("empty");
 
   const [status] = await runCommand(directory, ["status"], { GULLWING_PASSPHRASE: passphrase });
   assert.ok(status.has_recovery_code && status.token_count > 0);
@@ -85,26 +73,26 @@ test("locks, keeps nothing in the page or the browser's storage, and changes the
   const page = await openPage(t, url);
   await page.getByLabel("Passphrase").fill("incorrect");
   await page.keyboard.press("Enter");
-  await waitForText(page, "That passphrase is not correct.");
-  await checkScreen(page, "unlock");
-  await unlockApp(page);
-  await findRow(page, "Bob").click();
-  await sendText(page, "secret text");
-  await findMessage(page, "secret text").getByRole("img", { name: "Sent" }).waitFor();
+  await page.waitForText("That passphrase is not correct.");
+  await page.checkScreen("unlock");
+  await page.unlockApp();
+  await page.findRow("Bob").click();
+  await page.sendText("secret text");
+  await page.findMessage("secret text").getByRole("img", { name: "Sent" }).waitFor();
 
   assert.ok(fs.existsSync(`${alice.directory}/client.db-wal`));
-  await clickButton(page, "Settings");
-  await checkScreen(page, "settings");
-  await clickButton(page, "Change passphrase");
+  await page.clickButton("Settings");
+  await page.checkScreen("settings");
+  await page.clickButton("Change passphrase");
   const newPassphrase = await page.locator(".suggestion strong").textContent();
   await page.getByLabel("Current passphrase").fill(PASSPHRASE);
   await page.getByLabel("New passphrase").fill(newPassphrase);
   await page.getByLabel("Repeat the passphrase").fill(newPassphrase);
-  await clickButton(page, "Save");
-  await waitForText(page, "Passphrase changed.");
+  await page.clickButton("Save");
+  await page.waitForText("Passphrase changed.");
 
   await page.keyboard.press("Control+Shift+L");
-  await waitForText(page, "Gullwing is locked");
+  await page.waitForText("Gullwing is locked");
   assert.doesNotMatch(await page.content(), /secret text|Bob/);
   const storage = await page.evaluate(async () => [
     Object.keys(sessionStorage),
@@ -118,11 +106,11 @@ test("locks, keeps nothing in the page or the browser's storage, and changes the
   await waitUntil(() => assert.ok(!fs.existsSync(`${alice.directory}/client.db-wal`)));
 
   await bob.run("send", "Alice", "while locked");
-  await unlockApp(page, newPassphrase);
-  await findRow(page, "Bob").getByRole("img", { name: "1 unread message" }).waitFor();
-  await clickButton(page, "Settings");
-  await clickButton(page, "Quit");
-  await waitForText(page, "Gullwing has stopped");
+  await page.unlockApp(newPassphrase);
+  await page.findRow("Bob").getByRole("img", { name: "1 unread message" }).waitFor();
+  await page.clickButton("Settings");
+  await page.clickButton("Quit");
+  await page.waitForText("Gullwing has stopped");
   assert.equal(await program.exitCode, 0);
   assert.ok(!fs.existsSync(`${alice.directory}/app`));
 });
@@ -133,50 +121,50 @@ test("sends only through the proxy once one is set", async (t) => {
   t.after(() => proxy.close());
   const proxyConnection = once(proxy, "connection");
   const page = await openUnlockedApp(t, alice.directory);
-  await clickButton(page, "Settings");
-  await clickButton(page, "Change connection");
+  await page.clickButton("Settings");
+  await page.clickButton("Change connection");
   await page.getByLabel("Connect through Tor").check();
   await page.getByLabel("SOCKS5 address").fill("no port");
   await page.getByLabel("Passphrase", { exact: true }).fill(PASSPHRASE);
-  await clickButton(page, "Save");
-  await waitForText(page, "Enter a host and a port");
-  await checkScreen(page, "proxy");
+  await page.clickButton("Save");
+  await page.waitForText("Enter a host and a port");
+  await page.checkScreen("proxy");
   await page.getByLabel("SOCKS5 address").fill(`127.0.0.1:${proxy.address().port}`);
-  await clickButton(page, "Save");
-  await waitForText(page, "Through the proxy 127.0.0.1");
+  await page.clickButton("Save");
+  await page.waitForText("Through the proxy 127.0.0.1");
 
-  await findRow(page, "Bob").click();
-  for (const text of ["first", "second"]) await sendText(page, text);
+  await page.findRow("Bob").click();
+  for (const text of ["first", "second"]) await page.sendText(text);
   await proxyConnection;
-  await findMessage(page, "second").waitFor();
-  await clickButton(page, "Lock");
-  await unlockApp(page);
-  await findRow(page, "Bob").click();
-  await waitForText(page, "Check that your proxy is running");
+  await page.findMessage("second").waitFor();
+  await page.clickButton("Lock");
+  await page.unlockApp();
+  await page.findRow("Bob").click();
+  await page.waitForText("Check that your proxy is running");
   for (const text of ["first", "second"])
-    await findMessage(page, text).getByRole("img", { name: "Waiting to be sent" }).waitFor();
-  await checkScreen(page, "offline");
+    await page.findMessage(text).getByRole("img", { name: "Waiting to be sent" }).waitFor();
+  await page.checkScreen("offline");
   const [confirmation] = await Promise.all([page.waitForEvent("dialog"), page.close({ runBeforeUnload: true })]);
   await confirmation.dismiss();
 
-  await clickButton(page, "Settings");
-  await clickButton(page, "Change connection");
+  await page.clickButton("Settings");
+  await page.clickButton("Change connection");
   await page.getByLabel("Connect directly").check();
   await page.getByLabel("Passphrase", { exact: true }).fill(PASSPHRASE);
-  await clickButton(page, "Save");
-  await findRow(page, "Bob").getByRole("img", { name: "Sent, not yet confirmed" }).waitFor();
+  await page.clickButton("Save");
+  await page.findRow("Bob").getByRole("img", { name: "Sent, not yet confirmed" }).waitFor();
 });
 
 test("asks an identity without a recovery code to create one", async (t) => {
   const user = await createUser({ hasRecoveryCode: false });
   const page = await openUnlockedApp(t, user.directory);
-  await clickButton(page, "Create recovery code");
-  await waitForText(page, "Write down your recovery code");
+  await page.clickButton("Create recovery code");
+  await page.waitForText("Write down your recovery code");
   const words = await page.locator(".recovery-words li").allTextContents();
-  await clickButton(page, "I have written it down");
+  await page.clickButton("I have written it down");
   await page.getByRole("textbox", { name: "Recovery code" }).fill(words.join(" "));
-  await clickButton(page, "Continue");
-  await waitForText(page, "Your recovery code is active");
+  await page.clickButton("Continue");
+  await page.waitForText("Your recovery code is active");
   await page.getByText("You have no recovery code").waitFor({ state: "detached" });
   assert.ok((await user.run("status"))[0].has_recovery_code);
 });

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { checkScreen, clickButton, findMessage, findRow, openUnlockedApp, waitForText } from "./browser.js";
+import { openUnlockedApp } from "./browser.js";
 import { createContacts } from "./programs.js";
 
 /** Reloads `page`, and passes each response to the function in `editors` under the name of its method. */
@@ -23,7 +23,7 @@ async function editResponses(page, editors) {
   await page.reload();
 }
 
-test("explains an outage, a conflict, each lost delivery and a failing store", async (t) => {
+test("explains an outage, a conflict, each lost delivery, an incomplete file and a failing store", async (t) => {
   const { alice } = await createContacts();
   await alice.run("send", "Bob", "original");
   const page = await openUnlockedApp(t, alice.directory);
@@ -36,6 +36,8 @@ test("explains an outage, a conflict, each lost delivery and a failing store", a
   await editResponses(page, {
     status: ({ result }) => (result.is_connected = false),
     "conversation.list": ({ result }) => (result[0].has_conflict = true),
+    "conversation.incoming_files": ({ result }) =>
+      result.push({ from: "Bob", group: null, received_length: 1, total_length: 4 }),
     history: (response) => {
       if (isStoreFailing) response.error = { code: -32006, message: "the disk is full" };
       const sent = Object.keys(labels).map((delivery) => ({
@@ -50,18 +52,19 @@ test("explains an outage, a conflict, each lost delivery and a failing store", a
       ];
     },
   });
-  await waitForText(page, "You are offline");
-  await findRow(page, "Bob").click();
-  await waitForText(page, "Two devices claim to be Bob");
-  await waitForText(page, "cannot read or write its data");
-  await checkScreen(page, "store failure");
+  await page.waitForText("You are offline");
+  await page.findRow("Bob").click();
+  await page.waitForText("Two devices claim to be Bob");
+  await page.waitForText("cannot read or write its data");
+  await page.checkScreen("store failure");
   isStoreFailing = false;
-  await waitForText(page, "cannot show this message");
+  await page.waitForText("cannot show this message");
   for (const [delivery, label] of Object.entries(labels)) {
-    assert.equal(await findMessage(page, `text ${delivery}`).getByRole("img", { name: label }).count(), 1);
+    assert.equal(await page.findMessage(`text ${delivery}`).getByRole("img", { name: label }).count(), 1);
   }
-  await checkScreen(page, "lost deliveries");
-  await clickButton(page, "Details");
-  await waitForText(page, "Verify the safety number, then send it again.");
-  await checkScreen(page, "details");
+  assert.equal(await page.getByLabel("Receiving a file from").evaluate((progress) => progress.position), 0.25);
+  await page.checkScreen("lost deliveries");
+  await page.clickButton("Details");
+  await page.waitForText("Verify the safety number, then send it again.");
+  await page.checkScreen("details");
 });

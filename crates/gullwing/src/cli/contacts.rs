@@ -10,6 +10,7 @@ use qrcode::{EcLevel, QrCode};
 use serde_json::json;
 
 use super::context::Context;
+use super::groups::CHANGE_TIMEOUT;
 use super::identity::open_client;
 use super::output::{Output, format_name, format_suggestion, format_timer};
 use super::prompts::read_text;
@@ -69,7 +70,7 @@ pub(super) enum ContactCommand {
         /// The contact's name
         name: String,
     },
-    /// Discard the messages of a contact, who is not told
+    /// Discard the messages of a contact, who is not told. A group that either of you administers sees the other leave
     Block {
         /// The contact's name
         name: String,
@@ -132,7 +133,11 @@ pub(super) async fn run_contact_command(context: &Context, command: ContactComma
                 format!("{number}\nCompare this with the number on the device of {name}, in person or by voice.");
             context.output.print_record(&json!({"name": name, "safety_number": number}), text)?;
         }
-        ContactCommand::Block { name } => client.block_contact(&name)?,
+        ContactCommand::Block { name } => {
+            client.block_contact(&name)?;
+            // A block can end a membership, which the group must learn.
+            client.send_move_notices(CHANGE_TIMEOUT).await?;
+        }
         ContactCommand::Unblock { name } => print_changes(context.output, &client, || client.unblock_contact(&name))?,
         ContactCommand::Remove { name } => client.remove_contact(&name)?,
     }

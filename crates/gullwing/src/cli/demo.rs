@@ -1,11 +1,11 @@
-//! The `demo` command: one message, from its send to its settled credit.
+//! The `demo` command: one message, from its send to its settled credit, or two users in the app.
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use gullwing_client::{Client, ClientOptions, Genesis, PollMode, SendStatus};
+use gullwing_client::{Client, ClientOptions, Genesis, PollMode, RecoveryCode, SendStatus};
 use gullwing_ledger::report::{ClaimState, Query};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::signature::NodeId;
@@ -13,13 +13,15 @@ use gullwing_runtime::files::{NETWORK_FILE_NAME, read_genesis};
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use serde_json::json;
+use tokio_util::sync::CancellationToken;
 
 use super::output::{Output, show_progress};
-use super::ui::run_demo_apps;
+use super::ui::serve_and_show;
 use crate::localnet::{LocalNetwork, LocalNetworkOptions, VOUCHER_FILE_NAME};
 use crate::monitoring_client::fetch_metric;
 use crate::process::{watch_hangup_signal, watch_termination_signals};
 use crate::provision::Role;
+use crate::ui::{AppServer, LaunchFiles};
 
 const INTERRUPTION: &str = "the demo was interrupted";
 const MESSAGE: &str = "The convoy reached the clinic.";
@@ -67,6 +69,30 @@ pub(super) async fn run_demo(output: Output, arguments: DemoArguments) -> anyhow
     let result = steps.await;
     network.stop().await;
     result
+}
+
+/// Serves the apps of two new contacts on the local network in `directory`, until the shutdown or the closing of both.
+async fn run_demo_apps(directory: &Path, no_open: bool, shutdown: &CancellationToken) -> anyhow::Result<()> {
+    let genesis = read_genesis(&directory.join(NETWORK_FILE_NAME))?;
+    let voucher = std::fs::read_to_string(directory.join(VOUCHER_FILE_NAME))?.parse()?;
+    let create_client = async |name| {
+        let client =
+            Client::create(&directory.join(name), PASSPHRASE, genesis.clone(), ClientOptions::default()).await?;
+        client.set_first_recovery_code(&RecoveryCode::generate(&mut rand::rng()))?;
+        client.redeem_voucher(&voucher).await.map(|()| client)
+    };
+    let (alice, bob) = tokio::try_join!(create_client("Alice"), create_client("Bob"))?;
+    alice.add_contact("Bob", &bob.get_link(None)?)?;
+    bob.add_contact("Alice", &alice.get_link(None)?)?;
+    eprintln!("Alice and Bob have the passphrase {PASSPHRASE:?}. Ctrl-C deletes them and their network.");
+    let serve_user = async |name, client| {
+        let (data_directory, shutdown) = (directory.join(name), shutdown.child_token());
+        let server = AppServer::bind(&data_directory, ClientOptions::default(), shutdown.clone()).await?;
+        server.unlock(client)?;
+        serve_and_show(server, &LaunchFiles::create(&data_directory)?, no_open, Some(name), &shutdown).await
+    };
+    let (alice_result, bob_result) = tokio::join!(serve_user("Alice", alice), serve_user("Bob", bob));
+    alice_result.and(bob_result)
 }
 
 struct Demo<'a> {

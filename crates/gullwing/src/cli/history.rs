@@ -1,7 +1,7 @@
 //! The `history` command, and the display of a message.
 
-use std::io;
 use std::path::PathBuf;
+use std::{fmt, io};
 
 use gullwing_client::{DeliveryState, FileInfo, HistoryQuery, Message, MessageDirection, MessageId, Notice};
 use gullwing_protocol::message::MessageKind;
@@ -71,6 +71,13 @@ pub(super) async fn run_history_command(context: &Context, arguments: HistoryArg
 }
 
 pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()> {
+    output.print_record(
+        &build_message_record(message),
+        fmt::from_fn(|formatter| formatter.write_str(&format_message(message))),
+    )
+}
+
+fn format_message(message: &Message) -> String {
     let time = format_time(message.timestamp);
     let preposition = match message.direction {
         MessageDirection::Incoming => "From",
@@ -111,14 +118,13 @@ pub(super) fn print_message(output: Output, message: &Message) -> io::Result<()>
         None => String::new(),
     };
     // A reply comes from this mailbox, so the user must see it when a contact writes to another one.
-    let text = format!(
+    format!(
         "{preposition} {}{}{warning}{list}, mailbox {}, {time}{delivery}{expiry}, id {}{body}",
         format_name(&message.contact),
         format_suggestion(message.suggested_name.as_deref()),
         format_name(&message.mailbox),
         message.id
-    );
-    output.print_record(&build_message_record(message), text)
+    )
 }
 
 fn describe_notice(notice: &Notice, message: &Message) -> String {

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use gullwing_issuer::{
-    IssuerStatus, KeyStatus, describe_issuer, init_issuer, read_config, run_issuer, write_off_lost_debits,
+    IssuerStatus, KeyStatus, check_issuer_directory, describe_issuer, init_issuer, read_config, run_issuer,
+    write_off_lost_debits,
 };
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_transport::host::Host;
@@ -41,6 +42,9 @@ pub(super) enum IssuerCommand {
 
 pub(super) fn run_issuer_command(context: &Context, command: IssuerCommand) -> anyhow::Result<()> {
     let data_directory = &context.get_data_directory("issuer")?;
+    if matches!(command, IssuerCommand::Status | IssuerCommand::Vouchers(_)) {
+        check_issuer_directory(data_directory)?;
+    }
     match command {
         IssuerCommand::Init { listen, advertised, metrics } => {
             let node = init_issuer(data_directory, &NodeAddresses { listen, advertised, metrics })?;

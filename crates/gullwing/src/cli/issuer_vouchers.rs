@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use gullwing_issuer::{
-    VoucherId, VoucherReport, VoucherSettings, VoucherTerms, create_voucher_with_terms, find_voucher, inspect_voucher,
-    list_vouchers, publish_revocations, revoke_voucher, update_voucher,
+    VoucherId, VoucherReport, VoucherSettings, VoucherTerms, create_voucher_with_terms, find_voucher,
+    has_pending_revocation, inspect_voucher, list_vouchers, publish_revocations, revoke_voucher, update_voucher,
 };
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::voucher::Voucher;
@@ -25,7 +25,7 @@ pub(super) enum VoucherCommand {
         /// The number of tokens that it pays for. Each KiB of a message costs one
         #[arg(long = "tokens", value_name = "N", default_value_t = 1000)]
         token_count: u64,
-        /// The most tokens that it draws in a day. Give one to each voucher for a published link
+        /// The most tokens that it draws in a day [default: no limit, and 1/30 of its tokens, at least 100, once it is published]
         #[arg(long = "daily-tokens", value_name = "N")]
         daily_token_count: Option<u64>,
         /// The number of days after which it expires
@@ -55,16 +55,19 @@ pub(super) enum VoucherCommand {
         #[arg(long = "tokens", value_name = "N")]
         token_count: u64,
     },
-    /// Set or remove a voucher's daily allowance
-    #[command(group = clap::ArgGroup::new("allowance").required(true))]
+    /// Set or remove a voucher's daily allowance, or lower its quota
+    #[command(group = clap::ArgGroup::new("limit").required(true))]
     Limit {
         #[command(flatten)]
         voucher: Selector,
         /// The most tokens that it draws in a day
-        #[arg(long = "daily-tokens", value_name = "N", group = "allowance")]
+        #[arg(long = "daily-tokens", value_name = "N", group = "limit")]
         daily_token_count: Option<u64>,
+        /// The most tokens that it has left afterwards. This undoes a mistyped `refill`
+        #[arg(long = "tokens", value_name = "N", group = "limit")]
+        token_count: Option<u64>,
         /// Remove the allowance
-        #[arg(long = "none", group = "allowance")]
+        #[arg(long = "none", group = "limit")]
         is_removed: bool,
     },
     /// Set or remove a voucher's expiry. Unlike a revocation, that can be undone
@@ -121,7 +124,7 @@ pub(super) fn run_voucher_command(context: &Context, directory: &Path, command: 
         VoucherCommand::Voucher { token_count, daily_token_count, day_count, label } => {
             ensure!(day_count != Some(0), "--days 0 would create an expired voucher: expected at least 1");
             let terms = VoucherTerms { token_count, daily_token_count, expires_at: compute_expiry(day_count) };
-            let voucher = create_voucher_with_terms(directory, terms, label)?;
+            let voucher = create_voucher_with_terms(directory, terms, label.filter(|text| !text.is_empty()))?;
             let record = json!({"voucher": voucher, "token_count": token_count, "id": VoucherId::from(&voucher)});
             Ok(context.output.print_record(&record, voucher)?)
         }
@@ -137,18 +140,26 @@ pub(super) fn run_voucher_command(context: &Context, directory: &Path, command: 
         VoucherCommand::Refill { voucher, token_count } => update(voucher, &|settings, spent_count| {
             settings.terms.token_count = settings.terms.token_count.max(spent_count.saturating_add(token_count));
         }),
-        VoucherCommand::Limit { voucher, daily_token_count, .. } => {
-            update(voucher, &|settings, _| settings.terms.daily_token_count = daily_token_count)
+        VoucherCommand::Limit { voucher, token_count: Some(token_count), .. } => {
+            update(voucher, &|settings, spent_count| {
+                settings.terms.token_count = settings.terms.token_count.min(spent_count.saturating_add(token_count));
+            })
         }
+        VoucherCommand::Limit { voucher, daily_token_count, .. } => update(voucher, &|settings, _| {
+            (settings.terms.daily_token_count, settings.is_allowance_decided) = (daily_token_count, true);
+        }),
         VoucherCommand::Expire { voucher, day_count, .. } => {
             update(voucher, &|settings, _| settings.terms.expires_at = compute_expiry(day_count))
         }
         VoucherCommand::Revoke(Selector { voucher }) => {
-            revoke_voucher(directory, resolve_voucher(directory, &voucher)?)?;
-            if let Err(error) = block_on(async { Ok(publish_revocations(directory, context.build_host()).await?) }) {
+            let result = resolve_voucher(directory, &voucher).and_then(|id| Ok(revoke_voucher(directory, id)?));
+            // A repetition completes a command that was interrupted after the revocation.
+            if (result.is_ok() || has_pending_revocation(directory))
+                && let Err(error) = block_on(async { Ok(publish_revocations(directory, context.build_host()).await?) })
+            {
                 tracing::warn!(%error, "the voucher is revoked, but until the issuer runs, a restore can undo that");
             }
-            Ok(())
+            result
         }
     }
 }

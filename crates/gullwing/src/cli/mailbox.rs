@@ -30,7 +30,8 @@ pub(super) enum MailboxCommand {
     Publish {
         /// The mailbox
         name: String,
-        /// Put this voucher in the link, for senders that have none. Anyone can spend it, so ask for one with a daily allowance
+        /// Put this voucher in the link, for senders that have none. Anyone can spend it, so its issuer gives it a daily allowance,
+        /// which also limits the size of a file. `gullwing issuer limit` changes it
         #[arg(long, value_name = "CODE")]
         voucher: Option<String>,
     },

@@ -221,6 +221,7 @@ impl MessagePrinter {
             match event {
                 Event::Delivered(delivery) => _ = released_ids.insert(delivery.message.id),
                 Event::Pending(pending) => pending_messages.push(pending.clone()),
+                Event::Saved(report) if !self.client.has_sent_message(report.id)? => {}
                 _ => other_events.push(event),
             }
         }

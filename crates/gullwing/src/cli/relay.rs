@@ -1,10 +1,14 @@
 //! The `relay` commands.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
+use gullwing_protocol::address_prefix::AddressPrefix;
 use gullwing_relay::claims::ClaimsStatus;
-use gullwing_relay::status::RelayStatus;
+use gullwing_relay::membership::Registration;
+use gullwing_relay::status::{RelayState, RelayStatus};
+use gullwing_relay::transfer::TransferStatus;
 use gullwing_relay::{
     claim_receipts, describe_relay, init_relay, open_relay_without_monitoring, read_config, request_retirement,
     run_relay,
@@ -12,7 +16,7 @@ use gullwing_relay::{
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
 use gullwing_transport::host::Host;
-use indicatif::HumanBytes;
+use indicatif::{DecimalBytes, HumanBytes};
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -63,6 +67,7 @@ pub(super) fn run_relay_command(context: &Context, command: RelayCommand) -> any
                 data_directory.display()
             );
             context.output.print_record(&identity, text)?;
+            warn_of_unroutable_address(&addresses.advertised);
         }
         RelayCommand::Run => run_server(Builder::new_current_thread(), async |shutdown| {
             run_relay(data_directory, Host::default(), shutdown).await
@@ -89,6 +94,22 @@ pub(super) fn run_relay_command(context: &Context, command: RelayCommand) -> any
         }
     }
     Ok(())
+}
+
+/// Only the validators know whether the network is a local one, so such an address is not refused here.
+fn warn_of_unroutable_address(advertised: &str) {
+    let Ok(ip) = advertised.parse().map(|address: SocketAddr| address.ip().to_canonical()) else { return };
+    match AddressPrefix::from_ip(ip) {
+        None if !ip.is_loopback() => tracing::warn!(
+            "{ip} is a private or carrier-grade NAT address, which only a local network lists. Behind a router, set \
+             advertised_address in config.toml to its public address, and forward the port for TCP and UDP"
+        ),
+        Some(_) if ip.is_ipv6() => tracing::warn!(
+            "the validators list no relay without IPv4. Set advertised_address in config.toml to an IPv4 address, or \
+             to a host name that has one"
+        ),
+        _ => {}
+    }
 }
 
 fn fetch_status(data_directory: &Path) -> anyhow::Result<RelayStatus> {
@@ -123,7 +144,10 @@ fn format_status(status: &RelayStatus) -> String {
         format!("Relay:         {} (version {})", status.id, status.version),
         format!("Operator:      {} ({} units)", status.operator, membership.operator_balance),
         format!("State:         {} (directory version {})", status.state.description(), status.directory_version),
-        format!("Registration:  {}", membership.registration),
+        match (status.state, membership.registration) {
+            (RelayState::Paused, Registration::Inactive) => "Registration:  inactive while it is paused".to_owned(),
+            (_, registration) => format!("Registration:  {registration}"),
+        },
         format!("Address:       {}", status.address.as_deref().unwrap_or("not listed")),
         format!(
             "Reachability:  reached by {} validators, connected to {}",
@@ -138,12 +162,24 @@ fn format_status(status: &RelayStatus) -> String {
             storage.receipt_count,
             storage.damaged_record_count
         ),
+        format_transfer(&status.transfer),
     ];
+    lines.extend(status.transfer.describe_pause().map(|pause| format!("Warning:       {pause}")));
     lines.extend(status.faults.iter().map(|fault| format!("Fault:         {fault}")));
     lines.extend(status.ledger.describe_outage().map(|outage| format!("Warning:       {outage}")));
     lines.extend(membership.error.iter().map(|error| format!("Ledger error:  {error}")));
     lines.extend(format_claims(&status.claims));
     lines.join("\n")
+}
+
+fn format_transfer(status: &TransferStatus) -> String {
+    let used = DecimalBytes(status.sent_bytes + status.received_bytes);
+    let limit = status.limit_bytes.zip(status.pause_bytes).map_or_else(
+        || ", without a monthly_transfer_limit".to_owned(),
+        |(limit, pause)| format!(" of {}, pausing at {}", DecimalBytes(limit), DecimalBytes(pause)),
+    );
+    let reset = status.resets_at.map(|time| format!("; the next begins at {}", format_time(time))).unwrap_or_default();
+    format!("Transfer:      {used} this month{limit}{reset}")
 }
 
 fn format_claims(status: &ClaimsStatus) -> Vec<String> {

@@ -1,30 +1,32 @@
-//! The `ui` command, and `demo --ui`.
+//! The `ui` command.
 
-use std::path::Path;
+use std::num::NonZeroUsize;
 
 use anyhow::{Context as _, ensure};
-use gullwing_client::{Client, ClientOptions, RecoveryCode};
-use gullwing_runtime::files::{NETWORK_FILE_NAME, read_genesis};
+use gullwing_client::ClientOptions;
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::context::Context;
 use super::identity::CLIENT_ROLE;
 use super::output::Output;
-use crate::localnet::VOUCHER_FILE_NAME;
 use crate::process::{watch_hangup_signal, watch_termination_signals};
-use crate::ui::{AppServer, LaunchFiles, run_browser};
-
-const DEMO_PASSPHRASE: &str = "demo";
+use crate::ui::{AppServer, LaunchFiles, run_browser, run_decoder};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct UiArguments {
     /// Start no browser, and print the URL, which works once
     #[arg(long)]
     no_open: bool,
+    /// Run as the app's child process that decodes an image of this width
+    #[arg(long, hide = true, value_name = "WIDTH")]
+    decode_qr_code: Option<NonZeroUsize>,
 }
 
 pub(super) async fn run_app(context: &Context, arguments: UiArguments) -> anyhow::Result<()> {
+    if let Some(width) = arguments.decode_qr_code {
+        return Ok(run_decoder(width)?);
+    }
     let data_directory = context.get_data_directory(CLIENT_ROLE)?;
     let shutdown = watch_termination_signals()?;
     watch_hangup_signal(&shutdown)?;
@@ -42,7 +44,7 @@ pub(super) async fn run_app(context: &Context, arguments: UiArguments) -> anyhow
 }
 
 /// Runs `server` until the shutdown, or until the window that this call opens is closed.
-async fn serve_and_show(
+pub(super) async fn serve_and_show(
     server: AppServer,
     files: &LaunchFiles,
     no_open: bool,
@@ -81,28 +83,4 @@ async fn show_page(
         record["name"] = name.into();
     }
     Ok(Output { is_json: true }.print_record(&record, "")?)
-}
-
-/// Serves the apps of two new contacts on the local network in `directory`, until the shutdown or the closing of both.
-pub(super) async fn run_demo_apps(directory: &Path, no_open: bool, shutdown: &CancellationToken) -> anyhow::Result<()> {
-    let genesis = read_genesis(&directory.join(NETWORK_FILE_NAME))?;
-    let voucher = std::fs::read_to_string(directory.join(VOUCHER_FILE_NAME))?.parse()?;
-    let create_client = async |name| {
-        let client =
-            Client::create(&directory.join(name), DEMO_PASSPHRASE, genesis.clone(), ClientOptions::default()).await?;
-        client.set_first_recovery_code(&RecoveryCode::generate(&mut rand::rng()))?;
-        client.redeem_voucher(&voucher).await.map(|()| client)
-    };
-    let (alice, bob) = tokio::try_join!(create_client("Alice"), create_client("Bob"))?;
-    alice.add_contact("Bob", &bob.get_link(None)?)?;
-    bob.add_contact("Alice", &alice.get_link(None)?)?;
-    eprintln!("Alice and Bob have the passphrase {DEMO_PASSPHRASE:?}. Ctrl-C deletes them and their network.");
-    let serve_user = async |name, client| {
-        let (data_directory, shutdown) = (directory.join(name), shutdown.child_token());
-        let server = AppServer::bind(&data_directory, ClientOptions::default(), shutdown.clone()).await?;
-        server.unlock(client)?;
-        serve_and_show(server, &LaunchFiles::create(&data_directory)?, no_open, Some(name), &shutdown).await
-    };
-    let (alice_result, bob_result) = tokio::join!(serve_user("Alice", alice), serve_user("Bob", bob));
-    alice_result.and(bob_result)
 }

@@ -10,8 +10,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt as _;
 use tokio::net::UnixStream;
+use tokio::sync::OwnedRwLockReadGuard;
 use tokio_util::codec::{Framed, LinesCodec, LinesCodecError};
 
+use super::ExitLock;
 use super::json_rpc::{Parameters, RpcError, build_response, handle_line};
 use super::methods::{PathAccess, call_method};
 use super::notifications::Subscription;
@@ -27,6 +29,7 @@ const MAX_RUNNING_REQUEST_COUNT: usize = 32;
 pub(super) async fn serve_connection(
     client: Client,
     data_directory: Arc<Path>,
+    exit_lock: ExitLock,
     stream: UnixStream,
     mut subscription: Subscription,
 ) -> anyhow::Result<()> {
@@ -34,13 +37,15 @@ pub(super) async fn serve_connection(
     let mut requests = FuturesUnordered::new();
     let (mut is_reading, mut output_result) = (true, Ok(()));
     while is_reading || !requests.is_empty() {
+        let mut _exit_guard = None;
         let outputs = tokio::select! {
             line = lines.next(), if is_reading && requests.len() < MAX_RUNNING_REQUEST_COUNT => {
                 is_reading = matches!(line, Some(Ok(_)));
                 match line {
                     Some(Ok(line)) => {
                         // A task of its own keeps running while a write to the peer blocks or fails.
-                        requests.push(tokio::spawn(respond_to_line(client.clone(), data_directory.clone(), line)));
+                        let request = respond_to_line(client.clone(), data_directory.clone(), exit_lock.clone(), line);
+                        requests.push(tokio::spawn(request));
                         continue;
                     }
                     Some(Err(error)) => Ok(vec![build_response(Value::Null, Err(convert_line_error(error)))]),
@@ -48,7 +53,8 @@ pub(super) async fn serve_connection(
                 }
             }
             Some(result) = requests.next() => {
-                let (response, cursor) = result?;
+                let Outcome { response, cursor, exit_guard } = result?;
+                _exit_guard = exit_guard;
                 if let Some(cursor) = cursor {
                     subscription.set_cursor(cursor);
                 }
@@ -75,10 +81,22 @@ struct SubscribeParameters {
     cursor: Option<u64>,
 }
 
-/// Returns the response to `line`, and the cursor of its `subscribe` request, which takes effect after the response.
-async fn respond_to_line(client: Client, data_directory: Arc<Path>, line: String) -> (Option<Value>, Option<u64>) {
+/// The result of one line.
+struct Outcome {
+    response: Option<Value>,
+    /// That of a `subscribe` request, which takes effect after the response.
+    cursor: Option<u64>,
+    exit_guard: Option<OwnedRwLockReadGuard<()>>,
+}
+
+async fn respond_to_line(client: Client, data_directory: Arc<Path>, exit_lock: ExitLock, line: String) -> Outcome {
+    let mut exit_guard = OnceLock::new();
+    let (exit_lock, shared_exit_guard) = (&exit_lock, &exit_guard);
     let (client, data_directory, requested_cursor) = (&client, &data_directory, &OnceLock::new());
     let dispatch_method = |method: String, parameters: Parameters| async move {
+        if method == "wipe" && shared_exit_guard.get().is_none() {
+            shared_exit_guard.set(exit_lock.clone().read_owned().await).ok();
+        }
         if method != "subscribe" {
             return call_method(client, data_directory, PathAccess::Allowed, method, parameters).await;
         }
@@ -87,7 +105,8 @@ async fn respond_to_line(client: Client, data_directory: Arc<Path>, line: String
         let page = client.read_event_log(cursor, 0)?;
         Ok(json!({"cursor": requested_cursor.get_or_init(|| cursor.unwrap_or(page.cursor))}))
     };
-    (handle_line(&line, dispatch_method).await, requested_cursor.get().copied())
+    let response = handle_line(&line, dispatch_method).await;
+    Outcome { response, cursor: requested_cursor.get().copied(), exit_guard: exit_guard.take() }
 }
 
 fn convert_line_error(error: LinesCodecError) -> RpcError {

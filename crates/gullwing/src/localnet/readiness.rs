@@ -37,7 +37,7 @@ impl Readiness {
         Ok(Self { ledger: LedgerClient::without_identity(Arc::clone(&genesis), Host::default()), genesis })
     }
 
-    /// Waits until each of `nodes` is healthy or has left, and the relays list a current key of each remaining issuer.
+    /// Waits until each of `nodes` is healthy or has left, and the relays have a current directory.
     pub(super) async fn wait_for_nodes(&self, nodes: &[LocalNode], deadline: Instant) -> anyhow::Result<()> {
         let mut members = Vec::new();
         for node in nodes {
@@ -46,9 +46,9 @@ impl Readiness {
             }
         }
         let member_ids = members.iter().map(|local| local.node.id).collect();
-        let version = timeout_at(deadline, self.wait_for_token_keys(&member_ids))
+        let version = timeout_at(deadline, self.wait_for_current_directory(&member_ids))
             .await
-            .map_err(|_| anyhow::anyhow!("the directory lists no current token key after {START_TIMEOUT:?}"))?;
+            .map_err(|_| anyhow::anyhow!("no current directory with a valid token key after {START_TIMEOUT:?}"))?;
         let check_directory = move |local: &LocalNode| {
             let status = fetch_text(&local.metrics_url.replace("/metrics", "/status"))?;
             let RelayStatus { directory_version, .. } = serde_json::from_str(&status)?;
@@ -110,14 +110,17 @@ impl Readiness {
         })
     }
 
-    /// Returns a directory version that lists a valid key of each issuer among `member_ids`.
-    async fn wait_for_token_keys(&self, member_ids: &BTreeSet<NodeId>) -> u64 {
+    /// Returns a directory version whose successor was not due at the call, and that lists a valid key of each issuer
+    /// among `member_ids`. With an overdue directory, a poll would be incomplete.
+    async fn wait_for_current_directory(&self, member_ids: &BTreeSet<NodeId>) -> u64 {
         let (mut view, parameters) = (DirectoryView::from_genesis(&self.genesis), &self.genesis.parameters);
+        let min_timestamp = SystemClock.now() - parameters.directory_interval();
         loop {
             let epoch = parameters.calendar.get_epoch(SystemClock.now());
             let has_key =
                 |issuer: &IssuerEntry| issuer.keys.iter().any(|key| is_token_valid(key.epoch, epoch, parameters));
-            if view.directory().issuers.iter().filter(|issuer| member_ids.contains(&issuer.node.id)).all(has_key) {
+            let mut issuers = view.directory().issuers.iter().filter(|issuer| member_ids.contains(&issuer.node.id));
+            if view.timestamp() >= min_timestamp && issuers.all(has_key) {
                 return view.version();
             }
             match self.ledger.fetch_directory(&view).await {

@@ -4,7 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use gullwing_client::{
-    Client, ClientError, ContactLink, Event, Invitation, Message, MessageId, NetworkId, Warning, clean_name,
+    Client, ClientError, ContactLink, Event, IncomingFile, Invitation, Message, MessageId, NetworkId, Warning,
+    clean_name,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -27,6 +28,8 @@ enum Call {
     ListConversations {},
     #[serde(rename = "conversation.mark_read")]
     MarkRead { id: MessageId },
+    #[serde(rename = "conversation.incoming_files")]
+    ListIncomingFiles {},
     #[serde(rename = "warning.list")]
     ListWarnings {},
     #[serde(rename = "warning.dismiss")]
@@ -51,6 +54,7 @@ pub(super) async fn call_session_method(
     Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
         Call::ListConversations {} => list_conversations(client)?,
         Call::MarkRead { id } => client.mark_read(id)?.into(),
+        Call::ListIncomingFiles {} => client.list_incoming_files()?.into_iter().map(build_incoming_record).collect(),
         Call::ListWarnings {} => {
             client.list_warnings()?.iter().filter_map(|warning| build_warning_record(warning, network_id)).collect()
         }
@@ -105,6 +109,10 @@ fn add_summary(
         }
     }
     record
+}
+
+fn build_incoming_record(IncomingFile { contact, group, received_length, total_length }: IncomingFile) -> Value {
+    json!({"from": contact, "group": group, "received_length": received_length, "total_length": total_length})
 }
 
 /// The key is a string, because a number of JavaScript has 53 bits.

@@ -169,7 +169,8 @@ pub(super) async fn call_setup_method(
         Call::Quit {} => app.shutdown.cancel(),
         Call::EncodeQr { text } => return encode_qr_code(&text),
         Call::DecodeQr { width, base64 } => {
-            return Ok(json!({"text": decode_qr_code(width, &decode_base64(&base64)?)}));
+            let text = decode_qr_code(width, &decode_base64(&base64)?).await.map_err(RpcError::from_parameter_error)?;
+            return Ok(json!({"text": text}));
         }
     }
     Ok(Value::Null)

@@ -34,7 +34,11 @@ fn shows_which_members_have_an_alert_and_flags_a_stolen_identity() {
         get_column(&alice.run_command(&["send", "staff", "evacuate", "--confirm"]), "to"),
         json!(["bob", "carol"])
     );
-    assert_eq!([bob.receive_texts(), carol.receive_texts()], [["evacuate"]; 2]);
+    assert_eq!(carol.receive_texts(), ["evacuate"]);
+    // This poll saves Bob's confirmation, which is no message of his.
+    let output = bob.get_output(&["receive"]);
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("evacuate"), "{output:?}");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("is saved"), "{output:?}");
     assert!(alice.run_command(&["receive"]).is_empty());
     let history = alice.run_command(&["history"]);
     assert_eq!(get_column(&history, "delivery"), json!(["confirmed", "unconfirmed"]), "Carol has not accepted Alice");

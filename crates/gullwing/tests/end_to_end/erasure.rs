@@ -1,6 +1,10 @@
 //! Timers and `wipe`.
 
 use std::fs;
+use std::time::Duration;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
+use serde_json::json;
 
 use crate::daemon::start_daemon;
 use crate::harness::{TestNetwork, assert_error, wait_until};
@@ -37,4 +41,27 @@ fn wipe_overwrites_the_store_without_a_passphrase_and_stops_the_daemon() {
     assert!(fs::read(&link_path).unwrap().iter().all(|byte| *byte == 0));
     assert!(!bob.data_directory.exists());
     assert_error(&bob.get_output(&["wipe", "--yes"]), "no identity");
+}
+
+#[test]
+fn a_daemon_outlives_its_store_until_it_has_answered_its_own_wipe() {
+    let network = TestNetwork::start(&[]);
+    let (_, bob) = network.create_contacts();
+    let (mut daemon, mut connection) = start_daemon(&bob);
+    // After the database's header, the wipe waits for a reader of this FIFO, as it would for the disk of a large store.
+    let [database_path, log_path] = ["client.db", "client.db-wal"].map(|name| bob.data_directory.join(name));
+    fs::remove_file(&log_path).unwrap();
+    mkfifoat(CWD, &log_path, Mode::RWXU).unwrap();
+    let caller = std::thread::spawn(move || connection.get_response("wipe", json!({"yes": true})));
+    wait_until("the header is overwritten", || fs::read(&database_path).unwrap()[0] == 0);
+    fs::remove_file(&database_path).unwrap();
+    // The reception ends within 1 s, and the shutdown waits for another.
+    std::thread::sleep(Duration::from_secs(4));
+    assert!(!daemon.has_exited());
+
+    fs::read(&log_path).unwrap();
+    let response = caller.join().unwrap();
+    // A FIFO cannot be synchronized.
+    assert!(response["error"]["message"].as_str().unwrap().contains("client.db-wal"), "{response}");
+    wait_until("the daemon has stopped", || daemon.has_exited());
 }

@@ -3,6 +3,7 @@
 use gullwing::provision::Role;
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::signature::NodeId;
+use gullwing_runtime::clock::{Clock as _, SystemClock};
 
 use crate::harness::{TestNetwork, assert_error, build_command, parse_records, read_ledger, wait_until};
 
@@ -151,4 +152,18 @@ fn relay_claim_reports_no_settled_credit_that_it_has_not_read() {
     assert_eq!(parse_records(&run_command(&["claim"]), 0)[0].get("settled_credit"), Some(&serde_json::Value::Null));
     network.stop();
     assert_error(&run_command(&["claim"]), "the settled credit is unknown");
+}
+
+#[test]
+fn is_ready_after_a_long_stop_only_once_the_relays_have_a_current_directory() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "43200"]);
+    network.stop();
+    let stopped_at = SystemClock.now();
+    std::thread::sleep(network.genesis.parameters.directory_interval());
+    network.resume();
+    for id in network.list_ids(Role::Relay) {
+        let age_s = network.get_relay_metric(id, "directory_age_seconds");
+        let elapsed_s = SystemClock.now().saturating_duration_since(stopped_at).as_secs();
+        assert!(age_s < elapsed_s, "directory_age_seconds={age_s}, but the network stopped {elapsed_s} s ago");
+    }
 }

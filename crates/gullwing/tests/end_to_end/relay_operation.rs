@@ -1,7 +1,7 @@
 //! What an operator does with a relay: inspect, move, restart and retire it.
 
 use std::io::Write as _;
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::process::{Command, Output};
 use std::time::Duration;
 
@@ -53,6 +53,68 @@ fn serves_its_fragments_at_a_new_address() {
     wait_until("the directory lists the address", || get_status(&network, holders[0])["address"] == address);
     wait_until("the message arrives", || bob.receive_texts() == ["text"]);
     assert_eq!(get_status(&network, holders[0])["storage"]["receipt_count"], 1);
+}
+
+#[test]
+fn status_shows_the_unpaid_bond_of_an_unreachable_relay() {
+    let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (directory, host) = (network.path().join("applicant"), network.nodes[0].metrics_url.clone());
+    let host = host.strip_prefix("http://").unwrap().rsplit_once(':').unwrap().0;
+    let build_relay_command = |name: &str| {
+        let mut command = build_command();
+        command.arg("--data-dir").arg(&directory).args(["--json", "relay", name]);
+        command
+    };
+    let addresses = [("listen", 7400), ("metrics", 7401), ("advertise", 7402)];
+    let options = addresses.map(|(option, port)| format!("--{option}={host}:{port}"));
+    let description = parse_records(&build_relay_command("init").args(options).output().unwrap(), 0).remove(0);
+    std::fs::copy(network.get_network_file(), directory.join("network.toml")).unwrap();
+    for &id in &network.list_ids(Role::Validator)[..3] {
+        let mut command = build_command();
+        command.arg("--data-dir").arg(&network.get_node(id).node.data_directory).args(["--json", "validator", "grant"]);
+        command.args([description["operator"].as_str().unwrap(), "100000", "--nonce", "1"]);
+        parse_records(&command.output().unwrap(), 0);
+    }
+    let _relay = BackgroundProcess::spawn(&mut build_relay_command("run"));
+    let mut membership = Value::Null;
+    wait_until("the relay is unreachable", || {
+        let output = build_relay_command("status").output().unwrap();
+        membership = serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["membership"].clone();
+        membership["registration"]["name"] == "unreachable"
+    });
+    assert_eq!(membership["operator_balance"], 100_000);
+}
+
+#[test]
+fn pauses_at_its_monthly_transfer_limit_until_that_is_raised() {
+    let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
+    let (alice, bob) = network.create_contacts();
+    let id = alice.send_text("bob", "text")[0];
+    let path = network.get_node(id).node.data_directory.join("config.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    let restart_with_limit = |network: &mut TestNetwork, limit: &str| {
+        network.kill_nodes(&[id]);
+        std::fs::write(&path, format!("{config}monthly_transfer_limit = '{limit}'")).unwrap();
+        network.spawn_nodes(&[id]);
+        wait_until("the relay answers", || run_relay_command(network, id, "status").status.success());
+    };
+    restart_with_limit(&mut network, "2 MB");
+    let (socket, address) = (UdpSocket::bind("127.0.0.1:0").unwrap(), get_status(&network, id)["address"].clone());
+    wait_until("the relay pauses", || {
+        (0..100).for_each(|_| _ = socket.send_to(&[0; 1000], address.as_str().unwrap()).unwrap());
+        get_status(&network, id)["state"] == "paused"
+    });
+    let is_listed = |network: &TestNetwork| {
+        let disk = SystemDisk::open(&path.with_file_name(STATE_DIRECTORY_NAME)).unwrap();
+        load_directory(&network.genesis, &disk).unwrap().find_relay(&id).unwrap().is_active()
+    };
+    wait_until("the relay is unlisted", || !is_listed(&network));
+    assert_eq!(bob.receive_texts(), ["text"]);
+    restart_with_limit(&mut network, "2 MB");
+    assert_eq!(get_status(&network, id)["state"], "paused");
+    restart_with_limit(&mut network, "1 TB");
+    wait_until("the relay serves", || get_status(&network, id)["state"] == "serving");
+    assert!(network.get_relay_metric(id, "monthly_received_bytes") > 1_000_000);
 }
 
 #[test]

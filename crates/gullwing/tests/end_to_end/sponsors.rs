@@ -47,6 +47,14 @@ fn manages_a_voucher_without_its_code() {
     for token_count in ["5", "5", "2"] {
         assert_eq!(run_issuer_command(&network, &["refill", id, "--tokens", token_count])["remaining_count"], 5);
     }
+    run_issuer_command(&network, &["refill", id, "--tokens", "5000"]);
+    for token_count in ["5", "5", "9"] {
+        assert_eq!(run_issuer_command(&network, &["limit", id, "--tokens", token_count])["remaining_count"], 5);
+    }
+    for directory in [network.path().join("absent"), network.path().join("relay-0")] {
+        let output = build_command().arg("--data-dir").arg(directory).args(["issuer", "revoke", id]).output().unwrap();
+        assert_error(&output, "not an issuer's data directory");
+    }
     source.send_text("newsroom", "second tip");
     assert_eq!(run_issuer_command(&network, &["expire", id, "--days", "0"])["is_expired"], true);
     assert_failed_send(&source.get_output(&["send", "newsroom", "third tip"]), "the voucher has expired");
@@ -94,6 +102,30 @@ fn a_tip_beyond_the_daily_allowance_waits_in_the_outbox() {
 }
 
 #[test]
+fn a_published_voucher_gets_an_allowance_for_which_a_tip_waits_if_it_can_ever_fit() {
+    let network = TestNetwork::start(&[]);
+    let voucher = &network.create_voucher(6_000);
+    let get_allowance = || run_issuer_command(&network, &["vouchers", voucher])["daily_token_count"].as_u64();
+    assert_eq!(get_allowance(), None);
+    let (reporter, source) = create_tip_line(&network, voucher);
+    assert_eq!(get_allowance(), Some(200));
+    run_issuer_command(&network, &["limit", voucher, "--none"]);
+    reporter.run_command(&["mailbox", "publish", "tips"]);
+    assert_eq!(get_allowance(), None);
+
+    run_issuer_command(&network, &["limit", voucher, "--daily-tokens", "3"]);
+    let send_tip = |length| source.get_output(&["send", "newsroom", &"a".repeat(length), "--timeout", "5"]);
+    assert_failed_send(&send_tip(5_000), "it can draw 3 in a day");
+    source.send_text("newsroom", "first tip");
+    let output = send_tip(2_200);
+    assert_eq!(parse_records(&output, 3)[0]["status"], "pending");
+    assert!(format!("{output:?}").contains("allowance for today"), "{output:?}");
+    run_issuer_command(&network, &["limit", voucher, "--daily-tokens", "1"]);
+    reporter.run_command(&["mailbox", "publish", "tips"]);
+    assert_eq!(get_allowance(), Some(1));
+}
+
+#[test]
 fn a_source_answers_after_the_voucher_of_the_link_is_replaced() {
     let network = TestNetwork::start(&[]);
     let (reporter, source) = create_tip_line(&network, &network.create_voucher(1));
@@ -126,6 +158,7 @@ fn an_interrupted_or_repeated_transfer_pays_once() {
     parse_records(&build_transfer(&operator, "70", "1").output().unwrap(), 0);
     assert_eq!(parse_records(&build_transfer(&operator, "70", "1").output().unwrap(), 0)[0]["was_paid"], true);
     assert_error(&build_transfer(&operator, "7", "1").output().unwrap(), "last transfer has nonce=1");
+    assert_error(&build_transfer(&operator, "7", &u64::MAX.to_string()).output().unwrap(), "too few greater ones");
     assert_error(&build_transfer(&"0".repeat(64), "7", "2").output().unwrap(), "has received no grant");
     assert_eq!(parse_records(&build_transfer(&operator, "7", "2").output().unwrap(), 0)[0]["was_paid"], false);
     let balances = read_ledger(&network.get_network_file(), &["balances"]);

@@ -1,6 +1,7 @@
 //! Networks and clients that released versions wrote. The scripts in `../fixtures` have their histories.
 
 mod conversations;
+mod successive_releases;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -9,18 +9,23 @@ use gullwing_protocol::message::{
 };
 use gullwing_protocol::time::{Epoch, Timestamp};
 
-use super::{Era, Party};
+use super::{Era, Party, Rollback};
 use crate::limits::{MAX_GROUP_SIZE, MAX_MEMBERSHIP_COUNT};
 
 /// The most members in one update. With the longest names and routes they fit a message beside all removals.
 const MAX_ENTRY_COUNT: usize = 20;
-/// The most new routes of one member that are passed on per epoch. Each can cost a token per member.
-const MAX_ROUTE_CHANGE_COUNT: u8 = 8;
+/// The most new routes and requests of one member that are served per epoch. Each can cost a token per member.
+const MAX_REFRESH_COUNT: u8 = 8;
+/// The most eras per epoch that a member's claim of a rollback starts. Each costs the whole list for every member.
+const MAX_ROLLBACK_COUNT: u8 = 2;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Administration {
     era: Era,
     is_restored: bool,
+    /// Whether a member has shown that this store is an old copy, and no era has followed yet.
+    is_rolled_back: bool,
+    rollbacks: (Epoch, u8),
     is_closed: bool,
     /// The number of changes so far.
     version: u32,
@@ -40,10 +45,29 @@ struct Membership {
     version: u32,
     /// The version up to which its member has been sent the changes. Absent if it needs all.
     sent_version: Option<u32>,
-    route_changes: (Epoch, u8),
+    /// The latest request for the whole list, and whether it is still to be served.
+    request: (Timestamp, bool),
+    refreshes: (Epoch, u8),
+    /// Whether it is from a backup, and no other member has since reported the removals that it knows.
+    is_unconfirmed: bool,
+    /// Whether its member had joined before that backup, and so has been sent the later removals.
+    is_witness: bool,
+    /// Whether its next sign of a rollback may be of the one that has started this era.
+    precedes_rollback: bool,
+}
+
+/// Counts an event in `epoch`, unless `counter` has reached `max_count` for that.
+fn increment_counter(counter: &mut (Epoch, u8), epoch: Epoch, max_count: u8) -> bool {
+    let count = if counter.0 == epoch { counter.1 } else { 0 };
+    *counter = (epoch, max_count.min(count + 1));
+    count < max_count
 }
 
 impl Membership {
+    fn can_confirm(&self) -> bool {
+        self.is_witness && self.removed_at.is_none()
+    }
+
     fn get_removal(&self) -> Option<Removal> {
         self.removed_at.map(|time| Removal { secret: self.secret, time })
     }
@@ -52,7 +76,17 @@ impl Membership {
 impl Administration {
     pub(crate) fn new(settings: GroupSettings) -> Self {
         let (era, memberships) = ((0, Timestamp(0)), BTreeMap::new());
-        Self { era, is_restored: true, is_closed: false, version: 0, settings, settings_version: 0, memberships }
+        Self {
+            era,
+            is_restored: true,
+            is_rolled_back: false,
+            rollbacks: (Epoch(0), 0),
+            is_closed: false,
+            version: 0,
+            settings,
+            settings_version: 0,
+            memberships,
+        }
     }
 
     pub(crate) fn settings(&self) -> &GroupSettings {
@@ -77,12 +111,14 @@ impl Administration {
     }
 
     pub(crate) fn list_parties(&self) -> Vec<Party> {
-        let build_party = |(&id, Membership { name, route, is_joined, removed_at, .. }): (_, &Membership)| Party {
+        let witness_count = self.memberships.values().filter(|other| other.can_confirm()).count();
+        let build_party = |(&id, membership): (_, &Membership)| Party {
             id,
-            peer: (*route).into(),
-            name: name.clone(),
-            is_joined: *is_joined,
-            removed_at: *removed_at,
+            peer: membership.route.into(),
+            name: membership.name.clone(),
+            is_joined: membership.is_joined,
+            is_held: membership.is_unconfirmed && witness_count > usize::from(membership.can_confirm()),
+            removed_at: membership.removed_at,
         };
         self.memberships.iter().map(build_party).collect()
     }
@@ -102,16 +138,19 @@ impl Administration {
             return false;
         }
         self.version += 1;
-        let (version, route_changes) = (self.version, (Epoch(0), 0));
         let membership = Membership {
             secret,
             name,
             route,
             is_joined: false,
             removed_at: None,
-            version,
+            version: self.version,
             sent_version: None,
-            route_changes,
+            request: (Timestamp(0), false),
+            refreshes: (Epoch(0), 0),
+            is_unconfirmed: false,
+            is_witness: false,
+            precedes_rollback: false,
         };
         self.memberships.insert(secret.derive_membership_id(), membership);
         true
@@ -122,6 +161,11 @@ impl Administration {
             self.version += 1;
             (membership.removed_at, membership.version, membership.sent_version) = (Some(time), self.version, None);
         }
+    }
+
+    /// Records that the user wants the membership `id`, whatever a restore has lost.
+    pub(crate) fn confirm_member(&mut self, id: MembershipId) {
+        self.memberships.entry(id).and_modify(|membership| membership.is_unconfirmed = false);
     }
 
     pub(crate) fn close_group(&mut self, time: Timestamp) {
@@ -135,6 +179,12 @@ impl Administration {
             self.remove_member(secret.derive_membership_id(), now.min(*time));
         }
         let Some(membership) = self.memberships.get_mut(&report.membership_id) else { return };
+        if let Some(time) = report.requested_at {
+            membership.request = (time.max(membership.request.0), true);
+        }
+        membership.precedes_rollback &= self.is_restored || report.era_start != self.era.1;
+        let is_confirmation =
+            membership.can_confirm() && report.is_member && !self.is_restored && report.era_start == self.era.1;
         match (membership.removed_at, report.is_member) {
             (Some(_), true) => membership.sent_version = None,
             (None, true) if !membership.is_joined => {
@@ -144,15 +194,16 @@ impl Administration {
             (None, false) => self.remove_member(report.membership_id, now),
             _ => {}
         }
+        let others = self.memberships.iter_mut().filter(|(id, _)| is_confirmation && **id != report.membership_id);
+        others.for_each(|(_, other)| other.is_unconfirmed = false);
     }
 
-    /// Records the current `route` of the member `id`. Each restore changes it, so the member is sent everything again.
-    /// Returns false if that must wait for a later epoch than `epoch`.
-    pub(crate) fn set_route(&mut self, id: MembershipId, route: SignedRoute, epoch: Epoch) -> bool {
-        let Some(membership) = self.memberships.get_mut(&id).filter(|other| other.route != route) else { return true };
-        let (last_epoch, change_count) = membership.route_changes;
-        let change_count = if last_epoch == epoch { change_count + 1 } else { 1 };
-        if change_count > MAX_ROUTE_CHANGE_COUNT {
+    /// Records the current `route` of the member `id`. If that has changed, as at each restore, or the member has asked,
+    /// it is sent everything again. Returns false if that must wait for a later epoch than `epoch`.
+    pub(crate) fn refresh_member(&mut self, id: MembershipId, route: SignedRoute, epoch: Epoch) -> bool {
+        let membership = self.memberships.get_mut(&id).filter(|other| other.route != route || other.request.1);
+        let Some(membership) = membership else { return true };
+        if !increment_counter(&mut membership.refreshes, epoch, MAX_REFRESH_COUNT) {
             return false;
         }
         let get_keys = |route: &SignedRoute| (*route.certificate(), route.route().mailbox);
@@ -160,13 +211,50 @@ impl Administration {
             self.version += 1;
             membership.version = self.version;
         }
-        (membership.route, membership.sent_version, membership.route_changes) = (route, None, (epoch, change_count));
+        (membership.route, membership.sent_version, membership.request.1) = (route, None, false);
         true
     }
 
     /// Records that another copy of the store may have used the next versions.
     pub(crate) fn record_restore(&mut self) {
         self.is_restored = true;
+        self.memberships
+            .values_mut()
+            .for_each(|other| (other.is_unconfirmed, other.is_witness) = (true, other.is_joined));
+    }
+
+    /// Records a `rollback` that the conversation with the member `id` shows.
+    pub(crate) fn record_rollback(&mut self, id: MembershipId, rollback: Rollback) {
+        let Some(membership) = self.memberships.get_mut(&id) else { return };
+        match rollback {
+            Rollback::Local => self.is_rolled_back |= !std::mem::take(&mut membership.precedes_rollback),
+            Rollback::Peer => membership.request.1 = true,
+        }
+    }
+
+    /// Treats a recorded rollback as a restore. Returns false if that must wait for a later epoch than `epoch`.
+    pub(crate) fn apply_rollback(&mut self, epoch: Epoch) -> bool {
+        if self.is_rolled_back && increment_counter(&mut self.rollbacks, epoch, MAX_ROLLBACK_COUNT) {
+            self.is_rolled_back = false;
+            self.record_restore();
+            self.memberships.values_mut().for_each(|membership| membership.precedes_rollback = true);
+        }
+        !self.is_rolled_back
+    }
+
+    /// Returns the update that tells someone who is no member so. It repeats the latest removal of its `former_ids`, or
+    /// else ends a membership with `secret`.
+    pub(crate) fn build_dismissal(&self, former_ids: &[MembershipId], secret: RemovalSecret) -> GroupUpdate {
+        let memberships = former_ids.iter().filter_map(|id| self.memberships.get(id));
+        let removals = memberships.filter_map(|former| Some((former.version, former.get_removal()?)));
+        let latest = removals.max_by_key(|(version, _)| *version);
+        let (version, removal) = latest.unwrap_or((self.version, Removal { secret, time: self.era.1 }));
+        // With the version of the removal, this overrides no later invitation of the same person.
+        GroupUpdate {
+            version,
+            removals: vec![removal],
+            ..self.build_empty_update(removal.secret.derive_membership_id())
+        }
     }
 
     /// Returns the updates that are due, each with its recipient. The administrator now has `generation`.
@@ -184,20 +272,24 @@ impl Administration {
         updates
     }
 
+    fn build_empty_update(&self, membership_id: MembershipId) -> GroupUpdate {
+        let (era_start, version, settings) = (self.era.1, self.version, self.settings.clone());
+        GroupUpdate {
+            era_start,
+            version,
+            membership_id,
+            settings,
+            members: vec![],
+            removals: vec![],
+            requested_at: None,
+        }
+    }
+
     fn build_updates(&self, id: MembershipId) -> Vec<GroupUpdate> {
         let recipient = &self.memberships[&id];
-        let build_update = |version, members: &[MemberEntry], removals| GroupUpdate {
-            era_start: self.era.1,
-            version,
-            membership_id: id,
-            settings: self.settings.clone(),
-            members: members.to_vec(),
-            removals,
-        };
-        match (recipient.get_removal(), recipient.sent_version) {
-            // With the version of the removal, this overrides no later invitation of the same person.
-            (Some(removal), None) => return vec![build_update(recipient.version, &[], vec![removal])],
-            (None, None) if !recipient.is_joined => return vec![build_update(self.version, &[], Vec::new())],
+        match (recipient.removed_at, recipient.sent_version) {
+            (Some(_), None) => return vec![self.build_dismissal(&[id], recipient.secret)],
+            (None, None) if !recipient.is_joined => return vec![self.build_empty_update(id)],
             (None, _) if recipient.is_joined => {}
             _ => return Vec::new(),
         }
@@ -214,6 +306,13 @@ impl Administration {
         }
         let has_changes = !removals.is_empty() || Some(self.settings_version) > recipient.sent_version;
         let batches = members.chunks(MAX_ENTRY_COUNT).chain((members.is_empty() && has_changes).then_some(&[][..]));
-        batches.map(|members| build_update(self.version, members, std::mem::take(&mut removals))).collect()
+        let mut requested_at = recipient.sent_version.is_none().then_some(recipient.request.0);
+        let build_update = |members: &[MemberEntry]| GroupUpdate {
+            members: members.to_vec(),
+            removals: std::mem::take(&mut removals),
+            requested_at: requested_at.take(),
+            ..self.build_empty_update(id)
+        };
+        batches.map(build_update).collect()
     }
 }

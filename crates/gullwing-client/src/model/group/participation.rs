@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::identity::SignedRoute;
 use gullwing_protocol::message::{GroupSettings, GroupUpdate, MemberEntry, MemberReport, MembershipId, Removal};
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
-use super::{ADMINISTRATOR_ID, Era, GroupState, Party};
-use crate::limits::{MAX_GROUP_SIZE, MAX_MEMBERSHIP_COUNT};
+use super::{ADMINISTRATOR_ID, Era, GroupState, Party, Rollback};
+use crate::limits::{MAX_GROUP_SIZE, MAX_MEMBERSHIP_COUNT, MAX_REPORTED_ROUTE_COUNT};
 use crate::model::peer_state::PeerState;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -22,13 +24,23 @@ pub(crate) struct Participation {
     removals: BTreeMap<MembershipId, Removal>,
     /// Whether the user has accepted or left each membership that it has answered.
     answers: BTreeMap<MembershipId, bool>,
-    /// What the administrator is known to have, or has been sent, of the user's membership in an era.
-    reported_answer: Option<(Era, MembershipId, bool)>,
+    /// Whether the administrator's latest update ends the user's membership, so that it needs no report.
+    is_dismissed: bool,
+    /// Since when this store may lack updates. Absent once the administrator has answered that with the whole list.
+    requested_at: Option<Timestamp>,
+    /// Whether that request rests only on another member's claim, and so holds no message.
+    is_request_optional: bool,
+    /// The epoch of the last such request.
+    claim_epoch: Option<Epoch>,
+    /// The latest route of each recovered member. They outlast an era, because a restored administrator may lack them.
+    recovered_routes: BTreeMap<MembershipId, SignedRoute>,
+    /// The hash of what each party was last reported.
+    report_hashes: BTreeMap<MembershipId, [u8; 16]>,
 }
 
 impl Participation {
     /// Returns the state that precedes the first `update`.
-    pub(crate) fn new(administrator: PeerState, update: &GroupUpdate) -> Self {
+    pub(crate) fn new(administrator: PeerState, update: &GroupUpdate, now: Timestamp) -> Self {
         Self {
             administrator,
             era: (0, Timestamp(0)),
@@ -38,7 +50,12 @@ impl Participation {
             members: BTreeMap::new(),
             removals: BTreeMap::new(),
             answers: BTreeMap::new(),
-            reported_answer: None,
+            is_dismissed: false,
+            requested_at: Some(now),
+            is_request_optional: false,
+            claim_epoch: None,
+            recovered_routes: BTreeMap::new(),
+            report_hashes: BTreeMap::new(),
         }
     }
 
@@ -70,7 +87,8 @@ impl Participation {
     pub(crate) fn list_parties(&self) -> Vec<Party> {
         let build_party = |id, peer, name: &str| {
             let removed_at = self.removals.get(&id).map(|removal| removal.time);
-            Party { id, peer, name: name.to_owned(), is_joined: true, removed_at }
+            let is_held = self.requested_at.is_some() && !self.is_request_optional && id != ADMINISTRATOR_ID;
+            Party { id, peer, name: name.to_owned(), is_joined: true, is_held, removed_at }
         };
         let members = self.members.values().map(|entry| build_party(entry.id, entry.route.into(), &entry.name));
         let (current, former): (Vec<_>, Vec<_>) = members.partition(|party| party.removed_at.is_none());
@@ -89,22 +107,26 @@ impl Participation {
                 || id == update.membership_id
                 || self.members.contains_key(&id)
             {
+                // A restored administrator lacks the removals of its former device.
+                if era < self.era && !self.removals.contains_key(&id) {
+                    self.report_hashes.clear();
+                }
                 let known = self.removals.entry(id).or_insert(removal);
                 known.time = known.time.min(removal.time);
             }
         }
+        update.members.iter().for_each(|entry| self.insert_route(entry.id, entry.route));
         if era < self.era {
             return;
         }
+        self.requested_at.take_if(|time| Some(*time) <= update.requested_at);
         if era > self.era {
             self.members.clear();
         }
         if (era, update.version) >= (self.era, self.version) {
             (self.era, self.version, self.membership_id, self.settings) =
                 (era, update.version, update.membership_id, update.settings);
-            if is_own_removal {
-                self.reported_answer = Some((era, self.membership_id, false));
-            }
+            self.is_dismissed = is_own_removal;
         }
         for entry in update.members {
             let known_version = self.members.get(&entry.id).map(|known| known.version);
@@ -120,19 +142,58 @@ impl Participation {
         self.answers.insert(self.membership_id, is_member);
     }
 
-    /// Records that the store may lack updates that were confirmed. The next report makes the administrator repeat them.
-    pub(crate) fn record_restore(&mut self) {
-        self.reported_answer.take_if(|(_, _, is_member)| *is_member);
+    /// Keeps the verified `route` of the member `id`, if that has recovered and no later generation of it is known.
+    pub(crate) fn insert_route(&mut self, id: MembershipId, route: SignedRoute) {
+        let known_generation = self.recovered_routes.get(&id).map_or(1, |known| known.certificate().generation());
+        if known_generation < route.certificate().generation() && self.recovered_routes.len() < MAX_MEMBERSHIP_COUNT {
+            self.recovered_routes.insert(id, route);
+        }
     }
 
-    /// Returns the report that is due.
-    pub(crate) fn take_report(&mut self) -> Option<MemberReport> {
+    /// Records that the store may lack updates and reports that were confirmed.
+    pub(crate) fn record_restore(&mut self, now: Timestamp) {
+        (self.requested_at, self.is_request_optional) = (Some(now), false);
+        self.report_hashes.clear();
+    }
+
+    /// Records a `rollback` that the conversation with the party `id` shows.
+    pub(crate) fn record_rollback(&mut self, id: MembershipId, rollback: Rollback, (now, epoch): (Timestamp, Epoch)) {
+        match (rollback, id == ADMINISTRATOR_ID) {
+            (Rollback::Local, true) => self.record_restore(now),
+            (Rollback::Local, false) if self.requested_at.is_none() && self.claim_epoch != Some(epoch) => {
+                self.record_restore(now);
+                (self.is_request_optional, self.claim_epoch) = (true, Some(epoch));
+            }
+            (Rollback::Peer, _) => _ = self.report_hashes.remove(&id),
+            (Rollback::Local, false) => {}
+        }
+    }
+
+    /// Returns the routes of the recovered members that the list lacks, or has at an earlier generation.
+    pub(crate) fn list_later_routes(&self) -> Vec<SignedRoute> {
+        let is_later = |(id, route): &(&MembershipId, &SignedRoute)| {
+            let listed_generation = self.members.get(id).map(|entry| entry.route.certificate().generation());
+            !self.removals.contains_key(id) && listed_generation < Some(route.certificate().generation())
+        };
+        self.recovered_routes.iter().filter(is_later).map(|(_, route)| *route).take(MAX_REPORTED_ROUTE_COUNT).collect()
+    }
+
+    /// Returns the report with `routes` for the party `id`, unless it has been sent the same between the same `ends`.
+    pub(crate) fn take_report(
+        &mut self,
+        id: MembershipId,
+        ends: impl BorshSerialize,
+        routes: Vec<SignedRoute>,
+    ) -> Option<MemberReport> {
         let (state, membership_id) = (self.get_state(), self.membership_id);
         let is_member = state == GroupState::Member;
-        let answer = (self.era, membership_id, is_member);
-        (state != GroupState::Invited && self.reported_answer.replace(answer) != Some(answer)).then(|| {
-            let removals = self.removals.values().copied().take(MAX_MEMBERSHIP_COUNT).collect();
-            MemberReport { membership_id, is_member, removals }
-        })
+        let hash =
+            compute_truncated_hash("gullwing/v4/member-report", &(self.era, membership_id, is_member, ends, &routes));
+        if state == GroupState::Invited || self.is_dismissed || self.report_hashes.insert(id, hash) == Some(hash) {
+            return None;
+        }
+        let removals = self.removals.values().copied().take(MAX_MEMBERSHIP_COUNT).collect();
+        let requested_at = self.requested_at.filter(|_| is_member);
+        Some(MemberReport { membership_id, is_member, removals, era_start: self.era.1, requested_at, routes })
     }
 }

@@ -64,13 +64,16 @@ impl Writer {
     }
 
     /// Runs `operation`, and if it returns true, waits until its changes are durable.
-    pub(super) fn run_transaction(&self, operation: impl FnOnce(&Connection) -> bool + Send) -> Result<(), StoreError> {
+    pub(super) fn run_transaction(
+        &self,
+        operation: impl FnOnce(&Connection) -> Result<bool, StoreError> + Send,
+    ) -> Result<(), StoreError> {
         let is_contended = self.state.is_locked() || self.waiting_count.load(Ordering::Relaxed) > 0;
         let (deadline, runtime) = (self.register_transaction(), Handle::try_current().ok());
         let run_savepoint = || -> Result<_, StoreError> {
             let _runtime_guard = runtime.as_ref().map(Handle::enter);
             let savepoint = self.lock_savepoint(deadline)?;
-            Ok(operation(savepoint.connection()).then(|| savepoint.release()))
+            Ok(operation(savepoint.connection())?.then(|| savepoint.release()))
         };
         run_blocking(|| {
             let start_thread =
@@ -96,13 +99,16 @@ impl Writer {
     fn lock_savepoint(&self, deadline: Instant) -> Result<Savepoint<'_>, StoreError> {
         let mut state = self.state.lock();
         self.waiting_count.fetch_sub(1, Ordering::Relaxed);
-        if state.group_result.is_none() {
+        let is_first = state.group_result.is_none();
+        if is_first {
             state.connection.busy_timeout(deadline.saturating_duration_since(Instant::now()))?;
             execute_statement(&state.connection, "BEGIN IMMEDIATE")?;
             state.group_result = Some(Arc::default());
         }
-        let savepoint = Savepoint { writer: self, state, is_committed: false };
-        execute_statement(savepoint.connection(), "SAVEPOINT member")?;
+        let savepoint = Savepoint { writer: self, state, is_first, is_committed: false };
+        if !is_first {
+            execute_statement(savepoint.connection(), "SAVEPOINT member")?;
+        }
         Ok(savepoint)
     }
 
@@ -155,6 +161,8 @@ impl Writer {
 pub(super) struct Savepoint<'a> {
     writer: &'a Writer,
     state: MutexGuard<'a, WriterState>,
+    /// The first of a group is the SQLite transaction itself. A savepoint would keep a copy of each changed page in memory.
+    is_first: bool,
     is_committed: bool,
 }
 
@@ -180,12 +188,20 @@ fn wait_for_commit(group_result: GroupResult) -> Result<(), StoreError> {
 
 impl Drop for Savepoint<'_> {
     fn drop(&mut self) {
-        let statements: &[_] =
-            if self.is_committed { &["RELEASE member"] } else { &["ROLLBACK TO member", "RELEASE member"] };
+        let statements: &[_] = match (self.is_first, self.is_committed) {
+            (true, true) => &[],
+            (true, false) => {
+                self.state.group_result = None;
+                return roll_back_transaction(self.connection());
+            }
+            (false, true) => &["RELEASE member"],
+            (false, false) => &["ROLLBACK TO member", "RELEASE member"],
+        };
         let result = statements.iter().try_for_each(|statement| execute_statement(self.connection(), statement));
         self.state.group_size += 1;
         let is_last = self.writer.waiting_count.load(Ordering::Relaxed) == 0 || self.state.group_size == MAX_GROUP_SIZE;
-        if is_last || result.is_err() {
+        // After some errors, SQLite rolls the whole group back by itself.
+        if is_last || result.is_err() || self.connection().is_autocommit() {
             run_blocking(|| self.state.end_group(result));
         }
     }

@@ -1,6 +1,7 @@
 //! What a fetch leaves undone because some of its relays are deferred.
 
 use gullwing_runtime::store::StoreError;
+use itertools::Itertools as _;
 
 use super::AddressFetch;
 use super::source::FetchSource;
@@ -11,11 +12,16 @@ use crate::receive::plan::Scope;
 use crate::receive::retry_schedule::RetrySchedule;
 
 impl AddressFetch<'_> {
-    /// Queues stored `entries`. The holders of one that was never sent are unknown.
+    /// Queues stored `entries`. The holders of one that was never sent are unknown. Those that have failed need the
+    /// deferred fetch only if k of one envelope are deferred, because its holders could then still rebuild it.
     pub(super) fn queue_stored_acknowledgements(&mut self, entries: Vec<Acknowledgement>) {
         let has_deferred_holder = self.sources.iter().any(|source| source.is_deferred() && source.is_first_choice);
         let mut unsent_entries = entries.iter().filter(|entry| entry.retry == RetrySchedule::default());
-        if unsent_entries.any(|entry| has_deferred_holder || self.plan.is_deferred(entry.relay)) {
+        let deferred_entries = entries.iter().filter(|entry| self.plan.is_deferred(entry.relay));
+        let deferred_counts = deferred_entries.counts_by(|entry| entry.envelope_id);
+        if unsent_entries.any(|entry| has_deferred_holder || self.plan.is_deferred(entry.relay))
+            || deferred_counts.into_values().any(|count| count >= self.plan.coding().required_count.into())
+        {
             self.withhold_acknowledgements();
         }
         self.resume_searches(&entries);

@@ -1,6 +1,6 @@
 //! The storage relays of one fetch, and the paging of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gullwing_protocol::compact::{PossessionProof, ProofNonce, TokenPrefix};
@@ -9,6 +9,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::request::{
     FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response,
 };
+use gullwing_protocol::token::IssuerKeyId;
 use gullwing_routing::{EventKind, Exchange, Overlap, RequestId};
 use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
@@ -150,9 +151,9 @@ pub(crate) struct FetchSource {
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one response may be intact in the next.
     is_final: bool,
-    /// Whether it has served a fragment whose issuer key the directory lacks. That may be a saved envelope, so its
-    /// listing does not count as finished.
-    pub has_unknown_key: bool,
+    /// The issuer keys of its fragments that the plan's directory lacks. Such a fragment may be of a saved envelope,
+    /// so its listing does not count as finished.
+    pub unknown_key_ids: BTreeSet<IssuerKeyId>,
 }
 
 /// Returns the sources of `plan`, the most likely holders first. Their listings begin at `origin`.
@@ -193,7 +194,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         invalid_page_count: 0,
         has_refused_range: false,
         is_final: true,
-        has_unknown_key: false,
+        unknown_key_ids: BTreeSet::new(),
     };
     plan.list_relays().into_iter().enumerate().map(build_source).collect()
 }
@@ -408,7 +409,7 @@ impl FetchSource {
     }
 
     pub(crate) fn is_finished(&self) -> bool {
-        self.state == SourceState::Asked && !self.has_work() && !self.has_unknown_key
+        self.state == SourceState::Asked && !self.has_work() && self.unknown_key_ids.is_empty()
     }
 
     pub(crate) fn has_final_response(&self) -> bool {

@@ -67,7 +67,8 @@ pub(super) enum AcknowledgementMode {
     Implicit,
     /// Within this multiple of [`RESPONSE_WAIT_UNIT`]. The segment is part of a client's short flight of requests.
     WithResponse(u8),
-    /// Within [`MAX_SUCCESSOR_WAIT`]. A later segment on a slow link will request the acknowledgement.
+    /// Within [`MAX_SUCCESSOR_WAIT`]. A later segment on a slow link will request the acknowledgement, or further late
+    /// responses to a poll will share it.
     WithSuccessor,
     /// Like `Delayed`, unless the `Implicit` segment that follows it arrives first.
     BeforeImplicit,

@@ -13,6 +13,7 @@ use super::congestion::CongestionWindow;
 use super::packet::{ACKNOWLEDGEMENT_DELAY, Acknowledgement, AcknowledgementMode, PacketKind, SegmentHeader};
 use super::path_estimate::PathEstimate;
 use super::receiver::MAX_UNACKNOWLEDGED_COUNT;
+use crate::late_timer::postpone_deadline;
 
 /// The most by which backoff multiplies the retransmission timeout.
 const MAX_BACKOFF_FACTOR: u32 = 32;
@@ -42,8 +43,16 @@ struct Transmission {
 pub(super) struct Recovery {
     pub path: PathEstimate,
     pub window: CongestionWindow,
-    /// The time of the last retransmission. A timeout alone may only be a lost acknowledgement, which delays nothing.
+    /// The time of the last retransmission, or of an arrival before which only `allowance` has prevented one. A timeout
+    /// alone may only be a lost acknowledgement, which delays nothing.
     pub last_loss_time: Option<Instant>,
+    /// The least timeout before backoff, while `is_peer_silent`. A peer from which nothing arrives is more often late than
+    /// its whole flight is lost.
+    pub silence_timeout: Duration,
+    /// Whether no packet has arrived since the start of the flight.
+    is_peer_silent: bool,
+    /// Added to each timeout.
+    pub allowance: Duration,
     /// In order of transmission.
     in_flight: VecDeque<(Transmission, Segment)>,
     lost: VecDeque<Segment>,
@@ -59,6 +68,9 @@ pub(super) struct Recovery {
     progress_time: Instant,
     /// The last timeout since then.
     timed_out_at: Option<Instant>,
+    last_arrival_time: Instant,
+    /// The time that replaces a timeout whose timer was late.
+    postponed_timeout_time: Option<Instant>,
 }
 
 impl Recovery {
@@ -67,6 +79,9 @@ impl Recovery {
             path: PathEstimate::new(round_trip_time),
             window: CongestionWindow::new(),
             last_loss_time: None,
+            silence_timeout: Duration::ZERO,
+            is_peer_silent: false,
+            allowance: Duration::ZERO,
             in_flight: VecDeque::new(),
             lost: VecDeque::new(),
             last_transmission: Transmission { number: 0, sent_at: now, in_flight_count: 0, is_sample: false },
@@ -76,6 +91,8 @@ impl Recovery {
             timeout_count: 0,
             progress_time: now,
             timed_out_at: None,
+            last_arrival_time: now,
+            postponed_timeout_time: None,
         }
     }
 
@@ -104,7 +121,7 @@ impl Recovery {
 
     pub(super) fn transmit_segment(&mut self, segment: Segment, now: Instant) -> (PacketKind, Bytes) {
         if self.count_unacknowledged() == 0 && !segment.is_retransmitted {
-            self.progress_time = now;
+            (self.progress_time, self.is_peer_silent) = (now, true);
         }
         if now > self.last_transmission.sent_at + MIN_IDLE_DURATION.max(self.path.round_trip.get_timeout()) {
             self.window.record_idle_period();
@@ -142,6 +159,10 @@ impl Recovery {
     }
 
     pub(super) fn handle_acknowledgement(&mut self, acknowledgement: &Acknowledgement, now: Instant) {
+        if !self.allowance.is_zero() && self.get_timeout_time().is_some_and(|time| time <= now + self.allowance) {
+            self.last_loss_time = Some(now);
+        }
+        (self.last_arrival_time, self.is_peer_silent) = (now, false);
         let last_number = self.last_transmission.number;
         let age = (last_number as u16).wrapping_sub(acknowledgement.transmission_id);
         let delivered_number = last_number.saturating_sub(age.into());
@@ -160,7 +181,7 @@ impl Recovery {
         let is_limiting =
             (is_paced || 2 * previous_count >= self.window.get_length()) && !self.path.has_standing_queue();
         for _ in self.count_unacknowledged()..previous_count {
-            (self.progress_time, self.timed_out_at) = (now, None);
+            (self.progress_time, self.timed_out_at, self.postponed_timeout_time) = (now, None, None);
             self.window.record_acknowledgement(is_limiting, self.path.round_trip.smoothed());
         }
         if acknowledgement.recovered_count.wrapping_sub(self.recovered_count).cast_signed() > 0 {
@@ -214,17 +235,22 @@ impl Recovery {
             Some(time) => (time, Duration::ZERO),
             None => (*sent_at, segment.header.mode.get_delay()?),
         };
-        let min_timeout = self.path.round_trip.get_timeout();
+        let min_timeout = self.path.round_trip.get_timeout().max(self.silence_timeout * self.is_peer_silent.into());
         let backoff = Backoff::new(min_timeout, min_timeout * MAX_BACKOFF_FACTOR).with_retry_count(self.timeout_count);
-        let timeout = backoff.get_upper_bound() + acknowledgement_delay;
+        let timeout = backoff.get_upper_bound() + acknowledgement_delay + self.allowance;
         // On a slow link the acknowledgements of one flight arrive one by one.
-        Some((start + timeout).max(self.progress_time + timeout / 2))
+        Some((start + timeout).max(self.progress_time + timeout / 2)).max(self.postponed_timeout_time)
     }
 
     /// Returns the packet for an expired timeout: the only segment in flight, or else a probe.
     pub(super) fn poll_timeout(&mut self, now: Instant) -> io::Result<Option<(PacketKind, Bytes)>> {
-        if self.get_timeout_time().is_none_or(|time| now < time) {
-            return Ok(None);
+        let Some(timeout_time) = self.get_timeout_time().filter(|&time| time <= now) else { return Ok(None) };
+        // An arrival can move the timeout into the past, without any lateness of the timer.
+        if self.postponed_timeout_time.take() != Some(timeout_time) {
+            self.postponed_timeout_time = postpone_deadline(timeout_time.max(self.last_arrival_time), now);
+            if self.postponed_timeout_time.is_some() {
+                return Ok(None);
+            }
         }
         if self.timed_out_at.replace(now).is_some() {
             if now >= self.progress_time + PROGRESS_TIMEOUT {

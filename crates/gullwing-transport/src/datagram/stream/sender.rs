@@ -11,7 +11,7 @@ use super::packet::{Acknowledgement, AcknowledgementMode, PacketKind, SegmentHea
 use super::parity::{MAX_GROUP_LENGTH, ParityGroup, REDUNDANCY_DELAY};
 use super::receiver::MAX_UNACKNOWLEDGED_COUNT;
 use super::recovery::{Recovery, Segment};
-use super::{MAX_WINDOW_LENGTH, SegmentBudget};
+use super::{MAX_REPEATED_RESPONSE_LENGTH, MAX_WINDOW_LENGTH, SegmentBudget};
 use crate::cell::MAX_CELL_LENGTH;
 use crate::link::check_frame_length;
 
@@ -29,6 +29,8 @@ pub(super) struct Sender {
     /// A flight of at most this many bytes is followed by its parity.
     pub max_protected_length: usize,
     pub is_guard: bool,
+    /// Whether it is a guard that has received a poll's request.
+    pub serves_polls: bool,
     unsent_bytes: BytesMut,
     first_unacknowledged_index: u16,
     pub next_index: u16,
@@ -44,6 +46,7 @@ impl Sender {
             recovery: Recovery::new(round_trip_time, now),
             max_protected_length: 0,
             is_guard: false,
+            serves_polls: false,
             unsent_bytes: BytesMut::new(),
             first_unacknowledged_index: 0,
             next_index: 0,
@@ -157,6 +160,15 @@ impl Sender {
         let is_thinned = self.is_link_saturated() && !self.next_index.is_multiple_of(SLOW_LINK_ACKNOWLEDGEMENT_PERIOD);
         let mode = match unsent_count.min(free_count) {
             _ if is_thinned => AcknowledgementMode::WithSuccessor,
+            // Late responses to a poll arrive one by one, and share one acknowledgement.
+            1 if self.serves_polls
+                && single_segment_mode != AcknowledgementMode::Implicit
+                && unsent_length <= MAX_REPEATED_RESPONSE_LENGTH
+                && free_count > 1
+                && !self.recovery.needs_round_trip_sample() =>
+            {
+                AcknowledgementMode::WithSuccessor
+            }
             1 if is_single => single_segment_mode,
             _ if single_segment_mode == AcknowledgementMode::Implicit
                 && span_length + unsent_count < MAX_UNACKNOWLEDGED_COUNT

@@ -139,12 +139,15 @@ export function createForm({ content, submitLabel, submit, isDangerous, secondar
     secondaryAction && createButton(secondaryAction),
     submitButton,
   );
+  const clearError = () => {
+    setChildren(errorRegion);
+    form.querySelector("[aria-invalid]")?.removeAttribute("aria-invalid");
+  };
   const onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
     if (submitButton.ariaDisabled) return;
     submitButton.ariaDisabled = "true";
-    setChildren(errorRegion);
-    form.querySelector("[aria-invalid]")?.removeAttribute("aria-invalid");
+    clearError();
     try {
       checkRequiredInputs(form);
       await submit((label) => setChildren(progressRegion, createProgress(label)));
@@ -164,7 +167,7 @@ export function createForm({ content, submitLabel, submit, isDangerous, secondar
   };
   const form = createElement(
     "form",
-    { class: "stack", novalidate: true, onsubmit },
+    { class: "stack", novalidate: true, onsubmit, oninput: clearError },
     content,
     errorRegion,
     progressRegion,

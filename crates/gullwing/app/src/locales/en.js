@@ -210,6 +210,8 @@ export const ENGLISH = {
   "contact.unblock": "Unblock",
   "contact.blockTitle": "Block {name}?",
   "contact.blockText": "Their messages will be discarded. They are not told.",
+  "contact.blockLeavesGroups": "You also leave their groups: {names}.",
+  "contact.blockRemovesMember": "They are also removed from your groups: {names}.",
   "contact.clear": "Delete all messages",
   "contact.clearTitle": "Delete all messages?",
   "contact.clearText": "They are erased from this device only. Your backups and the other side keep their copies.",
@@ -415,6 +417,10 @@ export const ENGLISH = {
   "group.contacts": "Contacts to invite",
   "group.membersHint":
     "Those who accept learn each other’s links, and what you call them. A message costs one token per member.",
+  "group.selectAll": "Select all",
+  "group.immediate": "Confirm messages at once",
+  "group.immediateHint":
+    "You see within seconds who has an alert, instead of up to 10 minutes. It also shows when each member is online. Members can change this.",
   "group.noCandidates": "You have no further contact to invite.",
   "group.noSelection": "Choose at least one contact.",
   "group.refusedMember":
@@ -454,11 +460,12 @@ export const ENGLISH = {
   "group.decline": "Decline",
   "group.administratorRevoked": "The administrator’s device is revoked",
   "group.administratorRevokedText":
-    "Its thief may have added members. Write nothing sensitive until the administrator has recovered.",
+    "Its thief may have added members, so you cannot write until the administrator has recovered. If you have recovered too, add a member whom you trust to your contacts, or exchange links with the administrator.",
   "group.memberWarning":
     "There is a warning about {names}. Open that conversation before you write anything sensitive.",
   "group.emptyText": "Only the members can read what you write here.",
   "group.noMembers": "This group has no other member to write to.",
+  "group.waiting": "Waiting to be sent to {names}",
   "group.confirmed": "{count} of {total} confirmed",
   "group.confirmedExcept": "{count} of {total} confirmed. Not yet: {names}",
   "group.resendWarning":
@@ -494,6 +501,8 @@ export const ENGLISH = {
   "file.saved": "The file is in your downloads, unencrypted. Opening it can reveal you to its sender.",
   "file.play": "Play",
   "file.show": "Show photo",
+  "file.arriving": "Receiving a file…",
+  "file.arrivingFrom": "Receiving a file from {name}…",
   "file.progress": "Upload progress",
 
   "voice.record": "Record a voice note",

@@ -8,7 +8,7 @@ import { createScannableField } from "../controls/scanner.js";
 import { openDialog, openFormDialog } from "../controls/surfaces.js";
 import { createElement } from "../dom.js";
 import { explainErrors } from "../errors.js";
-import { translate } from "../i18n.js";
+import { formatList, translate } from "../i18n.js";
 import { callMethod, ErrorCode } from "../rpc.js";
 import { applyChange, applyDeletion, findConversation, getDisplayName, navigate, store } from "../store.js";
 import { dismissWarnings } from "./warnings.js";
@@ -148,9 +148,20 @@ export async function openVerificationDialog(name) {
 
 /** @param {string} name */
 export function openBlockDialog(name) {
+  const groups = store.conversations.flatMap(({ group }) => (group?.state === "member" ? group : []));
+  const describeGroups = (
+    /** @type {"contact.blockLeavesGroups" | "contact.blockRemovesMember"} */ key,
+    /** @type {string | null} */ administrator,
+  ) => {
+    const names = groups
+      .filter((group) => group.administrator === administrator && group.members.includes(name))
+      .map((group) => group.name);
+    return names.length > 0 && createNotice({ level: "warning", text: translate(key, { names: formatList(names) }) });
+  };
   openFormDialog({
     title: translate("contact.blockTitle", { name: getDisplayName(name) }),
     text: translate("contact.blockText"),
+    content: [describeGroups("contact.blockLeavesGroups", name), describeGroups("contact.blockRemovesMember", null)],
     submitLabel: translate("contact.block"),
     isDangerous: true,
     submit: () => applyChange("contact.block", { name }),

@@ -5,7 +5,7 @@ import { convertNotices } from "../controls/feedback.js";
 import { createAvatar } from "../controls/identity.js";
 import { createElement, createIcon, renderList } from "../dom.js";
 import { formatDuration, translate } from "../i18n.js";
-import { applyChange, findConversation, findTipLine, getDisplayName } from "../store.js";
+import { applyChange, findConversation, findTipLine, getDisplayName, listIncomingFiles } from "../store.js";
 import { createComposer } from "./composer.js";
 import {
   openBlockDialog,
@@ -21,7 +21,10 @@ import { createTimeline } from "./timeline.js";
 import { listBlockingNotices, listConversationNotices } from "./warnings.js";
 
 /** @import {Action} from "../controls/buttons.js" */
-/** @import {Conversation, View} from "../types.js" */
+/** @import {Conversation, IncomingFile, View} from "../types.js" */
+
+/** A sender can leave any number of files incomplete. */
+const MAX_INCOMING_FILE_COUNT = 2;
 
 /**
  * @param {string} name
@@ -34,6 +37,7 @@ export function createConversationView(name, messageId, backButton) {
   const composer = createComposer(name, timeline.showNewest);
   const title = createElement("div", { class: "conversation-title", tabindex: -1 });
   const notices = createElement("div", { class: "conversation-notices", "aria-live": "polite" });
+  const incomingFiles = createElement("div", { class: "conversation-notices" });
   // Only a phone shows these here, because it has no sidebar.
   const identityNotices = createElement("div", { class: "conversation-notices narrow-only" });
   const verifyButton = createIconButton("shield", translate("verification.open"), () => openVerificationDialog(name));
@@ -50,6 +54,7 @@ export function createConversationView(name, messageId, backButton) {
     createElement("div", { class: "bar" }, backButton, title, verifyButton, membersButton, menuButton),
     identityNotices,
     timeline.element,
+    incomingFiles,
     notices,
     composer.element,
   );
@@ -68,6 +73,7 @@ export function createConversationView(name, messageId, backButton) {
     renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
     const hadFocus = notices.contains(document.activeElement);
     renderList(notices, convertNotices(listConversationNotices(conversation)));
+    renderList(incomingFiles, listIncomingFiles(name).slice(-MAX_INCOMING_FILE_COUNT).map(createIncomingItem));
     renderList(identityNotices, convertNotices(listBlockingNotices()));
     composer.element.hidden = !isWritable(conversation);
     verifyButton.hidden = !!revoked_contact || !!group;
@@ -80,12 +86,30 @@ export function createConversationView(name, messageId, backButton) {
   return { element, update, focus };
 }
 
+/**
+ * @param {IncomingFile} file
+ * @param {number} index
+ */
+function createIncomingItem(file, index) {
+  const label = translate("file.arrivingFrom", { name: getDisplayName(file.from) });
+  const progress = { value: file.received_length, max: file.total_length };
+  const build = () =>
+    createElement(
+      "label",
+      { class: "incoming-file" },
+      createElement("span", {}, label),
+      createElement("progress", progress),
+    );
+  return { key: String(index), state: file, build };
+}
+
 /** @param {Conversation} conversation */
 function isWritable({ is_blocked, revoked_contact, group }) {
   return group ? group.state === "member" : !is_blocked && !revoked_contact;
 }
 
-/** @param {Conversation} conversation */ function createTitle(conversation) {
+/** @param {Conversation} conversation */
+function createTitle(conversation) {
   const tipLine = findTipLine(conversation);
   const duration = conversation.timer_seconds ? formatDuration(conversation.timer_seconds) : undefined;
   const timer =

@@ -57,7 +57,17 @@ function createMemberField(memberNames) {
         options.map((option) => option.element),
       )
     : createNotice({ level: "info", text: translate("group.noCandidates") });
-  const hint = createElement("p", { class: "hint" }, translate("group.membersHint"));
+  const selectAll = () => options.forEach((option) => (option.input.checked = true));
+  const allButton =
+    names.length > 1 &&
+    createElement("button", { type: "button", class: "text-button", onclick: selectAll }, translate("group.selectAll"));
+  const hint = createElement(
+    "p",
+    { class: "hint" },
+    allButton,
+    allButton && createElement("br"),
+    translate("group.membersHint"),
+  );
   const readValue = () => {
     const selectedNames = names.filter((_, index) => options[index].input.checked);
     if (!selectedNames.length) throw new InputError(translate("group.noSelection"), options[0]?.input);
@@ -73,9 +83,10 @@ export function openGroupCreationDialog() {
     createNameField("", translate("group.name"), translate("group.nameHint")),
     createMemberField([]),
   ];
+  const immediate = createOption(translate("group.immediate"), { hint: translate("group.immediateHint") });
   const dialog = openFormDialog({
     title: translate("group.create"),
-    content: [name.element, members.element],
+    content: [name.element, members.element, immediate.element],
     submitLabel: translate("group.createSubmit"),
     submit: async (showProgress) => {
       const contacts = members.readValue();
@@ -84,6 +95,7 @@ export function openGroupCreationDialog() {
       await applySharedChange("group.create", { name: storedName, contacts })
         .catch(explainErrors(name.input, { [ErrorCode.ALREADY_EXISTS]: "contact.duplicate" }))
         .catch(explainRefusedMember);
+      if (immediate.input.checked) await applyChange("confirmations.set", { name: storedName, is_immediate: true });
       dialog.close();
       navigate({ kind: "conversation", name: storedName });
     },
@@ -229,7 +241,7 @@ export function listGroupNotices(group) {
     return [/** @type {Notice} */ ({ level: "info", text: translate(`group.state.${state}`), actions })];
   }
   const actions = [{ label: translate("group.showMembers"), run: () => openMembersDialog(name) }];
-  const suspectNames = group.members.filter((member) => needsAttention(findConversation(member))).map(getDisplayName);
+  const suspectNames = group.members.filter((member) => needsAttention(findConversation(member)));
   if (group.is_administrator_revoked) {
     notices.push({
       level: "danger",
@@ -240,8 +252,10 @@ export function listGroupNotices(group) {
   } else if (suspectNames.length) {
     notices.push({
       level: "warning",
-      text: translate("group.memberWarning", { names: formatNames(suspectNames) }),
-      actions,
+      text: translate("group.memberWarning", { names: formatNames(suspectNames.map(getDisplayName)) }),
+      actions: [
+        { label: translate("group.openMember"), run: () => navigate({ kind: "conversation", name: suspectNames[0] }) },
+      ],
     });
   }
   if (state === "invited") {

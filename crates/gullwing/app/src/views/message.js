@@ -40,7 +40,8 @@ const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
 /**
  * @param {Pick<Message, "status" | "delivery" | "recipients">} message
  * @returns {SendState | undefined} For a group that of the copy which has fared worst. Undefined for a received message.
- */ function getSendState({ status, delivery, recipients }) {
+ */
+function getSendState({ status, delivery, recipients }) {
   if (recipients?.length) {
     const states = recipients.map(getSendState);
     return /** @type {SendState[]} */ (Object.keys(SEND_STATES)).find((state) => states.includes(state));
@@ -49,7 +50,8 @@ const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
   return status === "saved" ? (delivery ?? "unconfirmed") : status;
 }
 
-/** @param {Parameters<typeof getSendState>[0]} message */ export function createStateIcon(message) {
+/** @param {Parameters<typeof getSendState>[0]} message */
+export function createStateIcon(message) {
   const state = getSendState(message);
   if (!state) return undefined;
   const [{ icon, needsAction }, label] = [SEND_STATES[state], translate(`state.${state}`)];
@@ -189,7 +191,8 @@ function createText({ text }) {
  * @param {Message} message
  * @param {SendState} state
  * @param {{isLast: boolean, hasNext: boolean}} position
- */ function createStateFooter(message, state, { isLast, hasNext }) {
+ */
+function createStateFooter(message, state, { isLast, hasNext }) {
   const label = translate(`state.${state}`);
   if (message.recipients?.length && state !== "failed") {
     const names = message.recipients
@@ -197,10 +200,13 @@ function createText({ text }) {
       .map((copy) => getDisplayName(copy.to ?? ""));
     const counts = { count: message.recipients.length - names.length, total: message.recipients.length };
     const hasNames = names.length > 0 && counts.count > 0;
-    const text = translate(hasNames ? "group.confirmedExcept" : "group.confirmed", {
-      ...counts,
-      names: formatNames(names),
-    });
+    const waitingNames = message.recipients
+      .filter((copy) => copy.status === "pending")
+      .map((copy) => getDisplayName(copy.to ?? ""));
+    const text =
+      waitingNames.length && !counts.count
+        ? translate("group.waiting", { names: formatNames(waitingNames) })
+        : translate(hasNames ? "group.confirmedExcept" : "group.confirmed", { ...counts, names: formatNames(names) });
     const button = createElement("button", { onclick: () => openDetailsDialog(message) }, text);
     const { needsAction } = SEND_STATES[state];
     return (
@@ -244,11 +250,17 @@ function listActions(message) {
   ];
 }
 
+/** @param {string} id */
+function findPendingReason(id) {
+  return store.status?.outbox.find((entry) => entry.id === id)?.reason ?? undefined;
+}
+
 /** @param {Message} message */
 function openDetailsDialog(message) {
   const [dialog, state] = [openDialog(), getSendState(message)];
   const parameters = { name: getDisplayName(message.from ?? message.to ?? "") };
   const createRecipient = (/** @type {NonNullable<Message["recipients"]>[0]} */ copy) => {
+    const reason = findPendingReason(copy.id);
     const label = createElement(
       "p",
       { class: "hint", "aria-hidden": "true" },
@@ -257,7 +269,13 @@ function openDetailsDialog(message) {
     return createElement(
       "li",
       {},
-      createElement("div", {}, createElement("bdi", {}, getDisplayName(copy.to ?? "")), label),
+      createElement(
+        "div",
+        {},
+        createElement("bdi", {}, getDisplayName(copy.to ?? "")),
+        label,
+        reason && createElement("p", { class: "hint", lang: "en", dir: "ltr" }, reason),
+      ),
       createStateIcon(copy),
     );
   };
@@ -273,7 +291,7 @@ function openDetailsDialog(message) {
         icon: SEND_STATES[state].icon,
         title: translate(`state.${state}`),
         text: translate(`state.${state}Text`, parameters),
-        detail: store.status?.outbox.find(({ id }) => id === message.id)?.reason ?? undefined,
+        detail: findPendingReason(message.id),
       });
   const createFact = (/** @type {string} */ term, /** @type {string} */ value) => [
     createElement("dt", {}, term),

@@ -13,6 +13,7 @@ import {
   getDisplayName,
   listShownConversations,
   navigate,
+  refreshIncomingFiles,
   refreshStore,
   store,
   storeEvents,
@@ -31,6 +32,7 @@ import { createTipLinesView } from "./tip_lines.js";
 
 /** A revocation, an expiry, a new day and the changes of other programs have no notification. */
 const REFRESH_INTERVAL_MS = 5000;
+const PROGRESS_INTERVAL_MS = 500;
 /** Of a backlog, a screen reader reads only the first message. */
 const MIN_ANNOUNCEMENT_INTERVAL_MS = 1000;
 
@@ -98,6 +100,11 @@ function followIdentity(shell) {
     lastAnnouncementMs = Date.now();
   });
   setInterval(() => shell.isConnected && !document.hidden && refreshStore(), REFRESH_INTERVAL_MS);
+  // The slower refresh reports a failure.
+  setInterval(
+    () => shell.isConnected && !document.hidden && refreshIncomingFiles().catch(() => {}),
+    PROGRESS_INTERVAL_MS,
+  );
   addEventListener("focus", refreshStore);
   document.addEventListener("visibilitychange", refreshStore);
 }

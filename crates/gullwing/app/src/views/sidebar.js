@@ -11,6 +11,7 @@ import {
   findTipLine,
   getConversationName,
   getDisplayName,
+  listIncomingFiles,
   listShownConversations,
   navigate,
   needsAttention,
@@ -188,9 +189,10 @@ function createConversationItem(conversation) {
  * @param {Conversation} conversation
  * @param {string | undefined} draft
  */
-function describePreview({ is_blocked, last_message }, draft) {
+function describePreview({ name, is_blocked, last_message }, draft) {
   if (is_blocked) return translate("contact.blocked");
   if (draft) return translate("sidebar.draft", { text: draft });
+  if (listIncomingFiles(name).length && !last_message) return translate("file.arriving");
   if (!last_message) return translate("sidebar.noMessages");
   const [{ group, from, notice }, text] = [last_message, describeContent(last_message)];
   return group && from && !notice ? translate("message.spoken", { name: getDisplayName(from), text }) : text;

@@ -2,14 +2,17 @@
 
 use std::path::PathBuf;
 
-use anyhow::bail;
-use gullwing_ledger::report::{BalanceReport, Query};
+use anyhow::{bail, ensure};
+use gullwing_ledger::report::Query;
 use gullwing_ledger::transaction::{Action, Transaction, Transfer};
 use gullwing_protocol::signature::AccountId;
 use gullwing_runtime::files::read_key_file;
 use serde_json::json;
 
 use super::{LedgerReader, NetworkFile};
+
+/// A nonce near `u64::MAX` would leave none for later transfers. A time in microseconds is smaller than this.
+const MAX_NONCE_STEP: u64 = 1 << 52;
 
 #[derive(Debug, clap::Args)]
 pub(in crate::cli) struct TransferArguments {
@@ -37,9 +40,18 @@ impl LedgerReader {
         );
         let find_balance = async || {
             let balances = self.query_state(Query::Balances).await?.balances;
-            let is_paid =
-                |entry: &BalanceReport| entry.account == account.to_string() && entry.last_transfer == Some(transfer);
-            anyhow::Ok(balances.into_iter().find(is_paid).map(|entry| entry.balance))
+            let Some(entry) = balances.into_iter().find(|entry| entry.account == account.to_string()) else {
+                let path = arguments.key_path.display();
+                bail!(
+                    "{path} is not the key of an account: expected a relay's operator.key or an issuer's identity.key"
+                )
+            };
+            let last_nonce = entry.last_transfer.map_or(0, |last| last.nonce);
+            ensure!(
+                nonce.saturating_sub(last_nonce) <= MAX_NONCE_STEP,
+                "--nonce {nonce} would leave too few greater ones: expected one near the last, which is {last_nonce}"
+            );
+            anyhow::Ok((entry.last_transfer == Some(transfer)).then_some(entry.balance))
         };
         let mut balance = find_balance().await?;
         let was_paid = balance.is_some();
