@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::configured_sockets::ConfiguredSockets;
 use crate::messaging::active_sends::ActiveSends;
 use crate::messaging::delivery_queue::DeliveryQueue;
 use crate::messaging::events::{append_events, log_deliveries};
@@ -20,7 +21,7 @@ use crate::routing::{Environment, Router};
 use crate::send::Sender;
 use crate::store::{Store, StoreError, Transaction};
 use crate::tokens::TokenWallet;
-use crate::{ClientError, Event};
+use crate::{ClientError, ClientOptions, Event};
 
 type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -31,6 +32,8 @@ pub struct Client(Arc<ClientState>);
 struct ClientState {
     store: Arc<dyn Store>,
     has_created_store: bool,
+    /// Absent if the caller has provided the network.
+    sockets: Option<Arc<ConfiguredSockets>>,
     clock: Arc<dyn Clock>,
     router: Router,
     wallet: TokenWallet,
@@ -47,16 +50,17 @@ struct ClientState {
 impl Client {
     /// Opens the identity in `environment.store`, or creates one if the store is empty. Opens no connection.
     pub fn new(environment: Environment) -> Result<Self, ClientError> {
-        Self::load_environment(environment, MailboxSecret::generate)
+        Self::load_environment(environment, None, MailboxSecret::generate)
     }
 
     /// Like [`Client::new`], but a new identity's first mailbox is that of `secret`.
     pub fn with_mailbox(environment: Environment, secret: MailboxSecret) -> Result<Self, ClientError> {
-        Self::load_environment(environment, |_| secret)
+        Self::load_environment(environment, None, |_| secret)
     }
 
-    fn load_environment(
+    pub(crate) fn load_environment(
         environment: Environment,
+        sockets: Option<Arc<ConfiguredSockets>>,
         create_secret: impl FnOnce(&mut StdRng) -> MailboxSecret + Send,
     ) -> Result<Self, ClientError> {
         let (store, clock) = (environment.store.clone(), environment.clock.clone());
@@ -68,6 +72,7 @@ impl Client {
             receive_state: ReceiveState::new(router.clone(), store.clone()),
             store,
             has_created_store,
+            sockets,
             clock,
             router,
             wallet,
@@ -111,6 +116,11 @@ impl Client {
     /// Returns the newest certified directory as a file for [`Client::import_directory`].
     pub fn export_directory(&self) -> Vec<u8> {
         self.router().export_directory()
+    }
+
+    /// Returns the options of this client's next connection, after storing the changes of `config.toml`.
+    pub(crate) fn load_connection_options(&self) -> Result<ClientOptions, StoreError> {
+        self.0.sockets.as_ref().map_or(Ok(ClientOptions::default()), |sockets| sockets.load_options())
     }
 
     pub(crate) fn start_token_refill(&self) {

@@ -1,7 +1,8 @@
 //! Sockets that follow the current options of a data directory, whichever process has changed them.
 //!
 //! Every change replaces `config.toml`. A new connection reads the options, and an open one fails at its first read or
-//! write after the file has changed. So once a proxy is set, no running client sends a byte around it.
+//! write after the file has changed, or within [`CHECK_INTERVAL`] if it is idle. So once a proxy is set, no running client
+//! sends a byte around it.
 
 use std::io;
 use std::os::unix::fs::MetadataExt as _;
@@ -10,14 +11,19 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use gullwing_runtime::files::CONFIG_FILE_NAME;
-use gullwing_transport::socket::{ByteStream, DatagramChannel, IsolationKey, Sockets, SystemSockets, TcpOnlySockets};
+use gullwing_transport::socket::{ByteStream, DatagramChannel, IsolationKey, Sockets};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::ClientOptions;
-use crate::store::Store;
+use crate::store::{Store, StoreError};
+
+/// How often an idle or connecting socket checks the file.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The outgoing connections of the identity in `data_directory`.
 pub(crate) struct ConfiguredSockets {
@@ -30,18 +36,19 @@ pub(crate) struct ConfiguredSockets {
 }
 
 impl ConfiguredSockets {
+    /// Returns the options of the next connection.
+    pub(crate) fn load_options(&self) -> Result<ClientOptions, StoreError> {
+        Ok(self.overrides.clone().merge(ClientOptions::load(&*self.store, &self.data_directory)?))
+    }
+
     /// Returns the sockets for the current options, and the version of the file that is at most as new as those.
-    fn select_sockets(&self) -> io::Result<(Box<dyn Sockets>, ConfigVersion)> {
-        let path = self.data_directory.join(CONFIG_FILE_NAME);
-        let version = ConfigVersion { stamp: read_stamp(&path)?, path };
-        let result = ClientOptions::read(&*self.store, &self.data_directory);
+    fn select_sockets(&self) -> io::Result<(Arc<dyn Sockets>, ConfigVersion)> {
+        let version = ConfigVersion::read(self.data_directory.join(CONFIG_FILE_NAME))?;
+        let result = self.load_options();
         if let (false, Err(error)) = (self.has_failed.swap(result.is_err(), Ordering::Relaxed), &result) {
             tracing::warn!("no connection is opened until the connection options can be read: {error}");
         }
-        let stored_options = result.map_err(io::Error::other)?;
-        let ClientOptions { socks5_proxy, is_tcp_only } = self.overrides.clone().merge(stored_options);
-        let sockets = SystemSockets { socks5_proxy };
-        Ok((if is_tcp_only { Box::new(TcpOnlySockets(sockets)) } else { Box::new(sockets) }, version))
+        Ok((result.map_err(io::Error::other)?.build_sockets(), version))
     }
 }
 
@@ -53,17 +60,17 @@ impl Sockets for ConfiguredSockets {
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn ByteStream>> {
         let (sockets, version) = self.select_sockets()?;
-        Ok(Box::new(Connection { inner: sockets.connect(address).await?, version }))
+        Ok(Box::new(version.open_connection(sockets.connect(address)).await?))
     }
 
     async fn connect_isolated(&self, address: &str, key: IsolationKey) -> io::Result<Box<dyn ByteStream>> {
         let (sockets, version) = self.select_sockets()?;
-        Ok(Box::new(Connection { inner: sockets.connect_isolated(address, key).await?, version }))
+        Ok(Box::new(version.open_connection(sockets.connect_isolated(address, key)).await?))
     }
 
     async fn connect_datagrams(&self, address: &str) -> io::Result<Box<dyn DatagramChannel>> {
         let (sockets, version) = self.select_sockets()?;
-        Ok(Box::new(Connection { inner: sockets.connect_datagrams(address).await?, version }))
+        Ok(Box::new(version.open_connection(sockets.connect_datagrams(address)).await?))
     }
 }
 
@@ -81,9 +88,34 @@ fn read_stamp(path: &Path) -> io::Result<FileStamp> {
 struct ConfigVersion {
     path: PathBuf,
     stamp: FileStamp,
+    check_timer: Interval,
 }
 
 impl ConfigVersion {
+    fn read(path: PathBuf) -> io::Result<Self> {
+        let mut check_timer = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
+        check_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self { stamp: read_stamp(&path)?, path, check_timer })
+    }
+
+    /// Runs `connecting` while this version is current.
+    async fn open_connection<T>(
+        mut self,
+        mut connecting: impl Future<Output = io::Result<T>> + Unpin,
+    ) -> io::Result<Connection<T>> {
+        let poll_connection = |context: &mut Context<'_>| {
+            self.watch_current(context)?;
+            Pin::new(&mut connecting).poll(context)
+        };
+        Ok(Connection { inner: std::future::poll_fn(poll_connection).await?, version: self })
+    }
+
+    /// Like [`Self::check_current`], and wakes the task of `context` for the next check.
+    fn watch_current(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        while self.check_timer.poll_tick(context).is_ready() {}
+        self.check_current()
+    }
+
     fn check_current(&self) -> io::Result<()> {
         match read_stamp(&self.path)? == self.stamp {
             true => Ok(()),
@@ -104,7 +136,7 @@ impl AsyncRead for Connection<Box<dyn ByteStream>> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.version.check_current()?;
+        self.version.watch_current(context)?;
         Pin::new(&mut self.inner).poll_read(context, buffer)
     }
 }
@@ -144,7 +176,36 @@ impl DatagramChannel for Connection<Box<dyn DatagramChannel>> {
     }
 
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Vec<u8>>> {
-        self.version.check_current()?;
+        self.version.watch_current(context)?;
         self.inner.poll_receive(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt as _;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_of_the_file_ends_an_idle_and_a_connecting_socket() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(CONFIG_FILE_NAME);
+        let (stream, _peer) = tokio::io::duplex(1);
+        let inner: Box<dyn ByteStream> = Box::new(stream);
+        let mut connection = Connection { inner, version: ConfigVersion::read(path.clone()).unwrap() };
+        let connecting = ConfigVersion::read(path.clone()).unwrap().open_connection::<()>(std::future::pending());
+        let tasks = [
+            tokio::spawn(async move { connection.read_u8().await.err() }),
+            tokio::spawn(async { connecting.await.err() }),
+        ];
+        sleep(10 * CHECK_INTERVAL).await;
+        assert!(tasks.iter().all(|task| !task.is_finished()));
+        std::fs::write(&path, "tcp_only = true").unwrap();
+        for task in tasks {
+            let error = timeout(2 * CHECK_INTERVAL, task).await.unwrap().unwrap().unwrap();
+            assert_eq!(error.kind(), io::ErrorKind::ConnectionAborted);
+        }
     }
 }

@@ -43,6 +43,7 @@ mod identities;
 mod invitations;
 mod limits;
 mod lists;
+mod message_options;
 mod messaging;
 mod migration;
 mod model;
@@ -55,6 +56,7 @@ mod search;
 pub mod store;
 mod timers;
 mod unlisted;
+mod unsent_texts;
 mod withheld;
 
 use gullwing_delivery::receive;

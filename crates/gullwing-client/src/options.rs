@@ -1,10 +1,12 @@
 //! How an identity connects. The choice is stored with it, so that no later caller can omit its proxy.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_runtime::config::check_address;
 use gullwing_runtime::files::{CONFIG_FILE_NAME, FileError, WithPath as _, read_toml, write_toml};
+use gullwing_transport::socket::{Sockets, SystemSockets, TcpOnlySockets};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
@@ -13,7 +15,8 @@ use crate::store::{Store, StoreError, Table, Transaction};
 pub(crate) const OPTIONS: Table<(), ClientOptions> = Table::backed_up("connection_options");
 
 /// The connection settings. Those that an identity is created or restored with apply whenever it is opened. Those
-/// that it is opened with can replace the proxy or forbid UDP for that client, but never allow a direct connection.
+/// that it is opened with can replace the proxy or forbid UDP for that client and for the messages that it queues, but
+/// never allow a direct connection.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClientOptions {
     /// The `host:port` of a SOCKS5 proxy that carries every connection.
@@ -31,6 +34,12 @@ struct ConfigFile {
 }
 
 impl ClientOptions {
+    /// Returns the sockets for outgoing connections with these options.
+    pub fn build_sockets(self) -> Arc<dyn Sockets> {
+        let sockets = SystemSockets { socks5_proxy: self.socks5_proxy };
+        if self.is_tcp_only { Arc::new(TcpOnlySockets(sockets)) } else { Arc::new(sockets) }
+    }
+
     pub(crate) fn validate(&self) -> Result<(), ClientError> {
         Ok(self.socks5_proxy.as_deref().map_or(Ok(()), |address| check_address("socks5_proxy", address))?)
     }
@@ -64,19 +73,21 @@ impl ClientOptions {
         OPTIONS.put(transaction, &(), self)
     }
 
-    /// Returns the options of an identity, with the changes that its `config.toml` makes.
-    pub(crate) fn read(store: &dyn Store, data_directory: &Path) -> Result<Self, StoreError> {
-        Ok(apply_config_file(store.read(|transaction| OPTIONS.get(transaction, &()))?, data_directory)?)
-    }
-
     /// Returns the options of an identity, after storing the changes that its `config.toml` makes.
     pub(crate) fn load(store: &dyn Store, data_directory: &Path) -> Result<Self, StoreError> {
-        let stored_options = store.read(|transaction| OPTIONS.get(transaction, &()))?;
-        let options = apply_config_file(stored_options.clone(), data_directory)?;
-        if options != stored_options.unwrap_or_default() {
-            store.write(|transaction| OPTIONS.put(transaction, &(), &options))?;
+        let read_options = |transaction: &mut dyn Transaction| {
+            let stored_options = OPTIONS.get(transaction, &())?;
+            let options = apply_config_file(stored_options.clone(), data_directory)?;
+            Ok::<_, StoreError>((options == stored_options.unwrap_or_default(), options))
+        };
+        if let (true, options) = store.read(read_options)? {
+            return Ok(options);
         }
-        Ok(options)
+        // Another process may be between its change of the file and its commit.
+        store.write(|transaction| {
+            let (_, options) = read_options(transaction)?;
+            OPTIONS.put(transaction, &(), &options).map(|()| options)
+        })
     }
 }
 

@@ -273,6 +273,7 @@ fn find_ignored_option(matches: &ArgMatches) -> Option<String> {
         }
         ("demo" | "localnet", _) => &[DATA_DIRECTORY, PROXY, TCP_ONLY],
         ("relay" | "issuer" | "validator", Some("run" | "claim" | "generate-key")) => &[PROXY, TCP_ONLY],
+        ("validator", Some("prepare-recovery" | "complete-recovery")) => &[PROXY, TCP_ONLY],
         _ => &[],
     };
     let (_, option) = options.iter().find(|(id, _)| matches.value_source(id) == Some(ValueSource::CommandLine))?;

@@ -17,6 +17,8 @@ impl Client {
     /// Disappearing messages and tokens are left out. By the time of a restore tokens may be spent, and offering one again would show relays
     /// that two envelopes have the same sender.
     pub async fn create_backup(&self, passphrase: &str) -> Result<Vec<u8>, ClientError> {
+        // `config.toml` may have changed since the last connection.
+        self.load_connection_options()?;
         let read_untimed_snapshot = |transaction: &mut dyn Transaction| {
             ExpiredMessages::find_timed(transaction)?.is_empty().then(|| read_snapshot(transaction)).transpose()
         };

@@ -4,12 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use gullwing_protocol::genesis::Genesis;
+use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_runtime::clock::SystemClock;
 use gullwing_runtime::files::{WithPath as _, check_owner};
 use gullwing_transport::tls::TlsNetwork;
 
 use crate::cipher::run_key_derivation;
 use crate::configured_sockets::ConfiguredSockets;
+use crate::message_options::{RecordingStore, clear_required_options};
 use crate::routing::{DirectoryCache, Environment, RoutingOptions};
 use crate::scheduler::erase_expired_messages;
 use crate::store::{FILE_NAME, SqliteStore, Store, StoreError, Table, wipe_directory};
@@ -88,12 +90,12 @@ impl Client {
 
     /// Returns the stored options of this identity, whose directory is `data_directory`.
     pub fn read_options(&self, data_directory: &Path) -> Result<ClientOptions, ClientError> {
-        Ok(ClientOptions::read(self.store(), data_directory)?)
+        Ok(ClientOptions::load(self.store(), data_directory)?)
     }
 
     /// Applies `change` to the stored options of the identity in `data_directory`, also for the open clients of
-    /// every process. Nothing else removes a proxy. Fails for another user's identity, whose owner could not read
-    /// the new `config.toml`.
+    /// every process and for the queued messages. Nothing else removes a proxy. Fails for another user's identity,
+    /// whose owner could not read the new `config.toml`.
     pub async fn change_options(
         data_directory: &Path,
         passphrase: &str,
@@ -103,7 +105,10 @@ impl Client {
         check_owner(&data_directory.join(FILE_NAME), "identity").map_err(StoreError::from)?;
         let options = change(ClientOptions::load(store, data_directory)?);
         options.validate()?;
-        Ok(store.write(|transaction| options.save(transaction, data_directory))?)
+        Ok(store.write(|transaction| {
+            clear_required_options(transaction)?;
+            options.save(transaction, data_directory)
+        })?)
     }
 
     pub(crate) fn load_store(
@@ -112,7 +117,10 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
         options.validate()?;
-        let store: Arc<dyn Store> = Arc::new(store);
+        let mut store: Arc<dyn Store> = Arc::new(store);
+        if options != ClientOptions::default() {
+            store = Arc::new(RecordingStore { inner: store, options: options.clone() });
+        }
         let genesis = store
             .read(|transaction| GENESIS.get(transaction, &()))?
             .ok_or_else(|| StoreError::Corrupt("the genesis record is missing".into()))?;
@@ -125,14 +133,15 @@ impl Client {
             overrides: options,
             has_failed: false.into(),
         });
-        let client = Self::new(Environment {
+        let environment = Environment {
             clock: Arc::new(SystemClock),
-            network: Arc::new(TlsNetwork::for_client(sockets)),
+            network: Arc::new(TlsNetwork::for_client(sockets.clone())),
             store,
             rng: rand::make_rng(),
             routing_options: RoutingOptions { uses_datagrams, ..RoutingOptions::default() },
             directory_cache: DirectoryCache::new(Arc::new(genesis)),
-        })?;
+        };
+        let client = Self::load_environment(environment, Some(sockets), MailboxSecret::generate)?;
         if let Err(error) = erase_expired_messages(&client, false) {
             tracing::warn!(%error, "the expired messages are not erased yet");
         }

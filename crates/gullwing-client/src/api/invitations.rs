@@ -8,7 +8,6 @@ use gullwing_protocol::invitation::{Invitation, InvitationSecret};
 use gullwing_protocol::message::Instruction;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_transport::genesis_download::download_genesis;
-use gullwing_transport::socket::SystemSockets;
 use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
@@ -62,8 +61,8 @@ impl Client {
             return Err(StoreError::AlreadyExists(data_directory.to_owned()).into());
         }
         options.validate()?;
-        let socks5_proxy = options.clone().merge_config_file(data_directory)?.socks5_proxy;
-        let network = Arc::new(TlsNetwork::for_client(Arc::new(SystemSockets { socks5_proxy })));
+        let sockets = options.clone().merge_config_file(data_directory)?.build_sockets();
+        let network = Arc::new(TlsNetwork::for_client(sockets));
         let download = download_genesis(network, &invitation.network_id, &invitation.sources).await;
         let (genesis, directory) = download.map_err(ClientError::GenesisUnavailable)?;
         let client = Self::create(data_directory, passphrase, genesis, options).await?;

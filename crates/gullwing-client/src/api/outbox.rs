@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gullwing_delivery::compute_deadline;
 
+use crate::message_options::find_options_mismatch;
 use crate::messaging::compose::find_hold;
 use crate::messaging::lifecycle::{UNCHECKED_REASON, confirm_contact_list, has_unchecked_contacts, is_unchecked};
 use crate::messaging::outbox::OutboxRecord;
@@ -17,7 +18,7 @@ use crate::{Client, ClientError, OutboxEntry, SendReport, contacts, identities};
 impl Client {
     /// Returns the pending messages, oldest first.
     pub fn list_outbox(&self) -> Result<Vec<OutboxEntry>, ClientError> {
-        self.store().read(|transaction| {
+        let mut entries = self.store().read(|transaction| {
             let records = OutboxRecord::list_roots(transaction)?;
             let build_entry = |(id, OutboxRecord { conversation_id, pending_reason, .. })| {
                 let contact = contacts::find_by_conversation(transaction, conversation_id)?.map(|contact| contact.name);
@@ -29,8 +30,12 @@ impl Client {
                 };
                 Ok(OutboxEntry { id, contact: contact.unwrap_or_default(), relays, pending_reason })
             };
-            records.into_iter().map(build_entry).collect()
-        })
+            records.into_iter().map(build_entry).collect::<Result<Vec<_>, ClientError>>()
+        })?;
+        for entry in &mut entries {
+            entry.pending_reason = find_options_mismatch(self, entry.id)?.or(entry.pending_reason.take());
+        }
+        Ok(entries)
     }
 
     /// Makes one attempt, within `timeout`, for each pending message that no other call is sending, and returns the

@@ -1,4 +1,4 @@
-//! What an application lists beside a conversation: the last messages, the unread counts and the open warnings.
+//! What an application lists beside a conversation: the last messages, the unread counts, the drafts and the open warnings.
 //!
 //! A message is unread, and a warning is open, while its event is [retained](Client::enable_event_retention).
 
@@ -9,14 +9,14 @@ use gullwing_protocol::message::MessageId;
 use super::contacts::{Contact, build_contacts};
 use super::events::load_event;
 use super::groups::{Group, build_group};
-use super::history::load_message;
+use super::history::{find_thread_id, load_message};
 use crate::event_log::{self, Entry};
 use crate::history::{self, HistoryRecord};
 use crate::messaging::messages::NameCache;
 use crate::model::ids::ContactId;
 use crate::scheduler::{erase_expired_messages, synchronize_groups};
 use crate::store::{StoreError, Transaction};
-use crate::{Client, ClientError, Event, Message, MessageDirection, contacts, groups};
+use crate::{Client, ClientError, Event, Message, MessageDirection, contacts, groups, unsent_texts};
 
 /// One row of a list of conversations.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub struct ConversationSummary {
     pub unread_count: usize,
     /// The oldest of those.
     pub first_unread_id: Option<MessageId>,
+    /// The text of [`Client::save_draft`].
+    pub draft: Option<String>,
 }
 
 /// Like [`ConversationSummary`], for a group.
@@ -42,6 +44,8 @@ pub struct GroupSummary {
     pub unread_count: usize,
     /// The oldest of those.
     pub first_unread_id: Option<MessageId>,
+    /// The text of [`Client::save_draft`].
+    pub draft: Option<String>,
 }
 
 /// An [`Event::Missing`] or [`Event::ContactChanged`] that the user has not dismissed.
@@ -73,8 +77,8 @@ fn list_unread_messages(transaction: &mut dyn Transaction) -> Result<Vec<UnreadM
     Ok(messages)
 }
 
-/// The last message, the unread count and the first unread message of a thread.
-type ThreadSummary = (Option<Message>, usize, Option<MessageId>);
+/// The last message, the unread count, the first unread message and the draft of a thread.
+type ThreadSummary = (Option<Message>, usize, Option<MessageId>, Option<String>);
 
 impl Client {
     /// Returns a summary per contact, in the order in which they were added.
@@ -83,11 +87,12 @@ impl Client {
         Ok(self.store().read(|transaction| {
             let records = contacts::list_contacts(transaction)?;
             let threads = self.summarize_threads(transaction, records.iter().map(|record| record.id))?;
-            let build_summary = |(contact, (last_message, unread_count, first_unread_id))| ConversationSummary {
+            let build_summary = |(contact, (last_message, unread_count, first_unread_id, draft))| ConversationSummary {
                 contact,
                 last_message,
                 unread_count,
                 first_unread_id,
+                draft,
             };
             Ok::<_, StoreError>(
                 build_contacts(transaction, records)?.into_iter().zip(threads).map(build_summary).collect(),
@@ -103,12 +108,13 @@ impl Client {
             let records = groups::list_groups(transaction)?;
             let threads =
                 self.summarize_threads(transaction, records.iter().map(|record| groups::derive_thread_id(record.id)))?;
-            let build_summary = |(record, (last_message, unread_count, first_unread_id))| {
+            let build_summary = |(record, (last_message, unread_count, first_unread_id, draft))| {
                 Ok(GroupSummary {
                     group: build_group(transaction, record)?,
                     last_message,
                     unread_count,
                     first_unread_id,
+                    draft,
                 })
             };
             records.into_iter().zip(threads).map(build_summary).collect()
@@ -128,9 +134,26 @@ impl Client {
             let last_key = history::find_last_key(transaction, id)?;
             let load_last_message = |key| load_message(self.router(), transaction, key, &mut NameCache::new());
             let unread_ids = unread_ids.remove(&id).unwrap_or_default();
-            Ok((last_key.map_or(Ok(None), load_last_message)?, unread_ids.len(), unread_ids.first().copied()))
+            let last_message = last_key.map_or(Ok(None), load_last_message)?;
+            Ok((last_message, unread_ids.len(), unread_ids.first().copied(), unsent_texts::get_text(transaction, id)?))
         };
         ids.map(summarize_thread).collect()
+    }
+
+    /// Replaces the unsent text of the contact or group `name`. An empty `text` erases it. So does the deletion of the
+    /// conversation, and its timer, which starts at this call. No backup has it.
+    pub fn save_draft(&self, name: &str, text: String) -> Result<(), ClientError> {
+        self.store().write(|transaction| {
+            let id = find_thread_id(transaction, name)?;
+            Ok::<_, ClientError>(match text.is_empty() {
+                true => unsent_texts::delete_text(transaction, id),
+                false => unsent_texts::save_text(transaction, id, &text, self.router().now()),
+            }?)
+        })?;
+        if text.is_empty() {
+            self.store().purge_after_commit();
+        }
+        Ok(())
     }
 
     /// Marks the message `id` and the earlier ones of its conversation as read. Their senders are not told.

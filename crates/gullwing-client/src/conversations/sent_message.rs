@@ -6,6 +6,7 @@ use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Epoch;
 
 use super::Position;
+use crate::message_options::delete_required_options;
 use crate::model::ids::ConversationId;
 use crate::model::peer_state::PeerVersion;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
@@ -112,6 +113,7 @@ impl SentMessage {
 
     pub(crate) fn delete(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
         update_indexes(transaction, id, None)?;
+        delete_required_options(transaction, id)?;
         SENT_MESSAGES.delete(transaction, &id).map(drop)
     }
 }

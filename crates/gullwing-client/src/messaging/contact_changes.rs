@@ -122,6 +122,7 @@ pub(super) fn merge_stranger(
     withheld::reassign_messages(transaction, stranger.id, contact.id, map_conversation)?;
     event_log::reassign_contact_events(transaction, stranger.id, contact.id)?;
     reassembly::reassign_contact_parts(transaction, stranger.id, contact.id)?;
+    crate::unsent_texts::reassign_text(transaction, stranger.id, contact.id)?;
     lists::replace_list_member(transaction, stranger.id, Some(contact.id))?;
     contacts::delete_contact(transaction, stranger.id)
 }

@@ -13,7 +13,7 @@ use crate::model::message::MessageDirection;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::withheld::{self, WithheldMessage};
-use crate::{contacts, event_log};
+use crate::{contacts, event_log, unsent_texts};
 
 /// Deletes the entry with `key`, and returns whether it existed.
 pub(crate) fn delete_entry(
@@ -30,12 +30,13 @@ pub(crate) fn delete_entry(
     Ok(existed)
 }
 
-/// Deletes the listed and the withheld messages of the partition `id`, and returns the number of the former.
+/// Deletes the listed and the withheld messages and the draft of the partition `id`. Returns the number of the listed ones.
 pub(crate) fn delete_thread(
     router: &Router,
     transaction: &mut dyn Transaction,
     id: ContactId,
 ) -> Result<usize, StoreError> {
+    unsent_texts::delete_text(transaction, id)?;
     let withheld_ids = withheld::list_ids(transaction, id)?;
     withheld::delete_messages(transaction, &withheld_ids)?;
     let keys = history::delete_contact_messages(transaction, id)?;
@@ -60,6 +61,7 @@ pub(crate) struct ExpiredMessages {
     pub keys: Vec<HistoryKey>,
     withheld_ids: Vec<MessageId>,
     partial_ids: Vec<MessageId>,
+    draft_ids: Vec<ContactId>,
 }
 
 impl ExpiredMessages {
@@ -70,6 +72,7 @@ impl ExpiredMessages {
         is_clock_corrected: bool,
     ) -> Result<Self, StoreError> {
         let mut expired = Self { keys: history::list_expired_keys(transaction, time)?, ..Self::default() };
+        expired.draft_ids = unsent_texts::list_expired_ids(transaction, time)?;
         for id in withheld::list_expired_ids(transaction, time)? {
             let has_timer = |message: WithheldMessage| message.record.timer_seconds.is_some();
             if is_clock_corrected || WithheldMessage::load(transaction, id)?.is_some_and(has_timer) {
@@ -85,7 +88,7 @@ impl ExpiredMessages {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.keys.is_empty() && self.withheld_ids.is_empty() && self.partial_ids.is_empty()
+        self.keys.is_empty() && self.withheld_ids.is_empty() && self.partial_ids.is_empty() && self.draft_ids.is_empty()
     }
 
     /// Deletes them, and returns the events of the files that have stayed incomplete.
@@ -102,6 +105,7 @@ impl ExpiredMessages {
         }
         withheld::delete_messages(transaction, &self.withheld_ids)?;
         self.partial_ids.iter().try_for_each(|id| discard_parts(transaction, *id, |partial| partial.has_timer))?;
+        self.draft_ids.iter().try_for_each(|id| unsent_texts::delete_text(transaction, *id))?;
         self.keys.iter().try_for_each(|key| delete_entry(router, transaction, *key).map(drop))?;
         Ok(events)
     }

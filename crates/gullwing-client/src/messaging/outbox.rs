@@ -12,13 +12,14 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use rand::RngExt as _;
 
 use crate::conversations::{ConversationLog, SentMessage};
+use crate::message_options::delete_required_options;
 use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Table, Transaction};
 use crate::unlisted::{UnlistedMessage, list_child_ids};
 
-const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
+pub(crate) const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
 const IDS_BY_CONVERSATION: Index<ConversationId, MessageId> = Index::backed_up("outbox_by_conversation");
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -104,6 +105,9 @@ impl OutboxRecord {
     pub(crate) fn delete(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
         let id = self.seed.derive_id();
         delete_progress(transaction, id)?;
+        if matches!(self.payload, Payload::Control { .. }) {
+            delete_required_options(transaction, id)?;
+        }
         IDS_BY_CONVERSATION.remove(transaction, &self.conversation_id, &id)?;
         OUTBOX.delete(transaction, &id).map(drop)
     }

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::attempt::{AttemptOutcome, attempt_message};
 use super::file_attempt::attempt_file;
+use crate::message_options::find_options_mismatch;
 use crate::messaging::active_sends::ActiveSend;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::outbox::OutboxRecord;
@@ -107,6 +108,9 @@ async fn run_exclusive_attempt(
     send: &ActiveSend,
     policy: RetryPolicy,
 ) -> Result<SendReport, ClientError> {
+    if let Some(reason) = find_options_mismatch(client, id)? {
+        return Ok(build_pending_report(client, id, Some(reason))?);
+    }
     let (router, permits) = (client.router(), &client.active_sends().background_permits);
     let is_queued = permits.available_permits() == 0;
     let permit = if policy == RetryPolicy::Send { None } else { permits.acquire().await.ok() };

@@ -1,7 +1,6 @@
 //! The global options, and the runtimes on which commands execute.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
@@ -9,7 +8,6 @@ use directories::ProjectDirs;
 use gullwing_client::ClientOptions;
 use gullwing_runtime::config::{ADDRESS_SYNTAX, is_unambiguous_address};
 use gullwing_transport::host::Host;
-use gullwing_transport::socket::SystemSockets;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
@@ -40,12 +38,9 @@ impl Context {
             .context("the user has no home directory: pass --data-dir")
     }
 
-    /// Returns a host whose connections honour `--socks5`.
+    /// Returns a host whose connections honour `--socks5` and `--tcp-only`. It cannot run a node.
     pub(super) fn build_host(&self) -> Host {
-        Host {
-            sockets: Arc::new(SystemSockets { socks5_proxy: self.client_options.socks5_proxy.clone() }),
-            ..Host::default()
-        }
+        Host { sockets: self.client_options.clone().build_sockets(), ..Host::default() }
     }
 }
 

@@ -185,3 +185,61 @@ fn root_leaves_no_unreadable_settings_in_another_users_identity() {
     assert_error(&output, "client.db: the identity belongs to uid 65534");
     assert!(!alice.data_directory.join("config.toml").exists());
 }
+
+#[test]
+fn a_message_keeps_the_options_of_its_command_beside_a_daemon() {
+    let network = TestNetwork::start(&[]);
+    let ((alice, bob), (proxy, address)) = (network.create_contacts(), start_silent_proxy());
+    let (daemon, mut connection) = start_daemon(&alice);
+    let output = alice.get_output(&["--socks5", &address, "send", "bob", "proxied", "--timeout", "0"]);
+    let [record] = crate::harness::parse_records(&output, 3).try_into().unwrap();
+    let report = connection.call_method("resend", json!({"id": record["id"], "timeout": WAIT_TIMEOUT.as_secs()}));
+    assert_eq!(report["status"], "pending");
+    assert!(report["reason"].as_str().unwrap().contains(&address), "{report}");
+    assert_eq!(connection.call_method("outbox", json!({}))[0]["reason"], report["reason"]);
+    drop((daemon, proxy));
+    alice.run_command(&["receive"]);
+    alice.send_text("bob", "direct");
+    assert_eq!(bob.receive_texts(), ["direct"]);
+
+    let output = alice.get_output(&["--tcp-only", "send", "bob", "without datagrams", "--timeout", "0"]);
+    crate::harness::parse_records(&output, 3);
+    alice.run_command(&["receive"]);
+    assert_eq!(alice.run_command(&["outbox"]).len(), 2);
+    alice.run_command(&["--tcp-only", "receive"]);
+    assert_eq!(bob.receive_texts(), ["without datagrams"]);
+    alice.run_command(&["proxy", "clear"]);
+    alice.run_command(&["receive"]);
+    assert_eq!(bob.receive_texts(), ["proxied"]);
+}
+
+#[test]
+fn a_running_daemon_stores_the_proxy_of_the_configuration_file() {
+    use base64::prelude::{BASE64_STANDARD, Engine as _};
+
+    let network = TestNetwork::start(&[]);
+    let (alice, (_proxy, address)) = (network.create_client("alice"), start_silent_proxy());
+    let ((_daemon, mut connection), path) = (start_daemon(&alice), alice.data_directory.join("config.toml"));
+    std::fs::write(&path, format!("socks5_proxy = {address:?}")).unwrap();
+    let backup = connection.call_method("backup", json!({"passphrase": crate::harness::PASSPHRASE}));
+    std::fs::write(&path, "").unwrap();
+    assert_eq!(connection.call_method("proxy.show", json!({}))["address"], address);
+
+    let backup_path = network.path().join("backup");
+    std::fs::write(&backup_path, BASE64_STANDARD.decode(backup["base64"].as_str().unwrap()).unwrap()).unwrap();
+    let restored = TestClient { name: "restored".into(), data_directory: network.path().join("restored") };
+    restored.run_command(&["restore", backup_path.to_str().unwrap()]);
+    let options = restored.use_library(async |client| client.read_options(&restored.data_directory).unwrap());
+    assert_eq!(options.socks5_proxy, Some(address));
+}
+
+#[test]
+fn a_command_that_runs_a_validator_refuses_a_proxy() {
+    for arguments in
+        [&["prepare-recovery", "description", "--output", "request"][..], &["complete-recovery", "approval"]]
+    {
+        let mut command = crate::harness::build_command();
+        let output = command.args(["--socks5", "127.0.0.1:1", "validator"]).args(arguments).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("'--socks5' cannot be used"), "{output:?}");
+    }
+}

@@ -1,0 +1,74 @@
+//! The text that the user has typed in each conversation, and not sent. No backup has it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::time::Timestamp;
+
+use crate::model::ids::ContactId;
+use crate::store::{StoreError, Table, Transaction};
+use crate::{contacts, groups, timers};
+
+/// By the id under which the history lists the conversation.
+const UNSENT_TEXTS: Table<ContactId, String> = Table::local("unsent_texts");
+/// Separate, so that the search for expired texts decrypts none.
+const EDITS: Table<ContactId, Edit> = Table::local("unsent_text_edits");
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Edit {
+    time: Timestamp,
+    /// The conversation's timer at that time.
+    timer_seconds: Option<u32>,
+}
+
+pub(crate) fn get_text(transaction: &mut dyn Transaction, id: ContactId) -> Result<Option<String>, StoreError> {
+    UNSENT_TEXTS.get(transaction, &id)
+}
+
+pub(crate) fn save_text(
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+    text: &String,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    let timer_seconds = find_timer(transaction, id)?;
+    EDITS.put(transaction, &id, &Edit { time: now, timer_seconds })?;
+    UNSENT_TEXTS.put(transaction, &id, text)
+}
+
+pub(crate) fn delete_text(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {
+    EDITS.delete(transaction, &id)?;
+    UNSENT_TEXTS.delete(transaction, &id).map(drop)
+}
+
+/// Appends the text of the contact `source_id` to that of `target_id`, with which it is merged.
+pub(crate) fn reassign_text(
+    transaction: &mut dyn Transaction,
+    source_id: ContactId,
+    target_id: ContactId,
+) -> Result<(), StoreError> {
+    let Some(edit) = EDITS.get(transaction, &source_id)? else { return Ok(()) };
+    let texts = [get_text(transaction, target_id)?, get_text(transaction, source_id)?];
+    UNSENT_TEXTS.put(transaction, &target_id, &Vec::from_iter(texts.into_iter().flatten()).join("\n"))?;
+    EDITS.put(transaction, &target_id, &edit)?;
+    delete_text(transaction, source_id)
+}
+
+/// Returns the conversations whose text was last edited longer ago than their timer, at that time or at `now`.
+pub(crate) fn list_expired_ids(
+    transaction: &mut dyn Transaction,
+    now: Timestamp,
+) -> Result<Vec<ContactId>, StoreError> {
+    let mut ids = Vec::new();
+    for (id, edit) in EDITS.list(transaction)? {
+        let timer_seconds = edit.timer_seconds.into_iter().chain(find_timer(transaction, id)?).min();
+        ids.extend(timers::compute_expiry(timer_seconds, edit.time).filter(|time| *time <= now).map(|_| id));
+    }
+    Ok(ids)
+}
+
+fn find_timer(transaction: &mut dyn Transaction, id: ContactId) -> Result<Option<u32>, StoreError> {
+    if let Some(contact) = contacts::get_contact(transaction, id)? {
+        return Ok(timers::get_setting(transaction, contact.get_reply_conversation().id)?.seconds);
+    }
+    let group = groups::list_groups(transaction)?.into_iter().find(|group| groups::derive_thread_id(group.id) == id);
+    Ok(group.and_then(|group| group.role.settings().timer_seconds))
+}
