@@ -98,20 +98,37 @@ impl Client {
         options: &SendOptions,
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
-        let (token_count, mut timeout) = (self.compute_file_cost(name, file.content.len())?, timeout);
-        let mut needs_prefetch = false;
+        let (length, mut timeout, mut needs_prefetch) = (file.content.len(), timeout, false);
         if !self.store().read(|transaction| has_submission(transaction, options))? {
             tokio::select! {
                 biased;
                 () = self.active_sends().interruption.notified() => timeout = Duration::ZERO,
-                result = timeout_at(compute_deadline(timeout / 2), self.check_file_tokens(name, token_count)) => {
-                    needs_prefetch = result.unwrap_or(Ok(false))?;
-                }
+                result = self.prepare_file(name, length, timeout / 2) => needs_prefetch = result?,
             }
         }
+        self.send_prepared_file(name, file, needs_prefetch, options, timeout).await
+    }
+
+    /// The first step of [`Client::send_file`], which queues nothing and can therefore be cancelled: it fetches the first
+    /// tokens for a file of `length` bytes, for at most `timeout`. Returns `needs_prefetch` for the second.
+    pub async fn prepare_file(&self, name: &str, length: usize, timeout: Duration) -> Result<bool, ClientError> {
+        let check = self.check_file_tokens(name, self.compute_file_cost(name, length)?);
+        timeout_at(compute_deadline(timeout), check).await.unwrap_or(Ok(false))
+    }
+
+    /// The second step of [`Client::send_file`], which commits the file to the outbox before it uses the network.
+    pub async fn send_prepared_file(
+        &self,
+        name: &str,
+        file: &OutgoingFile,
+        needs_prefetch: bool,
+        options: &SendOptions,
+        timeout: Duration,
+    ) -> Result<Vec<RecipientReport>, ClientError> {
+        check_file_length(file.content.len())?;
         // The first chunks leave while the tokens of the later ones are fetched. Each reports its own lack of tokens.
         let prefetch_tokens = async {
-            if needs_prefetch {
+            if needs_prefetch && let Ok(token_count) = self.compute_file_cost(name, file.content.len()) {
                 self.wallet().prefetch(token_count).await.ok();
             }
             std::future::pending().await
