@@ -15,7 +15,7 @@ use crate::store::{StoreError, Transaction};
 use crate::{event_log, migration};
 
 const MAGIC: &[u8] = b"gullwing-backup\n";
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 /// The keys and values of each table, in insertion order.
 pub(crate) type Snapshot = BTreeMap<String, Vec<(Vec<u8>, Vec<u8>)>>;

@@ -1,7 +1,7 @@
 //! The conversion of an earlier release's store or backup. No other module knows their records.
 //!
-//! A reader per format takes the old tables into one [`released::ReleasedStore`], and the writers store that in today's tables.
-//! All of it is one transaction, so an interrupted migration changes nothing.
+//! Up to format 3, a reader takes the old tables into one [`released::ReleasedStore`], and the writers store that in today's
+//! tables. Format 4 has most of today's tables, so [`version_4`] converts only the others. All of it is one transaction, so an interrupted migration changes nothing.
 
 mod contacts;
 mod events;
@@ -11,6 +11,7 @@ mod streams;
 mod version_1;
 mod version_2;
 mod version_3;
+mod version_4;
 
 use borsh::BorshDeserialize;
 use gullwing_protocol::mailbox::MailboxSecret;
@@ -23,7 +24,7 @@ use crate::messaging::recovery::record_restore;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Table, Transaction};
 
-const CURRENT_RECORD_VERSION: u32 = 4;
+const CURRENT_RECORD_VERSION: u32 = 5;
 /// Absent in version 1.
 const RECORD_VERSION: Table<(), u32> = Table::backed_up("record_version");
 /// Present from the creation of a store from a backup until a client has opened it.
@@ -113,6 +114,7 @@ pub(crate) fn prepare_store(
         let is_empty = identities::list_mailboxes(transaction)?.is_empty();
         match RECORD_VERSION.get(transaction, &())? {
             Some(CURRENT_RECORD_VERSION) => {}
+            Some(4) => version_4::convert_records(router, transaction)?,
             None if is_empty => {
                 identities::create_mailbox(
                     router,

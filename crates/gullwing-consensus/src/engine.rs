@@ -39,7 +39,7 @@ use crate::threshold::ThresholdSigner;
 use crate::{Application, Committee, SnapshotStore, Status, ThresholdSignature, ValidatorKey};
 
 /// Changes with the rules for blocks, so that no validator connects to one that would apply a block differently.
-const HANDSHAKE_NAMESPACE: &[u8] = b"gullwing/v4/consensus";
+const HANDSHAKE_NAMESPACE: &[u8] = b"gullwing/v5/consensus";
 /// Stored votes and certificates depend on it.
 const VOTE_NAMESPACE: &[u8] = b"gullwing/v1/consensus";
 const WORKER_THREAD_COUNT: usize = 4;

@@ -35,8 +35,8 @@ impl LinkProtocol {
     /// Returns the ALPN identifier, which carries the wire format version.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Cells => "gullwing-cells/4",
-            Self::Ledger => "gullwing-ledger/4",
+            Self::Cells => "gullwing-cells/5",
+            Self::Ledger => "gullwing-ledger/5",
         }
     }
 

@@ -25,7 +25,7 @@ use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
 pub(crate) const FILE_NAME: &str = "client.db";
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 /// The `auto_vacuum` mode in which free pages can be returned to the file system without a copy of the database.
 const INCREMENTAL_VACUUM: u32 = 2;

@@ -165,9 +165,9 @@ async fn refuses_to_overwrite_an_identity_or_to_modify_a_newer_format() {
     assert!(matches!(open_store("another passphrase"), Err(StoreError::IncorrectPassphrase)));
     assert!(read_all_files(directory.path()) == content);
 
-    open_database(directory.path()).pragma_update(None, "user_version", 5).unwrap();
+    open_database(directory.path()).pragma_update(None, "user_version", 6).unwrap();
     let content = read_all_files(directory.path());
-    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 5, .. })));
+    assert!(matches!(open_store(PASSPHRASE), Err(StoreError::UnsupportedVersion { version: 6, .. })));
     assert!(read_all_files(directory.path()) == content);
 }
 
@@ -199,7 +199,7 @@ async fn upgrades_the_format_only_after_an_earlier_release_has_closed_the_store(
             });
         }
     });
-    assert_eq!(read_version(), Ok(4));
+    assert_eq!(read_version(), Ok(5));
 }
 
 #[tokio::test]

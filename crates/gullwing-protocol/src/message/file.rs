@@ -45,7 +45,8 @@ pub struct FileChunk {
     pub descriptor_id: MessageId,
     /// The bytes start at `index * CHUNK_LENGTH`.
     pub index: u16,
-    /// That of the file, for showing the progress before the descriptor arrives.
+    /// That of the file, for showing the progress before the descriptor arrives. Zero from release 0.4.0, whose `index`
+    /// took these bytes too.
     pub chunk_count: u16,
     /// At most [`CHUNK_LENGTH`].
     pub bytes: Vec<u8>,
@@ -55,9 +56,9 @@ impl FileChunk {
     /// Returns the chunk in `body`, if that can be one of a valid file.
     pub fn decode(body: &[u8]) -> Option<Self> {
         let is_valid = |chunk: &Self| {
-            chunk.bytes.len() <= CHUNK_LENGTH
-                && chunk.index < chunk.chunk_count
-                && usize::from(chunk.chunk_count) <= MAX_FILE_LENGTH.div_ceil(CHUNK_LENGTH)
+            let max_count = MAX_FILE_LENGTH.div_ceil(CHUNK_LENGTH);
+            let chunk_count = if chunk.chunk_count == 0 { max_count } else { chunk.chunk_count.into() };
+            chunk.bytes.len() <= CHUNK_LENGTH && usize::from(chunk.index) < chunk_count && chunk_count <= max_count
         };
         borsh::from_slice(body).ok().filter(is_valid)
     }

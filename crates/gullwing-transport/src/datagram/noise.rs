@@ -23,7 +23,7 @@ use crate::onion::OnionSecret;
 const CLIENT_PROTOCOL_NAME: &str = "Noise_NK_25519_AESGCM_SHA256";
 const RELAY_PROTOCOL_NAME: &str = "Noise_IK_25519_AESGCM_SHA256";
 /// Carries the version of the wire format.
-const PROLOGUE_LABEL: &[u8] = b"gullwing/v4/datagram-session";
+const PROLOGUE_LABEL: &[u8] = b"gullwing/v5/datagram-session";
 /// The length of the responder's flight without its payload.
 pub(super) const RESPONSE_OVERHEAD_LENGTH: usize = KEY_LENGTH + TAG_LENGTH;
 const MAX_OVERHEAD_LENGTH: usize = 2 * (KEY_LENGTH + TAG_LENGTH);

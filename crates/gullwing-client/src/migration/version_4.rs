@@ -1,0 +1,13 @@
+//! The conversion of the records of release 0.4.0, in place. Each submodule has the frozen types of its tables.
+
+use crate::routing::Router;
+use crate::store::{StoreError, Transaction};
+
+type Conversion = fn(&Router, &mut dyn Transaction) -> Result<(), StoreError>;
+
+/// In the order in which they run. Those that change an encoding precede those that read today's records.
+const CONVERSIONS: &[Conversion] = &[];
+
+pub(super) fn convert_records(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    CONVERSIONS.iter().try_for_each(|convert| convert(router, transaction))
+}
