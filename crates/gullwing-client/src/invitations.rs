@@ -8,12 +8,15 @@ use gullwing_protocol::time::Timestamp;
 
 use crate::contacts::{ContactRecord, suggestions};
 use crate::model::content::Notice;
-use crate::model::ids::LocalIdentityId;
+use crate::model::ids::{ContactId, LocalIdentityId};
 use crate::routing::Router;
+use crate::scheduler::get_last_complete_poll;
 use crate::store::{StoreError, Table, Transaction};
 
 /// Not backed up, because a restore would revive those that were used since.
 const INVITATIONS: Table<InvitationKey, InvitationRecord> = Table::local("invitations");
+/// Who has used an invitation, and when that was fetched. Until a poll is complete, an earlier use may still be waiting.
+const RECENT_USES: Table<InvitationKey, (ContactId, Timestamp)> = Table::local("recent_invitation_uses");
 
 const INVITATION_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
@@ -39,6 +42,7 @@ pub(crate) fn insert_invitation(
 }
 
 /// Uses up the invitation with `key`, whose name is then suggested for `contact`. A repeated join has no notice.
+/// If one backlog has two uses, neither keeps the name: the fetch order is random, and timestamps are forgeable.
 pub(crate) fn redeem_invitation(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -47,8 +51,14 @@ pub(crate) fn redeem_invitation(
 ) -> Result<Option<Notice>, StoreError> {
     let invitation = INVITATIONS.get(transaction, &key)?.filter(|invitation| router.now() <= invitation.expires_at);
     INVITATIONS.delete(transaction, &key)?;
+    let last_poll_time = get_last_complete_poll(transaction)?;
+    RECENT_USES.delete_matching(transaction, |_, (_, time)| Some(*time) <= last_poll_time)?;
+    if let Some((id, _)) = RECENT_USES.get(transaction, &key)?.filter(|(id, _)| *id != contact.id) {
+        suggestions::delete_suggestion(transaction, id)?;
+    }
     match invitation {
         Some(InvitationRecord { name, .. }) => {
+            RECENT_USES.put(transaction, &key, &(contact.id, router.now()))?;
             suggestions::suggest_name(transaction, contact, name, true).map(|()| Some(Notice::Joined))
         }
         None if !contact.is_stranger || suggestions::is_invited(transaction, contact.id)? => Ok(None),

@@ -57,3 +57,16 @@ async fn another_identity_refuses_an_invitation_and_so_does_its_own_after_30_day
     refill_tokens(&network, &bob, 1);
     assert_eq!(run_join(&bob, &invitation, &gusta).await, [(Notice::InvitationRefused, None)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_uses_that_one_poll_fetches_give_the_name_to_neither() {
+    let network = TestNetwork::new();
+    let [gusta, bob, mallory] = [1, 2, 3].map(|seed| User::new(&network, seed));
+    let invitation = gusta.create_invitation("bob", None, None).await.unwrap();
+    bob.mint_tokens(1);
+    bob.join(&invitation, "gusta", TIMEOUT).await.unwrap();
+    let notices = run_join(&mallory, &invitation, &gusta).await;
+    assert!(notices.len() == 2 && notices.iter().all(|(_, name)| name.is_none()), "{notices:?}");
+    assert!(notices.contains(&(Notice::InvitationRefused, None)));
+    assert!(matches!(gusta.accept_contact("bob"), Err(ClientError::UnknownSuggestion(_))));
+}
