@@ -6,6 +6,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
@@ -29,6 +30,12 @@ const BODIES: Table<HistoryKey, Vec<u8>> = Table::backed_up("message_bodies");
 const ENTRIES: Index<Option<ContactId>, Entry> = Index::backed_up("history_entries");
 const EXPIRIES: Index<(), (Timestamp, HistoryKey)> = Index::backed_up("history_expiries");
 const COMMIT_COUNT: Table<(), u64> = Table::backed_up("history_commit_count");
+/// When each backlog since the last complete poll began to arrive, and the commit that its messages share.
+const BACKLOGS: Table<(), Vec<(Timestamp, u64)>> = Table::local("history_backlogs");
+
+const MAX_BACKLOG_COUNT: usize = 16;
+/// Ends a backlog while no poll is complete, as under an overdue directory.
+const MAX_BACKLOG_AGE: Duration = Duration::from_hours(1);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
@@ -130,6 +137,34 @@ pub(crate) fn insert_message(
     insert_record(transaction, (direction, id), record)
 }
 
+fn allocate_commit(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
+    let commit = COMMIT_COUNT.get(transaction, &())?.unwrap_or(0) + 1;
+    COMMIT_COUNT.put(transaction, &(), &commit).map(|()| commit)
+}
+
+/// Returns the commit of a message that was written at `written_at` and arrives `now`. Relays list a backlog in random
+/// order, so its messages share one commit, which leaves their order to their timestamps. The complete poll at
+/// `last_poll_time` has ended the earlier backlogs, so no timestamp moves a message before those.
+pub(crate) fn select_backlog_commit(
+    transaction: &mut dyn Transaction,
+    written_at: Timestamp,
+    now: Timestamp,
+    last_poll_time: Option<Timestamp>,
+) -> Result<u64, StoreError> {
+    let mut backlogs = BACKLOGS.get(transaction, &())?.unwrap_or_default();
+    backlogs.retain(|(start_time, _)| {
+        Some(*start_time) > last_poll_time && (now - MAX_BACKLOG_AGE..=now).contains(start_time)
+    });
+    if let Some((_, commit)) = backlogs.iter().find(|(start_time, _)| written_at < *start_time) {
+        return Ok(*commit);
+    }
+    let commit = allocate_commit(transaction)?;
+    // The oldest is kept, because live messages can arrive during a long backlog.
+    backlogs.truncate(MAX_BACKLOG_COUNT - 1);
+    backlogs.push((now, commit));
+    BACKLOGS.put(transaction, &(), &backlogs).map(|()| commit)
+}
+
 /// Gives `record` its position and stores it. A record that had a position keeps the number of its commit.
 pub(crate) fn insert_record(
     transaction: &mut dyn Transaction,
@@ -138,8 +173,7 @@ pub(crate) fn insert_record(
 ) -> Result<HistoryRecord, StoreError> {
     let mut commit = record.position.rank.map_or(record.position.anchor, |rank| rank.commit);
     if commit == 0 {
-        commit = COMMIT_COUNT.get(transaction, &())?.unwrap_or(0) + 1;
-        COMMIT_COUNT.put(transaction, &(), &commit)?;
+        commit = allocate_commit(transaction)?;
     }
     record.position = match (record.origin, get_record(transaction, (MessageDirection::Outgoing, id))?) {
         (None, _) => Position { anchor: commit, rank: None },

@@ -11,8 +11,9 @@ use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
 use crate::model::ids::{ContactId, ConversationId};
 use crate::model::message::{Message, MessageDirection};
-use crate::model::order::SenderOrder;
+use crate::model::order::{Position, SenderOrder};
 use crate::routing::Router;
+use crate::scheduler::get_last_complete_poll;
 use crate::store::{Store, StoreError, Transaction};
 use crate::{groups, timers};
 
@@ -118,7 +119,10 @@ pub(crate) fn insert_received_message(
     body: &[u8],
 ) -> Result<Delivery, StoreError> {
     let expires_at = timers::compute_expiry(record.timer_seconds, router.now());
-    history::insert_message(transaction, id, HistoryRecord { expires_at, ..record }, &body.to_vec())?;
+    let (written_at, last_poll_time) = (record.timestamp.min(router.now()), get_last_complete_poll(transaction)?);
+    let anchor = history::select_backlog_commit(transaction, written_at, router.now(), last_poll_time)?;
+    let position = Position { anchor, rank: None };
+    history::insert_message(transaction, id, HistoryRecord { expires_at, position, ..record }, &body.to_vec())?;
     find_delivery(transaction, id)?.ok_or_else(|| StoreError::Corrupt("a delivered message has no contact".into()))
 }
 

@@ -117,6 +117,7 @@ async fn a_removed_member_gets_no_pending_message_and_only_its_earlier_messages_
     gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
     network.lock().faults.is_device_offline = false;
     sleep(HOUR).await;
+    network.publish_directory(&[]);
     poll_users(&[&gusta, &bob]).await;
     assert_eq!((write_to_team(&carol, "after").await, write_to_team(&bob, "secret").await), (2, 1));
     poll_users(&[&gusta, &bob, &carol]).await;
