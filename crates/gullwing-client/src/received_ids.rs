@@ -6,7 +6,7 @@ use gullwing_protocol::message::{MessageId, MessageSeed};
 use crate::model::ids::MailboxId;
 use crate::store::{StoreError, Table, Transaction};
 
-/// Never deleted, because a sender may seal a pending message again in any later epoch.
+/// That of a shown message is never deleted, because a sender may seal a pending message again in any later epoch.
 const DELIVERED_IDS: Table<MessageId, ()> = Table::backed_up("delivered_ids");
 /// The messages that were reported as missing, or discarded because of a block. Neither is reported afterwards.
 const MISSING_IDS: Table<MessageId, ()> = Table::backed_up("missing_ids");
@@ -40,6 +40,12 @@ pub(crate) fn record_delivery(
     }
     record_delivered_id(transaction, id)?;
     CONTENT_HASHES.put(transaction, &id, &hash).map(|()| Some(id))
+}
+
+/// Undoes [`record_delivery`] for the message `id`, which was discarded unseen, so that a repeat can deliver it.
+pub(crate) fn delete_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    CONTENT_HASHES.delete(transaction, &id)?;
+    DELIVERED_IDS.delete(transaction, &id).map(drop)
 }
 
 /// Returns whether the message `id` should be reported as missing, which is true at most once.

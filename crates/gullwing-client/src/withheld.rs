@@ -7,6 +7,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use crate::files::release_file;
 use crate::history::{HistoryRecord, Origin};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId};
+use crate::received_ids::delete_delivery;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
 
 const MESSAGES: Table<MessageId, WithheldMessage> = Table::backed_up("withheld_messages");
@@ -67,6 +68,7 @@ pub(crate) fn delete_messages(transaction: &mut dyn Transaction, ids: &[MessageI
     for id in ids {
         let file_key = WithheldMessage::take(transaction, *id)?.and_then(|message| message.record.file_key);
         release_file(transaction, file_key)?;
+        delete_delivery(transaction, *id)?;
     }
     Ok(())
 }

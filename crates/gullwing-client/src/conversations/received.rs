@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::message::{MessageReference, StreamAcknowledgement, StreamEnd, StreamId};
+use gullwing_protocol::message::{MessageId, MessageReference, StreamAcknowledgement, StreamEnd, StreamId};
 use gullwing_protocol::time::Timestamp;
 
 use super::{ConversationLog, MAX_STREAM_COUNT, StreamKey};
@@ -17,6 +17,9 @@ const RECEIVED_STREAMS: Table<StreamKey, ReceivedStream> = Table::backed_up("rec
 /// The predecessor of each received message.
 const PREDECESSORS: PartitionedTable<StreamKey, MessageReference, Option<MessageReference>> =
     PartitionedTable::backed_up("received_predecessors");
+/// The received messages that have not been shown or merged, by the ids under which they would be delivered.
+const UNACKNOWLEDGED_MESSAGES: PartitionedTable<StreamKey, MessageId, MessageReference> =
+    PartitionedTable::backed_up("unacknowledged_messages");
 /// The streams of deleted conversations, so that a sender that writes again has no false gap. The key is the hash of
 /// the local identity and the random stream id, and names no contact.
 const DETACHED_STREAMS: Table<[u8; 32], ReceivedStream> = Table::backed_up("detached_streams");
@@ -75,12 +78,14 @@ impl ReceivedLog {
         PREDECESSORS.list_keys(transaction, &self.key, .., Order::Ascending, usize::MAX)
     }
 
-    /// Adds `message`. If it is new, returns the messages that were nearest to it, the lower one first.
+    /// Adds `message`. If it is new, returns the messages that were nearest to it, the lower one first. With a
+    /// `withheld_id`, only [`ConversationLog::acknowledge_message`] acknowledges it.
     pub(crate) fn insert_message(
         &mut self,
         transaction: &mut dyn Transaction,
         message: MessageReference,
         previous: Option<MessageReference>,
+        withheld_id: Option<MessageId>,
     ) -> Result<[Option<MessageReference>; 2], StoreError> {
         if self.has_message(transaction, message)? {
             return Ok([None; 2]);
@@ -88,7 +93,10 @@ impl ReceivedLog {
         let lower = PREDECESSORS.list_keys(transaction, &self.key, ..message, Order::Descending, 1)?.pop();
         let upper = PREDECESSORS.list_keys(transaction, &self.key, message.., Order::Ascending, 1)?.pop();
         self.put_predecessor(transaction, message, previous)?;
-        self.updates.push(StreamUpdate::Received { message, previous });
+        withheld_id.map(|id| UNACKNOWLEDGED_MESSAGES.put(transaction, &self.key, &id, &message)).transpose()?;
+        self.updates.push(
+            withheld_id.map_or(StreamUpdate::Received { message, previous }, |_| StreamUpdate::Withheld(message)),
+        );
         Ok([lower, upper])
     }
 
@@ -183,6 +191,7 @@ impl ReceivedLog {
         let stream = self.load_stream(transaction)?;
         self.set_deadline(transaction, conversation_id, None)?;
         PREDECESSORS.delete_partition(transaction, &self.key)?;
+        UNACKNOWLEDGED_MESSAGES.delete_partition(transaction, &self.key)?;
         RECEIVED_STREAMS.delete(transaction, &self.key).map(|_| stream)
     }
 }
@@ -269,6 +278,23 @@ impl ConversationLog {
         })
     }
 
+    /// Acknowledges the message that was inserted with the `withheld_id` `id`. The caller saves the conversation.
+    pub(crate) fn acknowledge_message(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        id: MessageId,
+    ) -> Result<(), StoreError> {
+        for log in &mut self.received {
+            if let Some(message) = UNACKNOWLEDGED_MESSAGES.get(transaction, &log.key, &id)? {
+                UNACKNOWLEDGED_MESSAGES.delete(transaction, &log.key, &id)?;
+                let previous = PREDECESSORS.get(transaction, &log.key, &message)?.flatten();
+                log.push_update(StreamUpdate::Received { message, previous });
+                log.flush_updates(transaction, self.id)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether an unverified sender may add to the stream `stream_id` without displacing another.
     pub(crate) fn has_room_for_stream(&self, stream_id: StreamId) -> bool {
         self.received.len() < MAX_STREAM_COUNT / 2 || self.received.iter().any(|log| log.id == stream_id)
@@ -352,6 +378,9 @@ impl ConversationLog {
             log.is_forked |= source_log.is_forked;
             for (message, previous) in PREDECESSORS.list(transaction, &source_log.key)? {
                 log.put_predecessor(transaction, message, previous)?;
+            }
+            for (withheld_id, message) in UNACKNOWLEDGED_MESSAGES.list(transaction, &source_log.key)? {
+                UNACKNOWLEDGED_MESSAGES.put(transaction, &log.key, &withheld_id, &message)?;
             }
             let source_stream = source_log.take_stream(transaction, source.id)?;
             log.edit_stream(transaction, id, |_, stream| {

@@ -12,7 +12,7 @@ use super::group_changes;
 use super::link_vouchers::adopt_voucher;
 use super::messages::{CompletedMessage, build_received_record, insert_received_message};
 use super::outbox::{OutboxRecord, Payload};
-use super::release::{MAX_WITHHOLDING_TIME, deliver_or_withhold};
+use super::release::{MAX_WITHHOLDING_TIME, acknowledge_message, deliver_or_withhold};
 use super::submission::{assign_position, delete_sent_messages};
 use crate::conversations::{SentMessage, list_sent_ids};
 use crate::history::{self, HistoryRecord};
@@ -147,7 +147,9 @@ pub(super) fn apply_content(
         expires_at: transfer_expiry.into_iter().fold(router.now() + MAX_WITHHOLDING_TIME, Timestamp::min),
     };
     match withheld.record.kind {
-        MessageKind::INSTRUCTION if withheld.record.notice.is_none() => return Ok(()),
+        MessageKind::INSTRUCTION if withheld.record.notice.is_none() => {
+            return acknowledge_message(transaction, message.conversation_id, message.id);
+        }
         MessageKind::FILE_CHUNK => return apply_chunk(router, transaction, (message.contact, withheld), events),
         MessageKind::FILE => attach_file(transaction, message.id, &mut withheld)?,
         _ => {}

@@ -8,6 +8,7 @@ use itertools::Itertools as _;
 use super::confirmations::queue_confirmation;
 use super::members::record_rollback;
 use super::outbox::{OutboxRecord, Payload, fork_stream};
+use super::release::find_withheld_id;
 use super::repeats::{compute_repeat_window, queue_repeats};
 use super::reports::queue_report;
 use super::sent_messages::build_delivery_event;
@@ -95,7 +96,8 @@ fn record_own_stream(
     if received.attribution == Attribution::Blocked {
         stream.push_update(StreamUpdate::Ignored(get_highest_sequence(&part.header)));
     } else if sequence > 0 && received.is_complete && part.kind.is_content() {
-        let neighbours = stream.insert_message(transaction, message, previous)?;
+        let withheld_id = find_withheld_id(transaction, received)?;
+        let neighbours = stream.insert_message(transaction, message, previous, withheld_id)?;
         if !stream.is_forked() && shows_fork(router, transaction, part, neighbours)? {
             let ids = Vec::from_iter(stream.record_fork(transaction)?.into_iter().map(|message| message.id));
             history::order_by_time(transaction, &ids)?;

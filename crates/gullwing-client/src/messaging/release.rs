@@ -1,9 +1,12 @@
 //! When a received message enters the history. That of a group can overtake the update that names its sender, and
 //! the descriptor of a file can overtake its chunks.
+//!
+//! Such a message is acknowledged only in the transaction that shows or merges it, so its sender sees it as unconfirmed
+//! until then.
 
 use std::time::Duration;
 
-use gullwing_protocol::message::{GroupId, MessageId};
+use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
 
 use super::confirmations::queue_confirmation;
 use super::file_reception::is_file_complete;
@@ -11,13 +14,43 @@ use super::members::is_admitted;
 use super::messages::insert_received_message;
 use crate::conversations::ConversationLog;
 use crate::groups;
+use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::{Delivery, Event};
+use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::withheld::{self, WithheldMessage};
 
 /// How long a message waits for what it depends on. It covers the final repeat of that.
 pub(super) const MAX_WITHHOLDING_TIME: Duration = Duration::from_hours(40 * 24);
+
+/// Returns the id of the message that `received` completes, if the arrival must not acknowledge it, because it may be
+/// withheld. A revoked device's messages belong to no group, and nothing is confirmed to it.
+pub(super) fn find_withheld_id(
+    transaction: &mut dyn Transaction,
+    received: &AttributedEnvelope<'_>,
+) -> Result<Option<MessageId>, StoreError> {
+    let (part, id) = (&received.envelope.part, received.envelope.part.seed.derive_id());
+    let may_be_withheld = received.attribution != Attribution::RevokedDevice
+        && part.kind != MessageKind::FILE_CHUNK
+        && (part.kind == MessageKind::FILE || part.header.group_id.is_some());
+    Ok(match received.delivered_id {
+        _ if !may_be_withheld => None,
+        None => WithheldMessage::load(transaction, id)?.map(|_| id),
+        delivered_id => delivered_id,
+    })
+}
+
+/// Acknowledges the message `id` of the conversation `conversation_id`, unless its arrival has.
+pub(super) fn acknowledge_message(
+    transaction: &mut dyn Transaction,
+    conversation_id: ConversationId,
+    id: MessageId,
+) -> Result<(), StoreError> {
+    let mut log = ConversationLog::load(transaction, conversation_id)?;
+    log.acknowledge_message(transaction, id)?;
+    log.save(transaction)
+}
 
 /// Returns whether `message` is direct, or belongs to its group.
 pub(crate) fn has_thread(
@@ -41,10 +74,14 @@ pub(super) fn deliver_or_withhold(
     id: MessageId,
     message: WithheldMessage,
 ) -> Result<Option<Delivery>, StoreError> {
-    match is_ready(router, transaction, &message)? {
-        true => insert_received_message(router, transaction, id, message.record, &message.body).map(Some),
-        false => message.insert(transaction, id).map(|()| None),
+    if !is_ready(router, transaction, &message)? {
+        return message.insert(transaction, id).map(|()| None);
     }
+    let record = message.record;
+    if let Some(origin) = record.origin.filter(|_| record.group_id.is_some() || record.kind == MessageKind::FILE) {
+        acknowledge_message(transaction, origin.conversation_id, id)?;
+    }
+    insert_received_message(router, transaction, id, record, &message.body).map(Some)
 }
 
 /// Adds the withheld message `id` to the history, if it is ready.
@@ -60,9 +97,12 @@ pub(super) fn release_message(
     }
     WithheldMessage::take(transaction, id)?;
     let WithheldMessage { record, body, requests_confirmation, .. } = message;
-    if let Some(origin) = record.origin.filter(|_| requests_confirmation) {
+    if let Some(origin) = record.origin {
         let mut log = ConversationLog::load(transaction, origin.conversation_id)?;
-        queue_confirmation(router, transaction, &mut log, record.group_id)?;
+        log.acknowledge_message(transaction, id)?;
+        if requests_confirmation {
+            queue_confirmation(router, transaction, &mut log, record.group_id)?;
+        }
         log.save(transaction)?;
     }
     events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &body)?));

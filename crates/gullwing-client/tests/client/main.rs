@@ -21,6 +21,7 @@ mod fixtures;
 mod frequent_polls;
 mod future_epochs;
 mod gap_searches;
+mod group_delivery;
 mod group_order;
 mod group_restores;
 mod groups;

@@ -73,6 +73,8 @@ pub(crate) enum StreamUpdate {
     Withdrawn(RangeInclusive<u32>),
     /// The messages up to this number are neither missing nor to be repeated, as after a block.
     Ignored(u32),
+    /// This message has arrived, so it is not missing. It is acknowledged only by a later [`Self::Received`].
+    Withheld(MessageReference),
 }
 
 /// The messages of one gap that are newly missing, in ascending order, each with its id if that is known.
@@ -111,6 +113,10 @@ impl ReceivedStream {
             StreamUpdate::Queried(message) => self.record_query(message),
             StreamUpdate::Withdrawn(ref sequences) => self.discard_sequences(sequences.clone()),
             StreamUpdate::Ignored(sequence) => self.ignore_messages(sequence),
+            StreamUpdate::Withheld(message) => {
+                self.settle_sequences(message.sequence..=message.sequence);
+                self.absent_messages.remove(&message);
+            }
         }
         while self.absent_sequences.len().max(self.absent_messages.len()).max(self.ranges.len()) > MAX_ENTRY_COUNT {
             let sequences = [
