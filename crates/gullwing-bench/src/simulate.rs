@@ -22,8 +22,6 @@ mod scenario_extensions;
 pub(crate) mod server;
 mod settlement;
 mod storage_checks;
-#[cfg(test)]
-mod transfer_tests;
 pub mod world;
 
 use std::collections::BTreeMap;

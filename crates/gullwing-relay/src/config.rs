@@ -13,9 +13,6 @@ const DEFAULT_CONNECTION_LIMIT: usize = 16_000;
 const MIN_DISK_LIMIT: ByteSize = ByteSize::mib(1);
 const MIN_BANDWIDTH_LIMIT: ByteSize = ByteSize::kib(64);
 const MIN_CONNECTION_LIMIT: usize = 64;
-const MIN_TRANSFER_LIMIT: ByteSize = ByteSize::mb(1);
-/// The days that every month has.
-const RESET_DAYS: std::ops::RangeInclusive<i8> = 1..=28;
 
 /// A relay's settings. Only the addresses have no default.
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
@@ -33,12 +30,6 @@ pub struct RelayConfig {
     /// The rate of sent and received cells at which requests are refused.
     #[serde(default = "get_default_bandwidth_limit", deserialize_with = "deserialize_size")]
     pub bandwidth_limit_per_second: ByteSize,
-    /// The bytes on the wire, in both directions together, that the relay may use in a month.
-    #[serde(default, deserialize_with = "deserialize_optional_size")]
-    pub monthly_transfer_limit: Option<ByteSize>,
-    /// The day on which such a month begins, at 00:00 UTC.
-    #[serde(default = "get_default_reset_day")]
-    pub transfer_reset_day: i8,
     /// The number of links at which a new one replaces the one that has been idle for longest.
     #[serde(default = "get_default_connection_limit")]
     pub connection_limit: usize,
@@ -62,8 +53,6 @@ impl RelayConfig {
             metrics_address: addresses.metrics,
             disk_limit: DEFAULT_DISK_LIMIT,
             bandwidth_limit_per_second: DEFAULT_BANDWIDTH_LIMIT,
-            monthly_transfer_limit: None,
-            transfer_reset_day: get_default_reset_day(),
             connection_limit: DEFAULT_CONNECTION_LIMIT,
             datagram_links: get_default_datagram_links(),
             ifma_signature_verification: false,
@@ -75,13 +64,6 @@ impl RelayConfig {
         check_node_addresses(&self.listen_address, &self.advertised_address, &self.metrics_address)?;
         check_minimum("disk_limit", self.disk_limit, MIN_DISK_LIMIT)?;
         check_minimum("bandwidth_limit_per_second", self.bandwidth_limit_per_second, MIN_BANDWIDTH_LIMIT)?;
-        if let Some(limit) = self.monthly_transfer_limit {
-            check_minimum("monthly_transfer_limit", limit, MIN_TRANSFER_LIMIT)?;
-        }
-        if !RESET_DAYS.contains(&self.transfer_reset_day) {
-            let (value, expected) = (self.transfer_reset_day.to_string(), "a day from 1 to 28".to_owned());
-            return Err(ConfigError { name: "transfer_reset_day", value, expected });
-        }
         check_minimum("connection_limit", self.connection_limit, MIN_CONNECTION_LIMIT)
     }
 
@@ -94,11 +76,6 @@ impl RelayConfig {
             metrics_address = self.metrics_address,
             disk_limit = self.disk_limit,
             bandwidth_limit_per_second = self.bandwidth_limit_per_second,
-            transfer_limit_line = self.monthly_transfer_limit.map_or_else(
-                || "# monthly_transfer_limit = \"1 TB\"".to_owned(),
-                |limit| format!("monthly_transfer_limit = {}", limit.as_u64())
-            ),
-            transfer_reset_day = self.transfer_reset_day,
             connection_limit = self.connection_limit,
             datagram_links = self.datagram_links,
             ifma_signature_verification = self.ifma_signature_verification,
@@ -139,14 +116,6 @@ fn deserialize_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ByteSi
             ))
         }),
     }
-}
-
-fn deserialize_optional_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<ByteSize>, D::Error> {
-    deserialize_size(deserializer).map(Some)
-}
-
-fn get_default_reset_day() -> i8 {
-    *RESET_DAYS.start()
 }
 
 fn get_default_disk_limit() -> ByteSize {

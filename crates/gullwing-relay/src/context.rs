@@ -15,7 +15,6 @@ use crate::handshake_status::StatusSource;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::revocations::RevocationService;
-use crate::transfer::SharedStage;
 
 /// A function that returns whether the relay currently forwards requests as a guard and as a middle.
 pub type ForwardingPolicy = Arc<dyn Fn() -> bool + Send + Sync>;
@@ -32,7 +31,6 @@ pub(crate) struct RelayContext {
     pub(crate) admission: AdmissionControl,
     pub(crate) status_source: StatusSource,
     pub(crate) revocations: RevocationService,
-    pub(crate) transfer_stage: SharedStage,
     pub(crate) is_forwarding: ForwardingPolicy,
     pub(crate) rng: StdRng,
     pub(crate) metrics: Arc<Metrics>,

@@ -17,7 +17,7 @@ use gullwing_runtime::files::{
 use gullwing_runtime::volume::check_volume;
 use gullwing_transport::host::Host;
 use gullwing_transport::onion::build_descriptor;
-use gullwing_transport::socket::{MeteredSockets, TransferMeter, bind_listener};
+use gullwing_transport::socket::bind_listener;
 use gullwing_transport::tls::TlsNetwork;
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
@@ -119,13 +119,11 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
     let lock = lock_node_directory(data_directory)?;
     check_volume(data_directory, STATE_DIRECTORY_NAME)?;
     let identity = read_identity(data_directory)?;
-    let transfer_meter = Arc::<TransferMeter>::default();
-    let sockets = Arc::new(MeteredSockets { sockets: host.sockets, meter: Arc::clone(&transfer_meter) });
     let mut inputs = RelayInputs {
         genesis: Arc::new(read_genesis(&data_directory.join(NETWORK_FILE_NAME))?),
         operator_key: read_key_file(&data_directory.join(OPERATOR_KEY_FILE_NAME))?,
         clock: host.clock,
-        network: Arc::new(TlsNetwork::for_node(sockets, &identity).with_handshake_limit(max_handshake_count)),
+        network: Arc::new(TlsNetwork::for_node(host.sockets, &identity).with_handshake_limit(max_handshake_count)),
         disk: Arc::new(SystemDisk::open(&data_directory.join(STATE_DIRECTORY_NAME))?),
         is_forwarding: Arc::new(|| true),
         bootstrap_directory: None,
@@ -137,7 +135,6 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
         retirement: CancellationToken::new(),
         monitoring_listener: None,
         lock: Some(lock),
-        transfer_meter,
         identity,
         config,
     };

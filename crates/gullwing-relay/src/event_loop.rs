@@ -32,7 +32,6 @@ use crate::mailbox::MailboxService;
 use crate::middle::Middle;
 use crate::pacer::{InputCounts, Pacer};
 use crate::request_queue::{RequestQueue, SealedRequest};
-use crate::transfer::TransferStage;
 
 /// The queueing delays after which a request is refused. A refused poll costs its client less than a refused put.
 const MAX_SEND_DELAY: Duration = Duration::from_secs(2);
@@ -240,8 +239,7 @@ impl EventLoop {
 
     fn handle_tick(&mut self) {
         let now = Instant::now();
-        let RelayContext { id, directory, clock, links, status_source, admission, transfer_stage, .. } =
-            &mut self.context;
+        let RelayContext { id, directory, clock, links, status_source, admission, .. } = &mut self.context;
         links.handle_tick(directory, Duration::from_millis(admission.get_queueing_delay_ms().into()), now);
         if let Some(entry) = directory.find_relay(id) {
             let phase = directory.parameters().calendar.get_forwarding_phase(clock.now());
@@ -258,9 +256,7 @@ impl EventLoop {
                 // A refusal means that the relay is known to be unreachable, so the probe times out.
                 links.send_request(&relay.node, Cell::StatusRequest).ok();
             }
-            // The clients of a guard that reports itself move to another.
-            let own_index = transfer_stage.has_reached(TransferStage::Paused).then_some(entry.index);
-            status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()).chain(own_index));
+            status_source.set_silent_relays(links.list_silent_relays(entry, directory, clock.now()));
         }
         self.mailboxes.push_hints(&mut self.context);
         self.remove_expired(now);

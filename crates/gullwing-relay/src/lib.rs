@@ -36,7 +36,6 @@ pub mod status;
 pub mod store;
 #[cfg(test)]
 mod test_fixture;
-pub mod transfer;
 
 pub use self::cpu_priority::{CpuPriority, PrioritySetter};
 pub use self::data_directory::{

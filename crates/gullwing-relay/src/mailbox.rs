@@ -34,18 +34,12 @@ use self::subscriptions::Subscriptions;
 use crate::chain::OpenChain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
-use crate::rate_limit::TokenBucket;
 use crate::replication::CatchUpStatus;
 use crate::request_queue::{Role, SealedRequest};
 use crate::store::Store;
-use crate::transfer::TransferStage;
 
 /// Up to this many puts join the signature equation of the authorizations, which saves the fixed cost of their own.
 const MAX_SHARING_PUT_COUNT: usize = 4;
-
-/// The fragments that a relay serves beyond its `monthly_transfer_limit`: under 0.5 GB a day.
-const EXHAUSTED_FRAGMENTS_PER_SECOND: u64 = 4;
-const EXHAUSTED_BURST_FRAGMENT_COUNT: u64 = 4096;
 
 /// Names a request, for its responses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -79,8 +73,6 @@ pub(crate) struct MailboxService {
     subscriptions: Subscriptions,
     commit: GroupCommit,
     cover_pushes: CoverPushes,
-    /// Applies at [`TransferStage::Exhausted`].
-    fragment_budget: TokenBucket,
 }
 
 impl MailboxService {
@@ -104,7 +96,6 @@ impl MailboxService {
             chains: HashMap::new(),
             subscriptions: Subscriptions::new(),
             cover_pushes: CoverPushes::default(),
-            fragment_budget: TokenBucket::new(EXHAUSTED_FRAGMENTS_PER_SECOND, EXHAUSTED_BURST_FRAGMENT_COUNT),
         }
     }
 
@@ -156,7 +147,7 @@ impl MailboxService {
                 && !matches!(request, Request::Fetch { lease_s: 0, .. } | Request::FetchFirstPage { .. })
         };
         let (handle, number, request) = self.channels.open_request(context, middle.node.id, &sealed, sets_route)?;
-        let admission = self.check_admission(context, &request);
+        let admission = self.check_admission(&request);
         let channel = self.channels.get_mut(handle)?;
         let operation = admission.and_then(|()| {
             let checker = RequestChecker {
@@ -178,17 +169,13 @@ impl MailboxService {
         Some((id, operation))
     }
 
-    fn check_admission(&self, context: &RelayContext, request: &Request) -> Result<(), Refusal> {
+    fn check_admission(&self, request: &Request) -> Result<(), Refusal> {
         match request {
             Request::Fetch { .. }
             | Request::FetchFirstPage { .. }
             | Request::LookUpRevocation(_)
             | Request::PayRevocation(_) => Ok(()),
-            Request::Put(_)
-                if self.retirement.is_cancelled() || context.transfer_stage.has_reached(TransferStage::Refusing) =>
-            {
-                Err(Refusal::NotCandidate)
-            }
+            Request::Put(_) if self.retirement.is_cancelled() => Err(Refusal::NotCandidate),
             _ if self.commit.is_full() => Err(Refusal::Overloaded),
             _ => Ok(()),
         }

@@ -16,7 +16,6 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::directory_sync::{DIRECTORY_FILE_NAME, encode_directory_cache, load_directory};
 pub use self::registration::{MembershipStatus, Registration};
-use crate::transfer::SharedStage;
 
 /// The inputs of [`run_membership`].
 pub struct MembershipContext {
@@ -36,8 +35,6 @@ pub struct MembershipContext {
     pub directory: watch::Sender<Arc<DirectoryView>>,
     /// Receives the relay's state on the ledger.
     pub status: watch::Sender<MembershipStatus>,
-    /// A paused relay sends no heartbeat.
-    pub transfer_stage: SharedStage,
     /// When cancelled, the relay leaves the directory for good.
     pub retirement: CancellationToken,
 }
@@ -48,22 +45,10 @@ pub(crate) fn derive_stagger(id: &NodeId) -> f64 {
     f64::from(id.0[0]) / 256.0
 }
 
-/// Silence unlists the relay like an outage. The validators do not probe it meanwhile, so no exclusion follows.
-async fn send_heartbeats(context: &MembershipContext) {
-    loop {
-        context.transfer_stage.wait_for_pause_state(false).await;
-        tokio::select! {
-            biased;
-            () = context.transfer_stage.wait_for_pause_state(true) => {}
-            () = context.ledger.send_heartbeats() => {}
-        }
-    }
-}
-
 /// Registers, sends heartbeats and follows the directory until the future is dropped.
 pub async fn run_membership(context: MembershipContext) {
     futures::join!(
-        context.retirement.run_until_cancelled(send_heartbeats(&context)),
+        context.retirement.run_until_cancelled(context.ledger.send_heartbeats()),
         registration::maintain_registration(&context),
         directory_sync::cache_directory(
             &*context.disk,

@@ -16,7 +16,6 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 
 use crate::store::Store;
-use crate::transfer::TransferAccount;
 
 define_metrics! {
     /// The metrics of the message path.
@@ -108,51 +107,17 @@ impl Debug for StoreCollector {
 impl Collector for StoreCollector {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let statistics = self.0.get_statistics();
-        encode_gauges(
-            &mut encoder,
-            &[
-                ("stored_fragments", "Fragments in the store.", statistics.fragment_count),
-                ("stored_tombstones", "Tombstones in the store.", statistics.tombstone_count),
-                ("stored_receipts", "Receipts that have not settled.", statistics.receipt_count),
-                ("disk_used_bytes", "Bytes that count towards disk_limit.", statistics.used_bytes),
-                ("disk_limit_bytes", "The configured disk_limit.", statistics.capacity_bytes),
-                ("damaged_records", "Records that failed their checksum.", statistics.damaged_record_count),
-            ],
-        )
+        for (name, description, value) in [
+            ("stored_fragments", "Fragments in the store.", statistics.fragment_count),
+            ("stored_tombstones", "Tombstones in the store.", statistics.tombstone_count),
+            ("stored_receipts", "Receipts that have not settled.", statistics.receipt_count),
+            ("disk_used_bytes", "Bytes that count towards disk_limit.", statistics.used_bytes),
+            ("disk_limit_bytes", "The configured disk_limit.", statistics.capacity_bytes),
+            ("damaged_records", "Records that failed their checksum.", statistics.damaged_record_count),
+        ] {
+            let gauge = ConstGauge::new(value);
+            gauge.encode(encoder.encode_descriptor(name, description, None, gauge.metric_type())?)?;
+        }
+        Ok(())
     }
-}
-
-/// Reports the month's traffic at each scrape.
-pub(crate) struct TransferCollector(pub(crate) Arc<TransferAccount>);
-
-impl Debug for TransferCollector {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("TransferCollector")
-    }
-}
-
-impl Collector for TransferCollector {
-    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let status = self.0.update_status();
-        encode_gauges(
-            &mut encoder,
-            &[
-                ("monthly_sent_bytes", "Bytes sent on the wire in this month.", status.sent_bytes),
-                ("monthly_received_bytes", "Bytes received on the wire in this month.", status.received_bytes),
-                (
-                    "monthly_limit_bytes",
-                    "The configured monthly_transfer_limit, or 0.",
-                    status.limit_bytes.unwrap_or(0),
-                ),
-                ("transfer_stage", "0 open, 1 paused, 2 refusing, 3 exhausted.", status.stage as u64),
-            ],
-        )
-    }
-}
-
-/// Each of `gauges` has a name, a description and a value.
-fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, gauges: &[(&str, &str, u64)]) -> fmt::Result {
-    gauges.iter().try_for_each(|&(name, description, value)| {
-        ConstGauge::new(value).encode(encoder.encode_descriptor(name, description, None, MetricType::Gauge)?)
-    })
 }

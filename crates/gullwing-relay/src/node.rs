@@ -19,7 +19,6 @@ use gullwing_transport::corrected_clock::CorrectedClock;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_transport::link::{LinkProtocol, Network};
 use gullwing_transport::onion::{OnionSecret, build_descriptor};
-use gullwing_transport::socket::TransferMeter;
 use prometheus_client::registry::Registry;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -41,13 +40,12 @@ use crate::host_health::HostHealth;
 use crate::links::Links;
 use crate::mailbox::{MailboxService, select_verifier};
 use crate::membership::{MembershipContext, MembershipStatus, Registration, load_directory, run_membership};
-use crate::metrics::{DatagramCollector, Metrics, StoreCollector, TransferCollector};
+use crate::metrics::{DatagramCollector, Metrics, StoreCollector};
 use crate::pacer::{Pacer, ThreadSleep};
 use crate::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics};
 use crate::revocations::{RevocationService, follow_revocations, submit_payments};
 use crate::status::RelayMonitor;
 use crate::store::{SlotStore, Store, StoreLimits};
-use crate::transfer::TransferAccount;
 
 /// Replication messages in each direction between the event loop and the replication task, at most 1.4 MB.
 const REPLICATION_QUEUE_LENGTH: usize = 1024;
@@ -72,8 +70,6 @@ pub struct RelayInputs {
     pub clock: Arc<dyn Clock>,
     /// Links that prove `identity`.
     pub network: Arc<dyn Network>,
-    /// Counts the traffic of `network`.
-    pub transfer_meter: Arc<TransferMeter>,
     /// The directory for everything that the relay writes.
     pub disk: Arc<dyn Disk>,
     /// Used in place of the directory that is cached on `disk`.
@@ -118,7 +114,7 @@ async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Res
             _ => break,
         }
     }
-    node.stop_tasks().await;
+    node.tasks.shutdown().await;
     if let Err(error) = node.store.replica().save_index().await {
         tracing::warn!(%error, "cannot save the fragment index; the next start will read every slot");
     }
@@ -129,7 +125,6 @@ async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Res
 pub async fn claim_receipts(inputs: RelayInputs, status: watch::Sender<ClaimsStatus>) -> Result<(), RelayError> {
     let mut node = Node { claims_status: status, ..Node::open(inputs).await? };
     finish_claims(node.build_claims_context()).await;
-    node.stop_tasks().await;
     Ok(())
 }
 
@@ -140,7 +135,6 @@ struct Node {
     inputs: RelayInputs,
     store: Arc<dyn Store>,
     health: Arc<HostHealth>,
-    transfer: Arc<TransferAccount>,
     ledger: LedgerClient,
     directory: watch::Sender<Arc<DirectoryView>>,
     membership_status: watch::Sender<MembershipStatus>,
@@ -174,19 +168,13 @@ impl Node {
         let clock = CorrectedClock::start(inputs.clock, &inputs.genesis.parameters, &ledger).await;
         inputs.clock = clock.clone();
         let health = Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&clock)));
-        let meter = Arc::clone(&inputs.transfer_meter);
-        let transfer = Arc::new(
-            TransferAccount::open(&inputs.config, meter, &*inputs.disk, health.clone(), directory.subscribe()).await,
-        );
         let mut tasks = JoinSet::new();
-        tasks.spawn(Arc::clone(&transfer).run_updates());
         tasks.spawn(clock.run_checks(ledger.clone()));
         tasks.spawn(Arc::clone(&health).run_checks());
         Ok(Self {
             tasks,
             store: health.clone(),
             health,
-            transfer,
             ledger,
             directory,
             membership_status: watch::Sender::default(),
@@ -195,13 +183,6 @@ impl Node {
             registry: Registry::with_prefix("gullwing_relay"),
             inputs,
         })
-    }
-
-    async fn stop_tasks(&mut self) {
-        self.tasks.shutdown().await;
-        if let Err(error) = self.transfer.save_usage(true).await {
-            tracing::warn!(%error, "cannot save the month's transfer");
-        }
     }
 
     fn get_id(&self) -> NodeId {
@@ -254,7 +235,6 @@ impl Node {
             admission,
             status_source,
             revocations,
-            transfer_stage: self.transfer.stage().clone(),
             is_forwarding: Arc::clone(&self.inputs.is_forwarding),
             metrics,
         };
@@ -339,7 +319,6 @@ impl Node {
             disk: Arc::clone(&self.inputs.disk),
             directory: self.directory.clone(),
             status: self.membership_status.clone(),
-            transfer_stage: self.transfer.stage().clone(),
             retirement: self.inputs.retirement.clone(),
         }));
     }
@@ -347,14 +326,12 @@ impl Node {
     fn spawn_monitoring(&mut self) {
         let Some(listener) = self.inputs.monitoring_listener.take() else { return };
         self.registry.register_collector(Box::new(StoreCollector(Arc::clone(&self.store))));
-        self.registry.register_collector(Box::new(TransferCollector(Arc::clone(&self.transfer))));
         let monitor = RelayMonitor {
             id: self.get_id(),
             operator: AccountId(self.inputs.operator_key.public_key()),
             membership: self.membership_status.subscribe(),
             claims: self.claims_status.subscribe(),
             health: Arc::clone(&self.health),
-            transfer: Arc::clone(&self.transfer),
             ledger_metrics: gullwing_runtime::ledger_health::LedgerMetrics::register(&mut self.registry),
             registry: std::mem::take(&mut self.registry),
             store: Arc::clone(&self.store),

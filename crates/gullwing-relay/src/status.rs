@@ -16,7 +16,6 @@ use crate::host_health::HostHealth;
 use crate::membership::MembershipStatus;
 use crate::replication::CatchUpStatus;
 use crate::store::{Store, StoreStatistics};
-use crate::transfer::{TransferAccount, TransferStage, TransferStatus};
 
 /// Whether a relay serves, or else the reason that it does not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +29,6 @@ pub enum RelayState {
     Unregistered,
     /// The directory lists it as inactive, so clients do not choose it.
     Inactive,
-    /// It is near its `monthly_transfer_limit`, and serves only what it has stored.
-    Paused,
     /// It is handing its fragments over.
     Retiring,
 }
@@ -44,7 +41,6 @@ impl RelayState {
             Self::CatchingUp => "catching up with its peers",
             Self::Unregistered => "not in the directory",
             Self::Inactive => "inactive in the directory",
-            Self::Paused => "paused by monthly_transfer_limit",
             Self::Retiring => "retiring",
         }
     }
@@ -75,9 +71,6 @@ pub struct RelayStatus {
     pub ledger: LedgerHealth,
     /// The content of its store.
     pub storage: StoreStatistics,
-    /// Its traffic in this month.
-    #[serde(default)]
-    pub transfer: TransferStatus,
     /// Its registration and reachability.
     pub membership: MembershipStatus,
     /// Its receipts, claims and credit.
@@ -88,7 +81,6 @@ pub(crate) struct RelayMonitor {
     pub(crate) id: NodeId,
     pub(crate) operator: AccountId,
     pub(crate) health: Arc<HostHealth>,
-    pub(crate) transfer: Arc<TransferAccount>,
     pub(crate) ledger_metrics: LedgerMetrics,
     pub(crate) registry: Registry,
     pub(crate) store: Arc<dyn Store>,
@@ -107,7 +99,6 @@ impl RelayMonitor {
     fn get_state(&self) -> RelayState {
         match self.directory.borrow().find_relay(&self.id) {
             _ if self.retirement.is_cancelled() => RelayState::Retiring,
-            _ if self.transfer.stage().has_reached(TransferStage::Paused) => RelayState::Paused,
             None => RelayState::Unregistered,
             Some(entry) if !entry.is_active() => RelayState::Inactive,
             Some(_) if !self.catch_up.is_complete() => RelayState::CatchingUp,
@@ -121,14 +112,13 @@ impl Monitor for RelayMonitor {
         let faults = self.health.list_faults();
         match self.get_state() {
             _ if !faults.is_empty() => Err(faults.join("; ")),
-            RelayState::Serving | RelayState::Paused => Ok(()),
+            RelayState::Serving => Ok(()),
             state => Err(format!("the relay is {}", state.description())),
         }
     }
 
     fn get_warning(&self) -> Option<String> {
-        let warnings = [self.get_ledger_health().describe_outage(), self.transfer.update_status().describe_pause()];
-        warnings.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
+        self.get_ledger_health().describe_outage()
     }
 
     fn collect_metrics(&self) -> &Registry {
@@ -140,7 +130,6 @@ impl Monitor for RelayMonitor {
         let directory = Arc::clone(&self.directory.borrow());
         let entry = directory.find_relay(&self.id);
         let membership = self.membership.borrow().clone();
-        let transfer = self.transfer.update_status();
         let status = RelayStatus {
             id: self.id,
             operator: membership.registered_operator.or(entry.map(|entry| entry.operator)).unwrap_or(self.operator),
@@ -152,7 +141,6 @@ impl Monitor for RelayMonitor {
             directory_version: directory.version(),
             ledger: self.get_ledger_health(),
             storage: self.store.get_statistics(),
-            transfer,
             membership,
             claims: self.claims.borrow().clone(),
         };

@@ -1,13 +1,11 @@
 //! Unauthenticated byte streams and datagrams.
 
 mod channel;
-mod meter;
 mod nat64;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod options;
 mod udp;
 
-use std::any::Any;
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::sync::LazyLock;
@@ -23,8 +21,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_socks::tcp::Socks5Stream;
 
-pub use self::meter::{MeteredSockets, TransferMeter};
-
 /// Pending connections per listener. A guard's devices all reconnect within a minute of the rollover.
 const LISTEN_BACKLOG: i32 = 4096;
 
@@ -35,7 +31,7 @@ static HAS_PRELOADED_PROXY: LazyLock<bool> = LazyLock::new(|| {
 });
 
 /// A reliable, ordered, bidirectional byte stream.
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> ByteStream for T {}
 

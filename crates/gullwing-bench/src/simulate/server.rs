@@ -50,7 +50,6 @@ impl ServerEnvironment {
             config: RelayConfig::new(NodeAddresses::from_address(&machine.get_address())),
             clock,
             network,
-            transfer_meter: Arc::default(),
             disk: Arc::new(disk),
             is_forwarding: Arc::new(|| true),
             bootstrap_directory: None,

@@ -15,9 +15,9 @@ use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Phase;
 use gullwing_protocol::voucher::Voucher;
+use gullwing_relay::RelayError;
 use gullwing_relay::replication::{ReplicationContext, run_replication};
 use gullwing_relay::store::{Store, StoreError};
-use gullwing_relay::{RelayError, RelayInputs};
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_testnet::clock::{MachineClock, WorldClock};
 use gullwing_testnet::network::{Machine, Packet, Route, SimulatedNetwork, Transit};
@@ -100,8 +100,6 @@ impl WorldPlan {
 pub type StoreHook = Arc<dyn Fn(u32, Arc<dyn Store>) -> Arc<dyn Store> + Send + Sync>;
 /// Runs the replication task of the relay with the given index.
 pub type ReplicationHook = Arc<dyn Fn(u32, ReplicationContext) -> BoxFuture<'static, ()> + Send + Sync>;
-/// Changes the inputs of the relay with the given index.
-pub type InputsHook = Arc<dyn Fn(u32, &mut RelayInputs) + Send + Sync>;
 /// Receives each event of the client with the given index.
 pub type EventHook = Arc<dyn Fn(u32, Event) + Send + Sync>;
 /// Each machine's current disk. A change takes effect at the machine's next start.
@@ -145,8 +143,6 @@ pub struct World {
     pub store_hook: StoreHook,
     /// Called at each start of a relay.
     pub replication_hook: ReplicationHook,
-    /// Called at each start of a relay, after the other hooks are installed.
-    pub inputs_hook: InputsHook,
     /// Installed at each start of a client.
     pub event_hook: EventHook,
     routing_options: RoutingOptions,
@@ -210,7 +206,6 @@ impl World {
             observer_network,
             store_hook: Arc::new(|_, store| store),
             replication_hook: Arc::new(|_, context| Box::pin(run_replication(context))),
-            inputs_hook: Arc::new(|_, _| {}),
             event_hook: Arc::new(|_, _| {}),
             routing_options: plan.routing_options.clone(),
             sequencer: Sequencer::new(keys.group_key.clone()),
@@ -355,7 +350,7 @@ impl World {
         let (machine, store_hook) = (Machine::Relay(index), Arc::clone(&self.store_hook));
         let (keys, mut environment) =
             (self.keys.relays[index as usize].clone(), self.create_environment(machine, network));
-        let (replication_hook, inputs_hook) = (Arc::clone(&self.replication_hook), Arc::clone(&self.inputs_hook));
+        let replication_hook = Arc::clone(&self.replication_hook);
         let retirement = self.get_host(machine).retirement.clone();
         let is_retiring = retirement.clone();
         let mut build_inputs = move || {
@@ -364,7 +359,6 @@ impl World {
             inputs.wrap_store = Box::new(move |store| store_hook(index, store));
             inputs.run_replication = Box::new(move |context| replication_hook(index, context));
             inputs.retirement = retirement.clone();
-            inputs_hook(index, &mut inputs);
             inputs
         };
         let is_new = self.get_disk(machine).read_files().values().all(Vec::is_empty);

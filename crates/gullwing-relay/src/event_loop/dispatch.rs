@@ -14,7 +14,6 @@ use crate::directory_server::{MAX_CHUNKS_PER_REQUEST, build_page_chunks, send_ch
 use crate::links::{LinkEvent, LinkId};
 use crate::metrics::Metrics;
 use crate::request_queue::{Role, SealedRequest};
-use crate::transfer::TransferStage;
 
 /// Requests taken from each queue per iteration. It bounds an iteration to about 20 ms.
 const BATCH_LENGTH: usize = 128;
@@ -56,13 +55,11 @@ impl EventLoop {
     }
 
     fn handle_frame(&mut self, link: LinkId, frame: Bytes) {
-        let RelayContext { directory, links, now, metrics, revocations, transfer_stage, .. } = &mut self.context;
+        let RelayContext { directory, links, now, metrics, revocations, .. } = &mut self.context;
         let peer = links.record_activity(link, directory, *now);
         let length = frame.len();
         metrics.count_received_cell(length);
         match (Cell::from_frame(frame), peer) {
-            // After a refusal, a client would wait and ask this guard again.
-            (_, None) if transfer_stage.has_reached(TransferStage::Refusing) => links.close_link(link),
             (Ok(Cell::ToGuard { tag, middle, layer }), _) => self.handle_client_request(link, tag, middle, layer),
             (Ok(Cell::StatusRequest), _) => {
                 // A relay that probes on a link has missed a response, so the datagrams to it may be lost.
@@ -207,8 +204,7 @@ impl EventLoop {
             _ => &mut self.receive_requests,
         };
         let request = SealedRequest { role, peer: relay.index, tag, layer, chain, received_at: context.now };
-        let is_admitted = (role == Role::Storage || !context.transfer_stage.has_reached(TransferStage::Refusing))
-            && context.links.admit_request_bytes(request.layer.len(), context.now);
+        let is_admitted = context.links.admit_request_bytes(request.layer.len(), context.now);
         if let Err(request) = if is_admitted { queue.push(request) } else { Err(request) } {
             refuse_request(context, request);
         }

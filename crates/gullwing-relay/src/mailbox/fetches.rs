@@ -13,7 +13,6 @@ use super::{FragmentRoute, MailboxService, compute_group};
 use crate::context::RelayContext;
 use crate::replication::extend_repair_time;
 use crate::store::GroupId;
-use crate::transfer::TransferStage;
 
 /// The most fragments in a page. It bounds the time for which a flooded mailbox occupies the event loop.
 const MAX_PAGE_LENGTH: usize = 64;
@@ -33,10 +32,6 @@ impl MailboxService {
         let group = GroupId { epoch: mailbox.epoch, group: compute_group(context, mailbox) };
         if !self.catch_up.is_caught_up(group.epoch, group.group) {
             return Err(Refusal::CatchingUp);
-        }
-        let is_rate_limited = context.transfer_stage.has_reached(TransferStage::Exhausted);
-        if is_rate_limited && !self.fragment_budget.try_spend_tokens(0, context.now) {
-            return Err(Refusal::Overloaded);
         }
         let middle = self.channels.get_mut(id.channel).ok_or(Refusal::Overloaded)?.previous_hop();
         let is_proof_page = matches!(form, FragmentForm::Proof(_));
@@ -65,7 +60,6 @@ impl MailboxService {
         let is_refused = (page.has_unreadable_fragments || self.catch_up.has_handed_over())
             && page.next_start.is_none_or(|start| start.0[0] > last_byte);
         let fragment_count = entries.len() as u16;
-        self.fragment_budget.spend_tokens(if is_rate_limited { entries.len() } else { 0 });
         if is_refused || !is_proof_page {
             entries.drain(..).for_each(|entry| self.send_response(context, id, Response::Fragment(entry)));
         }

@@ -12,7 +12,6 @@ use gullwing_transport::ledger_client::LedgerError;
 use serde::{Deserialize, Serialize};
 
 use super::MembershipContext;
-use crate::transfer::TransferStage;
 
 /// The time between checks of a registration that needs no action, in heartbeat intervals.
 const IDLE_CHECK_PERIOD: u32 = 8;
@@ -100,7 +99,6 @@ pub(super) async fn maintain_registration(context: &MembershipContext) {
     let heartbeat_interval = get_heartbeat_interval(context.directory.borrow().parameters());
     loop {
         let is_retiring = context.retirement.is_cancelled();
-        let is_paused = context.transfer_stage.has_reached(TransferStage::Paused);
         let mut status = context.status.borrow().clone();
         let result = context.reconcile_registration(is_retiring, &mut status).await;
         status.error = result.as_ref().err().map(ToString::to_string);
@@ -110,7 +108,6 @@ pub(super) async fn maintain_registration(context: &MembershipContext) {
         tokio::select! {
             biased;
             () = context.retirement.cancelled(), if !is_retiring => {}
-            () = context.transfer_stage.wait_for_pause_state(!is_paused) => {}
             () = tokio::time::sleep(delay) => {}
         }
     }
@@ -137,9 +134,7 @@ impl MembershipContext {
             status.registration = Registration::Retired;
         }
         let Some(transaction) = self.build_correction(is_retiring, report) else {
-            let is_paused = self.transfer_stage.has_reached(TransferStage::Paused);
-            let expected = if is_paused { Registration::Inactive } else { Registration::Active };
-            return Ok([expected, Registration::Retired].contains(&status.registration));
+            return Ok(matches!(status.registration, Registration::Active | Registration::Retired));
         };
         match self.submit_correction(&transaction).await {
             Ok(Some(fault)) => {

@@ -12,7 +12,6 @@ mod mailbox;
 mod network;
 mod refusals;
 mod status_updates;
-mod transfer_limit;
 
 use gullwing_protocol::directory::{Direction, Directory};
 use gullwing_protocol::request::{Refusal, Request};

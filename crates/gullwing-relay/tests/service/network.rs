@@ -104,7 +104,6 @@ impl TestNetwork {
             config: RelayConfig::new(NodeAddresses::from_address(address)),
             clock: self.clock.clone(),
             network: Arc::new(TlsNetwork::for_node(self.sockets.clone(), &identity)),
-            transfer_meter: Arc::default(),
             disk: Arc::new(SystemDisk::open(&self.directory.path().join(address)).unwrap()),
             is_forwarding: Arc::new(|| true),
             bootstrap_directory: None,

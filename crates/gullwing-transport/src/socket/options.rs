@@ -1,4 +1,4 @@
-//! Linux socket options that save wake-ups, the error queue, and the counters of a TCP connection.
+//! Linux socket options that save wake-ups, and the error queue.
 
 #![expect(unsafe_code, reason = "these options have no safe binding")]
 
@@ -71,22 +71,4 @@ fn set_option<T>(socket: &impl AsFd, level: c_int, name: c_int, value: &T) -> io
     // value and what it points to, and only during the call.
     let result = unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, name, pointer, length) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-/// Returns the counters of the TCP `socket`. Those that the kernel is too old for are zero.
-#[cfg(target_os = "linux")]
-pub(super) fn read_segment_counts(socket: &impl AsFd) -> io::Result<super::meter::SegmentCounts> {
-    // SAFETY: the structure consists of integers.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (descriptor, mut length) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
-    let pointer = std::ptr::from_mut(&mut info).cast();
-    // SAFETY: `socket` keeps the descriptor open, and the kernel writes at most `length` bytes.
-    if unsafe { libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &raw mut length) } != 0 {
-        return Err(io::Error::last_os_error());
-    }
-    Ok(super::meter::SegmentCounts {
-        sent: info.tcpi_segs_out,
-        received: info.tcpi_segs_in,
-        retransmitted_bytes: info.tcpi_bytes_retrans,
-    })
 }

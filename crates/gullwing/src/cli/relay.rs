@@ -6,9 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context as _;
 use gullwing_protocol::address_prefix::AddressPrefix;
 use gullwing_relay::claims::ClaimsStatus;
-use gullwing_relay::membership::Registration;
-use gullwing_relay::status::{RelayState, RelayStatus};
-use gullwing_relay::transfer::TransferStatus;
+use gullwing_relay::status::RelayStatus;
 use gullwing_relay::{
     claim_receipts, describe_relay, init_relay, open_relay_without_monitoring, read_config, request_retirement,
     run_relay,
@@ -16,7 +14,7 @@ use gullwing_relay::{
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
 use gullwing_transport::host::Host;
-use indicatif::{DecimalBytes, HumanBytes};
+use indicatif::HumanBytes;
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
@@ -144,10 +142,7 @@ fn format_status(status: &RelayStatus) -> String {
         format!("Relay:         {} (version {})", status.id, status.version),
         format!("Operator:      {} ({} units)", status.operator, membership.operator_balance),
         format!("State:         {} (directory version {})", status.state.description(), status.directory_version),
-        match (status.state, membership.registration) {
-            (RelayState::Paused, Registration::Inactive) => "Registration:  inactive while it is paused".to_owned(),
-            (_, registration) => format!("Registration:  {registration}"),
-        },
+        format!("Registration:  {}", membership.registration),
         format!("Address:       {}", status.address.as_deref().unwrap_or("not listed")),
         format!(
             "Reachability:  reached by {} validators, connected to {}",
@@ -162,24 +157,12 @@ fn format_status(status: &RelayStatus) -> String {
             storage.receipt_count,
             storage.damaged_record_count
         ),
-        format_transfer(&status.transfer),
     ];
-    lines.extend(status.transfer.describe_pause().map(|pause| format!("Warning:       {pause}")));
     lines.extend(status.faults.iter().map(|fault| format!("Fault:         {fault}")));
     lines.extend(status.ledger.describe_outage().map(|outage| format!("Warning:       {outage}")));
     lines.extend(membership.error.iter().map(|error| format!("Ledger error:  {error}")));
     lines.extend(format_claims(&status.claims));
     lines.join("\n")
-}
-
-fn format_transfer(status: &TransferStatus) -> String {
-    let used = DecimalBytes(status.sent_bytes + status.received_bytes);
-    let limit = status.limit_bytes.zip(status.pause_bytes).map_or_else(
-        || ", without a monthly_transfer_limit".to_owned(),
-        |(limit, pause)| format!(" of {}, pausing at {}", DecimalBytes(limit), DecimalBytes(pause)),
-    );
-    let reset = status.resets_at.map(|time| format!("; the next begins at {}", format_time(time))).unwrap_or_default();
-    format!("Transfer:      {used} this month{limit}{reset}")
 }
 
 fn format_claims(status: &ClaimsStatus) -> Vec<String> {

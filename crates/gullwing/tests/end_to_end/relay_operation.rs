@@ -1,7 +1,7 @@
 //! What an operator does with a relay: inspect, move, restart and retire it.
 
 use std::io::Write as _;
-use std::net::{TcpStream, UdpSocket};
+use std::net::TcpStream;
 use std::process::{Command, Output};
 use std::time::Duration;
 
@@ -83,38 +83,6 @@ fn status_shows_the_unpaid_bond_of_an_unreachable_relay() {
         membership["registration"]["name"] == "unreachable"
     });
     assert_eq!(membership["operator_balance"], 100_000);
-}
-
-#[test]
-fn pauses_at_its_monthly_transfer_limit_until_that_is_raised() {
-    let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
-    let (alice, bob) = network.create_contacts();
-    let id = alice.send_text("bob", "text")[0];
-    let path = network.get_node(id).node.data_directory.join("config.toml");
-    let config = std::fs::read_to_string(&path).unwrap();
-    let restart_with_limit = |network: &mut TestNetwork, limit: &str| {
-        network.kill_nodes(&[id]);
-        std::fs::write(&path, format!("{config}monthly_transfer_limit = '{limit}'")).unwrap();
-        network.spawn_nodes(&[id]);
-        wait_until("the relay answers", || run_relay_command(network, id, "status").status.success());
-    };
-    restart_with_limit(&mut network, "2 MB");
-    let (socket, address) = (UdpSocket::bind("127.0.0.1:0").unwrap(), get_status(&network, id)["address"].clone());
-    wait_until("the relay pauses", || {
-        (0..100).for_each(|_| _ = socket.send_to(&[0; 1000], address.as_str().unwrap()).unwrap());
-        get_status(&network, id)["state"] == "paused"
-    });
-    let is_listed = |network: &TestNetwork| {
-        let disk = SystemDisk::open(&path.with_file_name(STATE_DIRECTORY_NAME)).unwrap();
-        load_directory(&network.genesis, &disk).unwrap().find_relay(&id).unwrap().is_active()
-    };
-    wait_until("the relay is unlisted", || !is_listed(&network));
-    assert_eq!(bob.receive_texts(), ["text"]);
-    restart_with_limit(&mut network, "2 MB");
-    assert_eq!(get_status(&network, id)["state"], "paused");
-    restart_with_limit(&mut network, "1 TB");
-    wait_until("the relay serves", || get_status(&network, id)["state"] == "serving");
-    assert!(network.get_relay_metric(id, "monthly_received_bytes") > 1_000_000);
 }
 
 #[test]
