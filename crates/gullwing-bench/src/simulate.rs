@@ -14,8 +14,6 @@ pub mod keys;
 mod logging;
 mod recorder;
 #[cfg(test)]
-mod registration_tests;
-#[cfg(test)]
 mod retirement_tests;
 mod scenario;
 mod scenario_extensions;

@@ -7,11 +7,10 @@ use gullwing_protocol::address_prefix::MAX_RELAYS_PER_PREFIX;
 use gullwing_protocol::genesis::{Genesis, Parameters};
 use gullwing_protocol::revocation_log::{LogSegment, SegmentQuery};
 use gullwing_protocol::time::Timestamp;
-use serde::{Deserialize, Serialize};
 
 use crate::Rejection;
 use crate::report::{CertifiedAnswer, Query};
-use crate::transaction::{RegistrationDraft, Transaction};
+use crate::transaction::Transaction;
 
 /// The most requests of one link that a validator processes at a time. It reads further ones as it answers.
 pub const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -77,14 +76,6 @@ pub enum Request {
     },
     /// Reads the genesis, for a client that has only its hash. It needs no quorum.
     GetGenesis,
-    /// Probes the relay that authenticated the link, before it pays its bond. The response is
-    /// [`Response::Acknowledged`], a [`Response::Fault`], or the [`Response::Outcome`] that would refuse the registration.
-    CheckRegistration {
-        /// Has the address to probe.
-        draft: Box<RegistrationDraft>,
-        /// Whether the address must also answer over UDP.
-        requires_datagrams: bool,
-    },
 }
 
 /// A validator's answer.
@@ -105,7 +96,7 @@ pub enum Response {
     Answer(Box<CertifiedAnswer>),
     /// The validator is behind the committee, or the committee has no quorum.
     CatchingUp,
-    /// The validator's mempool is full, or the operator has asked for too many probes.
+    /// The validator's mempool is full.
     Overloaded,
     /// The result of [`Request::GetTime`]. It is not certified.
     Time(Timestamp),
@@ -131,10 +122,7 @@ pub struct DebitLogPage {
 }
 
 /// The reason that a validator does not vote for a running relay.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, thiserror::Error,
-)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant")]
 pub enum RelayFault {
     #[error(
@@ -149,8 +137,4 @@ pub enum RelayFault {
     NotForwarding,
     #[error("the advertised host does not resolve, or is a private or carrier-grade NAT address")]
     NoPublicAddress,
-    #[error(
-        "the advertised address answers over TCP but not over UDP: open and forward the port for UDP too, or set datagram_links = false"
-    )]
-    NoDatagrams,
 }

@@ -11,7 +11,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::key_recovery::{Recovery, RecoverySettings};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::revocation_log::{LogSuffix, RevocationLog};
-use gullwing_protocol::signature::{AccountId, NodeId};
+use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::TokenVerifier;
 
@@ -21,7 +21,7 @@ use crate::rejection::{Rejection, require_condition};
 use crate::report::{CertifiedCredits, StateReport};
 use crate::rules::Rules;
 use crate::state::{State, migration};
-use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, RegistrationDraft, Transaction};
+use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, Transaction};
 
 const SNAPSHOT_FORMAT_VERSION: u32 = 3;
 
@@ -110,16 +110,6 @@ impl Ledger {
             })?;
         }
         Ok(())
-    }
-
-    /// Returns the operator and the relay of `draft`, if the operator has signed it and could now register the relay.
-    pub fn check_draft<'a>(&self, draft: &'a RegistrationDraft) -> Result<(AccountId, &'a NodeDescriptor), Rejection> {
-        let (Action::RegisterRelay { node, .. } | Action::RegisterAfterRestart { node, .. }) = &draft.0.action else {
-            return Err(Rejection::Unauthorized);
-        };
-        self.recheck_transaction(&draft.0)?;
-        draft.verify_signature(self.view.network_id()).map_err(|_| Rejection::InvalidSignature)?;
-        Ok((AccountId(draft.0.signer), node))
     }
 
     /// Repeats the part of [`Self::check_transaction`] that depends on the state.

@@ -22,7 +22,6 @@ pub const MAX_TRANSACTION_LENGTH: usize = 1 << 20;
 /// The most mirrors in a [`Decision::SetMirrors`]. A recovering client dials all of them before most relays.
 pub const MAX_MIRROR_COUNT: usize = 16;
 
-const DRAFT_LABEL: &str = "gullwing/v4/registration-draft";
 const TRANSACTION_LABEL: &str = "gullwing/v1/transaction";
 const REGISTRATION_LABEL: &str = "gullwing/v1/registration";
 
@@ -212,31 +211,10 @@ impl Action {
         }
     }
 
-    /// Returns whether this is a result of [`Self::build_registration`].
-    pub fn is_registration(&self) -> bool {
-        matches!(self, Self::RegisterRelay { .. } | Self::RegisterAfterRestart { .. })
-    }
-
     /// Returns the funding of the key of `token_signer`, for `issuer` to sign.
     pub fn build_funding(token_signer: &TokenSigner, issuer: &NodeId, total_escrow: u64) -> Self {
         let possession_proof = Box::new(token_signer.prove_possession(issuer));
         Self::FundKey { key: token_signer.public_key().clone(), possession_proof, total_escrow }
-    }
-}
-
-/// A registration whose signature has another label than a transaction's, so that nobody can submit it and pay the bond.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RegistrationDraft(pub(crate) Transaction);
-
-impl RegistrationDraft {
-    /// Signs the result of [`Action::build_registration`] with the operator's `key`.
-    pub fn sign(action: Action, key: &SigningKey, network_id: &NetworkId) -> Self {
-        let signature = key.sign_value(DRAFT_LABEL, &(network_id, &action));
-        Self(Transaction { signer: key.public_key(), action, signature })
-    }
-
-    pub(crate) fn verify_signature(&self, network_id: &NetworkId) -> Result<(), SignatureError> {
-        verify_signature(&self.0.signer, DRAFT_LABEL, &(network_id, &self.0.action), &self.0.signature)
     }
 }
 

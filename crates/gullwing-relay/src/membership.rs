@@ -25,8 +25,6 @@ pub struct MembershipContext {
     pub operator_key: SigningKey,
     /// The keys and address that the directory should list.
     pub node: NodeDescriptor,
-    /// Whether that address must answer over UDP too.
-    pub accepts_datagrams: bool,
     /// A client whose links prove `identity`.
     pub ledger: LedgerClient,
     /// Where the directory is cached.

@@ -103,8 +103,8 @@ pub fn run_node(inputs: RelayInputs, shutdown: CancellationToken) -> BoxFuture<'
 
 async fn supervise_node(inputs: RelayInputs, shutdown: CancellationToken) -> Result<(), RelayError> {
     let mut node = Node::open(inputs).await?;
-    let (event_loop, accepts_datagrams) = node.spawn_data_plane(shutdown.child_token()).await?;
-    node.spawn_ledger_workers(accepts_datagrams);
+    let event_loop = node.spawn_data_plane(shutdown.child_token()).await?;
+    node.spawn_ledger_workers();
     node.spawn_monitoring();
     tracing::info!(id = %node.get_id(), address = node.inputs.config.listen_address, "relay is listening");
     while let Some(result) = node.tasks.join_next_with_id().await {
@@ -193,9 +193,8 @@ impl Node {
         StdRng::from_rng(&mut self.inputs.rng)
     }
 
-    /// Starts the listener, replication and the event loop, and returns the event loop's task, and whether the relay
-    /// has a datagram socket.
-    async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<(tokio::task::Id, bool), RelayError> {
+    /// Starts the listener, replication and the event loop, and returns the event loop's task.
+    async fn spawn_data_plane(&mut self, shutdown: CancellationToken) -> Result<tokio::task::Id, RelayError> {
         let network = Arc::clone(&self.inputs.network);
         let metrics = Arc::new(Metrics::register(&mut self.registry));
         metrics.export_refusal_reasons();
@@ -215,7 +214,6 @@ impl Node {
             endpoint.accept_clients(greeting);
             self.registry.register_collector(Box::new(DatagramCollector(Arc::clone(endpoint.counters()))));
         }
-        let accepts_datagrams = datagrams.is_some();
         let receive_capacity = datagrams.as_ref().map_or(usize::MAX, |endpoint| endpoint.get_receive_capacity());
         let rng = self.derive_rng();
         let links =
@@ -246,7 +244,7 @@ impl Node {
         let pacer = self.inputs.sleep_thread.map(|sleep_thread| Pacer::new(sleep_thread, receive_capacity));
         let set_priority = std::mem::replace(&mut self.inputs.set_priority, Box::new(drop));
         let task = self.tasks.spawn(EventLoop::new(context, sources, mailboxes, set_priority).run(pacer));
-        Ok((task.id(), accepts_datagrams))
+        Ok(task.id())
     }
 
     /// Loads the revocation log, and starts the tasks that follow it and submit payments.
@@ -307,14 +305,13 @@ impl Node {
         }
     }
 
-    fn spawn_ledger_workers(&mut self, accepts_datagrams: bool) {
+    fn spawn_ledger_workers(&mut self) {
         let claims = self.build_claims_context();
         self.tasks.spawn(run_claims(claims));
         self.tasks.spawn(run_membership(MembershipContext {
             identity: self.inputs.identity.clone(),
             operator_key: self.inputs.operator_key.clone(),
             node: build_descriptor(&self.inputs.identity, &self.inputs.config.advertised_address),
-            accepts_datagrams,
             ledger: self.ledger.clone(),
             disk: Arc::clone(&self.inputs.disk),
             directory: self.directory.clone(),

@@ -2,7 +2,6 @@
 
 mod committee;
 mod connection;
-mod registration;
 mod revocations;
 
 use std::collections::BTreeSet;

@@ -34,7 +34,6 @@ impl Metrics {
             Request::Heartbeat => "heartbeat",
             Request::GetTime => "get_time",
             Request::GetGenesis => "get_genesis",
-            Request::CheckRegistration { .. } => "check_registration",
             Request::Ping => "ping",
             Request::GetDirectory { .. } => "get_directory",
             Request::Query { .. } => "query",

@@ -2,7 +2,6 @@
 //!
 //! Heartbeats stay off the chain: only a change of opinion is a transaction.
 
-mod applicants;
 mod circuit;
 mod forwarding;
 mod record;
@@ -21,7 +20,6 @@ use gullwing_transport::socket::Sockets;
 use gullwing_transport::tls::TlsNetwork;
 use tokio::task::JoinSet;
 
-pub(crate) use self::applicants::ApplicantTable;
 pub(crate) use self::forwarding::test_forwarding;
 pub(crate) use self::table::RelayTable;
 use crate::mempool::PendingOutcome;

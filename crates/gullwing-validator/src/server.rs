@@ -168,9 +168,6 @@ impl Service {
             }
             _ if self.get_current_state().is_none() => LazyResponse::Ready(Response::CatchingUp),
             (Request::Submit(transaction), _) => LazyResponse::Ready(self.order_transaction(*transaction).await),
-            (Request::CheckRegistration { draft, requires_datagrams }, peer) => {
-                LazyResponse::Ready(self.check_registration(peer, &draft, requires_datagrams).await)
-            }
             (Request::GetDirectory { since }, _) => self.wait_for_directory(since).await,
             (Request::Query { query, min_height }, _) => self.wait_for_state(query, min_height).await,
         }

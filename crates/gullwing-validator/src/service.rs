@@ -27,7 +27,7 @@ use crate::checkpoint::{CertifiedState, Checkpoint};
 use crate::debit_logs::DebitLogs;
 use crate::mempool::{Candidate, Mempool, Outcome, PendingOutcome};
 use crate::metrics::Metrics;
-use crate::reachability::{ApplicantTable, ProbeInputs, RelayTable};
+use crate::reachability::{ProbeInputs, RelayTable};
 use crate::revocation_archive::RevocationArchive;
 
 /// Everything that a validator's logic depends on, besides consensus.
@@ -90,7 +90,6 @@ pub(crate) struct Service {
     pub(crate) certified_directory: watch::Sender<Arc<DirectoryView>>,
     pub(crate) certified_state: watch::Sender<Option<Arc<CertifiedState>>>,
     pub(crate) relays: Mutex<RelayTable>,
-    pub(crate) applicants: Mutex<ApplicantTable>,
     pub(crate) debit_logs: Mutex<DebitLogs>,
     pub(crate) metrics: Metrics,
     pub(crate) registry: Registry,

@@ -54,7 +54,6 @@ pub(crate) async fn start_service(
         certified_directory: watch::Sender::new(Arc::clone(ledger.directory())),
         certified_state: watch::Sender::default(),
         relays: Mutex::new(relays),
-        applicants: Mutex::default(),
         debit_logs: Mutex::default(),
         metrics: Metrics::register(&mut registry),
         registry,

@@ -3,9 +3,9 @@
 use std::fmt;
 
 use gullwing_ledger::Rejection;
-use gullwing_ledger::api::{RelayFault, get_heartbeat_interval};
+use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_ledger::report::{Query, RelayReport, RelayState};
-use gullwing_ledger::transaction::{Action, RegistrationDraft, Transaction};
+use gullwing_ledger::transaction::{Action, Transaction};
 use gullwing_ledger::trie::KeyPrefix;
 use gullwing_protocol::signature::AccountId;
 use gullwing_transport::ledger_client::LedgerError;
@@ -29,11 +29,6 @@ pub enum Registration {
         account: AccountId,
         /// The units that it lacks.
         missing_amount: u64,
-    },
-    /// The relay registers, and pays the bond, as soon as the validators reach its advertised address.
-    Unreachable {
-        /// What they find.
-        fault: RelayFault,
     },
     /// Bonded, and not yet reached by enough validators.
     Probing,
@@ -66,7 +61,6 @@ impl fmt::Display for Registration {
                     "awaiting a bond: ask the validators to grant {missing_amount} units to account {account}"
                 )
             }
-            Self::Unreachable { fault } => write!(formatter, "not registered, and has paid no bond, because {fault}"),
             Self::Probing => {
                 formatter.write_str("registered, waiting for the validators to reach the advertised address")
             }
@@ -136,43 +130,16 @@ impl MembershipContext {
         let Some(transaction) = self.build_correction(is_retiring, report) else {
             return Ok(matches!(status.registration, Registration::Active | Registration::Retired));
         };
-        match self.submit_correction(&transaction).await {
-            Ok(Some(fault)) => {
-                // The response lists every account, so it is not requested for each probe.
-                if !matches!(status.registration, Registration::Unreachable { .. }) {
-                    status.operator_balance = self.fetch_operator_balance().await?;
-                }
-                status.registration = Registration::Unreachable { fault };
-            }
-            Ok(None) if transaction.action.is_registration() => status.registration = Registration::Probing,
-            Ok(None) => {}
+        match self.ledger.submit_transaction(&transaction).await {
             Err(LedgerError::Rejected(Rejection::InsufficientBalance { balance, amount })) => {
                 let account = AccountId(self.operator_key.public_key());
                 status.registration =
                     Registration::AwaitingBond { account, missing_amount: amount.saturating_sub(balance) };
                 status.operator_balance = balance;
             }
-            Err(error) => return Err(error),
+            result => result?,
         }
         Ok(false)
-    }
-
-    async fn fetch_operator_balance(&self) -> Result<u64, LedgerError> {
-        let account = AccountId(self.operator_key.public_key()).to_string();
-        let balances = self.ledger.query_state(Query::Balances).await?.balances;
-        Ok(balances.iter().find(|entry| entry.account == account).map_or(0, |entry| entry.balance))
-    }
-
-    /// Submits `transaction`, unless it is a registration and the validators find the returned fault.
-    async fn submit_correction(&self, transaction: &Transaction) -> Result<Option<RelayFault>, LedgerError> {
-        if transaction.action.is_registration() {
-            let draft =
-                RegistrationDraft::sign(transaction.action.clone(), &self.operator_key, self.ledger.network_id());
-            if let Some(fault) = self.ledger.check_registration(draft, self.accepts_datagrams).await? {
-                return Ok(Some(fault));
-            }
-        }
-        self.ledger.submit_transaction(transaction).await.map(|()| None)
     }
 
     fn build_correction(&self, is_retiring: bool, report: Option<RelayReport>) -> Option<Transaction> {
@@ -199,12 +166,7 @@ impl MembershipContext {
     fn publish_status(&self, status: MembershipStatus) {
         let previous = self.status.send_replace(status.clone());
         if status.registration != previous.registration {
-            match status.registration {
-                Registration::Unreachable { .. } => {
-                    tracing::warn!(advertised_address = self.node.address, "the relay is {}", status.registration)
-                }
-                _ => tracing::info!("the relay is {}", status.registration),
-            }
+            tracing::info!("the relay is {}", status.registration);
         }
         if let (None, Some(error)) = (previous.error, status.error) {
             tracing::warn!(error, "cannot check the registration, continuing with the cached directory");

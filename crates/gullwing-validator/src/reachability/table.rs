@@ -186,11 +186,6 @@ impl RelayTable {
         if is_exempt || occupants.count() < MAX_RELAYS_PER_PREFIX { Ok(()) } else { Err(RelayFault::PrefixFull) }
     }
 
-    /// Returns whether [`Self::check_prefix`] is certain to refuse a further relay in `prefix`.
-    pub(super) fn is_prefix_full(&self, prefix: AddressPrefix) -> bool {
-        self.relays.values().filter(|other| other.prefix == Some(Some(prefix))).count() >= MAX_RELAYS_PER_PREFIX
-    }
-
     /// Returns whether `relay` sends heartbeats and accepts links.
     pub(super) fn is_responsive(&self, relay: &NodeId) -> bool {
         self.relays.get(relay).is_some_and(|observation| {

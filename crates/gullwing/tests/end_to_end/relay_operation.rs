@@ -56,36 +56,6 @@ fn serves_its_fragments_at_a_new_address() {
 }
 
 #[test]
-fn status_shows_the_unpaid_bond_of_an_unreachable_relay() {
-    let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
-    let (directory, host) = (network.path().join("applicant"), network.nodes[0].metrics_url.clone());
-    let host = host.strip_prefix("http://").unwrap().rsplit_once(':').unwrap().0;
-    let build_relay_command = |name: &str| {
-        let mut command = build_command();
-        command.arg("--data-dir").arg(&directory).args(["--json", "relay", name]);
-        command
-    };
-    let addresses = [("listen", 7400), ("metrics", 7401), ("advertise", 7402)];
-    let options = addresses.map(|(option, port)| format!("--{option}={host}:{port}"));
-    let description = parse_records(&build_relay_command("init").args(options).output().unwrap(), 0).remove(0);
-    std::fs::copy(network.get_network_file(), directory.join("network.toml")).unwrap();
-    for &id in &network.list_ids(Role::Validator)[..3] {
-        let mut command = build_command();
-        command.arg("--data-dir").arg(&network.get_node(id).node.data_directory).args(["--json", "validator", "grant"]);
-        command.args([description["operator"].as_str().unwrap(), "100000", "--nonce", "1"]);
-        parse_records(&command.output().unwrap(), 0);
-    }
-    let _relay = BackgroundProcess::spawn(&mut build_relay_command("run"));
-    let mut membership = Value::Null;
-    wait_until("the relay is unreachable", || {
-        let output = build_relay_command("status").output().unwrap();
-        membership = serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["membership"].clone();
-        membership["registration"]["name"] == "unreachable"
-    });
-    assert_eq!(membership["operator_balance"], 100_000);
-}
-
-#[test]
 fn keeps_a_message_whose_holders_all_retire() {
     let mut network = TestNetwork::start(&["--relays", "36", "--epoch-seconds", "1200"]);
     let (alice, bob) = network.create_contacts();
