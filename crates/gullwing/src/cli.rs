@@ -4,39 +4,30 @@ mod backup;
 mod contacts;
 mod context;
 mod daemon;
-#[cfg(feature = "operator")]
 mod demo;
 mod directory;
 mod erasure;
 mod groups;
 mod history;
 mod identity;
-#[cfg(feature = "operator")]
 mod issuer;
-#[cfg(feature = "operator")]
 mod issuer_vouchers;
 mod join;
-#[cfg(feature = "operator")]
 mod ledger;
-#[cfg(feature = "operator")]
 mod ledger_recovery;
 mod lists;
-#[cfg(feature = "operator")]
 mod localnet;
 mod mailbox;
-#[cfg(feature = "operator")]
 mod network;
 mod output;
 mod prompts;
 mod receive;
 mod recovery;
-#[cfg(feature = "operator")]
 mod relay;
 mod send;
 mod settings;
 mod status;
 mod ui;
-#[cfg(feature = "operator")]
 mod validator;
 mod voucher;
 mod wrapping;
@@ -84,10 +75,8 @@ enum Command {
     /// Open the app
     Ui(ui::UiArguments),
     /// Carry one message through a temporary local network, from its send to its settled credit
-    #[cfg(feature = "operator")]
     Demo(demo::DemoArguments),
     /// Run a whole network on this machine
-    #[cfg(feature = "operator")]
     #[command(subcommand)]
     Localnet(localnet::LocalnetCommand),
     /// Create an identity
@@ -159,23 +148,18 @@ enum Command {
     #[command(subcommand)]
     Directory(directory::DirectoryCommand),
     /// Operate a relay
-    #[cfg(feature = "operator")]
     #[command(subcommand)]
     Relay(relay::RelayCommand),
     /// Operate a token issuer
-    #[cfg(feature = "operator")]
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
     /// Operate a validator
-    #[cfg(feature = "operator")]
     #[command(subcommand)]
     Validator(validator::ValidatorCommand),
     /// Found a network on separate hosts
-    #[cfg(feature = "operator")]
     #[command(subcommand)]
     Network(network::NetworkCommand),
     /// Read certified ledger state
-    #[cfg(feature = "operator")]
     #[command(subcommand)]
     Ledger(ledger::LedgerCommand),
     /// Print a shell completion script
@@ -185,32 +169,11 @@ enum Command {
     },
 }
 
-/// The subcommands that this build lacks.
-const OMITTED_COMMANDS: &[&str] = if cfg!(feature = "operator") {
-    &[]
-} else {
-    &["demo", "localnet", "relay", "issuer", "validator", "network", "ledger"]
-};
-const OMITTED_COMMAND_REASON: &str = "not in this client-only build: use one with the Cargo feature 'operator'";
-
-/// Returns the parser. It accepts an omitted command with any arguments, so that the error can name the cause.
-fn build_parser() -> clap::Command {
-    let arguments = clap::Arg::new("arguments").num_args(0..).allow_hyphen_values(true).hide(true);
-    Arguments::command().subcommands(OMITTED_COMMANDS.iter().map(|name| {
-        let about = format!("This command is {OMITTED_COMMAND_REASON}");
-        clap::Command::new(name).about(about).hide(true).arg(&arguments)
-    }))
-}
-
 /// Runs the command in the process's arguments.
 pub fn run_command_line() -> ExitCode {
-    let matches = build_parser()
+    let matches = Arguments::command()
         .try_get_matches()
         .unwrap_or_else(|error| parse_with_pasted_text().unwrap_or_else(|| error.exit()));
-    if let Some(name) = matches.subcommand_name().filter(|name| OMITTED_COMMANDS.contains(name)) {
-        let message = format!("the command '{name}' is {OMITTED_COMMAND_REASON}");
-        Arguments::command().error(ErrorKind::InvalidSubcommand, message).exit();
-    }
     if let Some(message) = find_ignored_option(&matches) {
         Arguments::command().error(ErrorKind::ArgumentConflict, message).exit();
     }
@@ -285,9 +248,7 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
     crate::process::disable_core_dumps()?;
     match command {
         Command::Ui(arguments) => block_on(ui::run_app(context, arguments))?,
-        #[cfg(feature = "operator")]
         Command::Demo(arguments) => block_on(demo::run_demo(context.output, arguments))?,
-        #[cfg(feature = "operator")]
         Command::Localnet(command) => block_on(localnet::run_localnet_command(command))?,
         Command::Init(arguments) => block_on(identity::init_identity(context, arguments))?,
         Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,
@@ -314,15 +275,10 @@ fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> 
         Command::Daemon(arguments) => block_on(daemon::run_daemon(context, arguments))?,
         Command::Voucher(command) => block_on(voucher::run_voucher_command(context, command))?,
         Command::Directory(command) => block_on(directory::run_directory_command(context, command))?,
-        #[cfg(feature = "operator")]
         Command::Relay(command) => relay::run_relay_command(context, command)?,
-        #[cfg(feature = "operator")]
         Command::Issuer(command) => issuer::run_issuer_command(context, command)?,
-        #[cfg(feature = "operator")]
         Command::Validator(command) => validator::run_validator_command(context, command)?,
-        #[cfg(feature = "operator")]
         Command::Network(command) => network::run_network_command(context, command)?,
-        #[cfg(feature = "operator")]
         Command::Ledger(command) => block_on(ledger::run_ledger_command(context, command))?,
         Command::Completions { shell } => print_completions(shell)?,
     }

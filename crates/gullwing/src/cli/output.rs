@@ -94,7 +94,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[cfg(feature = "operator")]
     fn prints_each_cause_of_an_error_once() {
         let error = gullwing_relay::store::StoreError::from(io::Error::other("no space"));
         let error = anyhow::Error::from(error).context("cannot start");
