@@ -21,7 +21,6 @@ whole voucher. After its owner published another, sources with the first link co
 
 ## Open
 
-- The default allowance refuses a file of more than about 90 KiB from a source without tokens, unless the quota exceeds 3,000. The error gives both numbers.
 - A voucher that was published by 0.3.0 has no allowance until `mailbox publish` is repeated.
 - The debit log does not have the start of an allowance, so a restore grants that day's allowance again.
 - A restart pays a transfer whose units came from a lost grant out of the treasury, so that grant must not be repeated in full.
@@ -50,7 +49,6 @@ Ten killed and repeated transfers paid once each, and of two concurrent ones wit
 
 These remain:
 
-- By default no ordinary photo passes: one of 2 MB needs a quota of 60,000. `mailbox publish` does not print the allowance.
 - `send --file` tells a source "you have 0" tokens, also with `--dry-run`, although the link's voucher may pay.
 - An owner who publishes its own voucher limits its own files too, and is told to add a voucher.
 - The error for a mistyped recipient of a transfer says "the account", and not which.

@@ -19,10 +19,12 @@ const FORMAT_VERSION: u32 = 1;
 /// The fewest hexadecimal digits that select a voucher, so that a mistyped id does not select another.
 pub(crate) const MIN_ID_PREFIX_LENGTH: usize = 8;
 pub(crate) const MAX_LABEL_LENGTH: usize = 200;
-/// The default allowance of a published voucher makes its quota last this many days of floods.
+/// The default allowance of a large published voucher makes its quota last this many days of floods.
 const DEFAULT_ALLOWANCE_DIVISOR: u64 = 30;
-/// It covers the longest message.
-const MIN_DEFAULT_ALLOWANCE: u64 = 100;
+/// The tokens that cover the longest message.
+const MAX_MESSAGE_COST: u64 = 100;
+/// The tokens that cover the longest file.
+const MAX_FILE_COST: u64 = 11_000;
 
 /// What the sponsor has decided about a voucher.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,6 +232,11 @@ pub fn update_voucher(
     Reporter { now: SystemClock.now(), ..reporter }.build_report(id)?.ok_or(IssuerError::UnknownVoucher)
 }
 
+/// Covers any file that leaves a quarter of the quota of `token_count` for the day after a flood.
+fn compute_default_allowance(token_count: u64) -> u64 {
+    (token_count / 4 * 3).clamp(MAX_MESSAGE_COST, MAX_FILE_COST).max(token_count / DEFAULT_ALLOWANCE_DIVISOR)
+}
+
 /// Gives the voucher with `id` the default allowance, unless it has one or its sponsor has removed it.
 pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Result<(), IssuerError> {
     let read_undecided_settings = || {
@@ -243,7 +250,7 @@ pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Resul
     }
     let _lock = lock_vouchers(data_directory)?;
     let Some(mut settings) = read_undecided_settings()? else { return Ok(()) };
-    let daily_token_count = MIN_DEFAULT_ALLOWANCE.max(settings.terms.token_count / DEFAULT_ALLOWANCE_DIVISOR);
+    let daily_token_count = compute_default_allowance(settings.terms.token_count);
     settings.terms.daily_token_count = Some(daily_token_count);
     tracing::info!(
         daily_token_count,

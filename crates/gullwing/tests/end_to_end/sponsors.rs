@@ -104,11 +104,11 @@ fn a_tip_beyond_the_daily_allowance_waits_in_the_outbox() {
 #[test]
 fn a_published_voucher_gets_an_allowance_for_which_a_tip_waits_if_it_can_ever_fit() {
     let network = TestNetwork::start(&[]);
-    let voucher = &network.create_voucher(6_000);
+    let voucher = &network.create_voucher(600_000);
     let get_allowance = || run_issuer_command(&network, &["vouchers", voucher])["daily_token_count"].as_u64();
     assert_eq!(get_allowance(), None);
     let (reporter, source) = create_tip_line(&network, voucher);
-    assert_eq!(get_allowance(), Some(200));
+    assert_eq!(get_allowance(), Some(20_000));
     run_issuer_command(&network, &["limit", voucher, "--none"]);
     reporter.run_command(&["mailbox", "publish", "tips"]);
     assert_eq!(get_allowance(), None);
@@ -123,6 +123,18 @@ fn a_published_voucher_gets_an_allowance_for_which_a_tip_waits_if_it_can_ever_fi
     run_issuer_command(&network, &["limit", voucher, "--daily-tokens", "1"]);
     reporter.run_command(&["mailbox", "publish", "tips"]);
     assert_eq!(get_allowance(), Some(1));
+}
+
+#[test]
+fn a_source_sends_a_photo_within_the_default_allowance() {
+    let network = TestNetwork::start(&[]);
+    let voucher = &network.create_voucher(1_000);
+    let (reporter, source) = create_tip_line(&network, voucher);
+    assert_eq!(run_issuer_command(&network, &["vouchers", voucher])["daily_token_count"], 750);
+    let path = network.path().join("photo.jpg");
+    std::fs::write(&path, vec![7; 300 << 10]).unwrap();
+    source.run_command(&["send", "newsroom", "--file", path.to_str().unwrap(), "--timeout", "120"]);
+    assert_eq!(reporter.run_command(&["receive", "--timeout", "120"])[0]["file"]["length"], 300 << 10);
 }
 
 #[test]
