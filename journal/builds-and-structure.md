@@ -2,6 +2,8 @@
 
 ## The client-only build
 
+It is not in the product, which takes no new features for now, but in `experiments/client-only-build.patch`.
+
 `commonware-runtime`, which only the validator needs, does not build for macOS or 32-bit ARM. A client needs none of
 the node roles.
 

@@ -1,5 +1,8 @@
 # A relay at home: the monthly limit, and the probe before the bond
 
+Neither is in the product, which takes no new features for now. They are `experiments/monthly-transfer-limit.patch` and
+`experiments/probe-before-bond.patch`. The probe also kept a relay without UDP from registering (simulator seeds 5013 and 6372).
+
 ## Problem
 
 The default rate allows 680 TB a month, and the only counters were of cells: a lightly used relay reported 6 kB while 18 kB left it. A relay behind a router paid its bond

@@ -127,8 +127,8 @@ async fn is_local_network(relay_addresses: &[&str], validator_addresses: &[&str]
     }
     let lookups = validator_addresses.iter().map(|address| resolver.resolve_candidates(address));
     let results = futures::future::join_all(lookups).await;
-    let mut candidates = results.iter().flatten().flatten().peekable();
-    candidates.peek().is_some() && candidates.all(|candidate| is_private(candidate))
+    // A name that does not resolve may be a public one.
+    results.iter().all(|result| result.as_ref().is_ok_and(|candidates| candidates.iter().all(|ip| is_private(ip))))
 }
 
 /// Every relay and client can reach IPv4, at worst through NAT64, but many cannot reach IPv6. A local network may
@@ -164,7 +164,8 @@ mod tests {
             (&["10.0.0.1:1", "a.test:1"], ["public.test:1"; 2], false),
             (&["10.0.0.1:1", "a.test:1", "[2001:db8::2]:1"], ["public.test:1"; 2], false),
             (&[], ["public.test:1"; 2], false),
-            (&["a.test:1"], ["local.test:1", "absent.test:1"], true),
+            (&["a.test:1"], ["local.test:1"; 2], true),
+            (&["a.test:1"], ["local.test:1", "absent.test:1"], false),
             // A validator's own name may resolve to loopback.
             (&["a.test:1"], ["local.test:1", "public.test:1"], false),
             (&["[2001:db8::2]:1"], ["absent.test:1"; 2], false),

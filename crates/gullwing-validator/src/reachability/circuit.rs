@@ -87,20 +87,21 @@ impl<'a> CircuitProbe<'a> {
     pub(super) async fn test_path(
         &self,
         network: &dyn Network,
-        [guard, middle]: [&RelayEntry; 2],
+        guard: &NodeDescriptor,
+        middle: &RelayEntry,
         rng: &mut StdRng,
     ) -> io::Result<()> {
         let mut circuit = self.create_circuit(middle, rng).map_err(io::Error::other)?;
-        let (link, ticket_slot) = self.connect_to_guard(network, &guard.node, None).await?;
+        let (link, ticket_slot) = self.connect_to_guard(network, guard, None).await?;
         self.exchange_requests(link, &mut circuit, middle).await?;
 
         sleep(rng.random_range(Duration::ZERO..MAX_RECONNECTION_DELAY)).await;
         circuit.tag = CircuitTag(rng.random());
-        let (link, _) = self.connect_to_guard(network, &guard.node, ticket_slot.take_ticket()).await?;
+        let (link, _) = self.connect_to_guard(network, guard, ticket_slot.take_ticket()).await?;
         match self.exchange_requests(link, &mut circuit, middle).await {
             // A guard may have evicted the ticket.
             Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {
-                let (link, _) = self.connect_to_guard(network, &guard.node, None).await?;
+                let (link, _) = self.connect_to_guard(network, guard, None).await?;
                 self.exchange_requests(link, &mut circuit, middle).await
             }
             result => result,

@@ -6,20 +6,22 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_ledger::api::get_heartbeat_interval;
-use gullwing_protocol::directory::{DirectoryView, OperatorClass, RelayEntry};
+use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OperatorClass, RelayEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::traffic_budget::{Retry, TrafficBudget};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
+use super::PROBE_TIMEOUT;
 use super::circuit::CircuitProbe;
 use super::record::{ForwardingRecord, Role};
 use crate::service::Service;
@@ -130,7 +132,7 @@ impl Service {
         let probe = CircuitProbe::new(view, epoch, subject.class.direction, rng);
         for relay in [subject].into_iter().chain(substitute) {
             let path = if role == Role::Guard { [relay, partner] } else { [partner, relay] };
-            let result = probe.test_path(&*self.inputs.probes.client_network, path, rng).await;
+            let result = self.test_path(&probe, path, rng).await;
             self.metrics.count_circuit_probe(result.is_ok());
             if result.is_ok() {
                 let (path, mut relays) = (path.map(|relay| relay.node.id), self.relays.lock());
@@ -148,6 +150,14 @@ impl Service {
             }
         }
         None
+    }
+
+    /// Dials the guard only at an address that [`Self::resolve_relay_address`] admits, whatever else its name has.
+    async fn test_path(&self, probe: &CircuitProbe<'_>, path: [&RelayEntry; 2], rng: &mut StdRng) -> io::Result<()> {
+        let [guard, middle] = path;
+        let resolution = timeout(PROBE_TIMEOUT, self.resolve_relay_address(&guard.node.address)).await?;
+        let guard = NodeDescriptor { address: resolution.map_err(io::Error::other)?, ..guard.node.clone() };
+        probe.test_path(&*self.inputs.probes.client_network, &guard, middle, rng).await
     }
 
     /// Returns the active relays of `class` that this validator votes for, in a random order.
