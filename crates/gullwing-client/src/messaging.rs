@@ -6,6 +6,7 @@ pub(crate) mod announcements;
 mod attribution;
 pub(crate) mod compose;
 mod confirmations;
+pub(crate) mod consent;
 pub(crate) mod contact_changes;
 pub(crate) mod content;
 pub(crate) mod deletion;

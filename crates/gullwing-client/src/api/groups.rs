@@ -149,7 +149,12 @@ impl Client {
     /// Accepts the invitation to the group `name`, whose members then get this user's link. The messages that its
     /// administrator has written since the invitation are delivered.
     pub async fn accept_group(&self, name: &str, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
-        let accept_invitation = |_: &mut dyn Transaction, group: &mut GroupRecord| {
+        let accept_invitation = |transaction: &mut dyn Transaction, group: &mut GroupRecord| {
+            if group.role.get_state() == GroupState::Invited
+                && let Some((administrator, index)) = find_member(transaction, group, &group.role.list_parties()[0])?
+            {
+                routes::check_identity(transaction, &administrator, index)?;
+            }
             match (group.role.get_state(), &mut group.role) {
                 (GroupState::Invited, Role::Member(participation)) => {
                     participation.set_answer(true);

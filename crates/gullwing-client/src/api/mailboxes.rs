@@ -6,7 +6,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::voucher::Voucher;
 
 use crate::identities::{self, MailboxRecord, Retirement};
-use crate::messaging::moves;
+use crate::messaging::{lifecycle, moves};
 use crate::{Client, ClientError, contacts};
 
 /// A mailbox, as the application sees it.
@@ -106,6 +106,7 @@ impl Client {
                 return Err(ClientError::BlockedContact(contact.name));
             }
             let index = contact.get_reply_index();
+            lifecycle::confirm_conversation(transaction, contact.conversations[index].id)?;
             Ok(moves::move_conversation(
                 self.router(),
                 transaction,

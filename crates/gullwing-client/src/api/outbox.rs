@@ -6,7 +6,7 @@ use gullwing_delivery::compute_deadline;
 
 use crate::message_options::find_options_mismatch;
 use crate::messaging::compose::find_hold;
-use crate::messaging::lifecycle::{UNCHECKED_REASON, confirm_contact_list, has_unchecked_contacts, is_unchecked};
+use crate::messaging::lifecycle::{confirm_contact_list, has_unchecked_contacts};
 use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::reports::set_automatic_reports;
 use crate::scheduler::{attempt_messages, synchronize_groups};
@@ -23,11 +23,7 @@ impl Client {
             let build_entry = |(id, OutboxRecord { conversation_id, pending_reason, .. })| {
                 let contact = contacts::find_by_conversation(transaction, conversation_id)?.map(|contact| contact.name);
                 let relays = read_progress(transaction, id)?.map(|progress| progress.relays).unwrap_or_default();
-                let pending_reason = match find_hold(transaction, id)? {
-                    Some(hold) => Some(hold.to_string()),
-                    _ if is_unchecked(transaction, conversation_id)? => Some(UNCHECKED_REASON.to_owned()),
-                    _ => pending_reason,
-                };
+                let pending_reason = find_hold(transaction, id)?.map(|hold| hold.to_string()).or(pending_reason);
                 Ok(OutboxEntry { id, contact: contact.unwrap_or_default(), relays, pending_reason })
             };
             records.into_iter().map(build_entry).collect::<Result<Vec<_>, ClientError>>()

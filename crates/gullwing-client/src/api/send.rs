@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::contacts::find_contact;
 use crate::messaging::drafts::Draft;
 use crate::messaging::group_changes::list_queued_instructions;
+use crate::messaging::lifecycle::{confirm_conversation, is_unchecked};
 use crate::messaging::link_vouchers::find_queued_announcement;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
@@ -18,7 +19,7 @@ use crate::messaging::submission::{QueuedMessage, has_submission, queue_message,
 use crate::scheduler::{
     RetryPolicy, attempt_messages, build_pending_report, read_clocks, run_attempts, synchronize_groups,
 };
-use crate::store::StoreError;
+use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
 
 /// The result of a send for one recipient.
@@ -66,6 +67,14 @@ impl Client {
     /// Sends the enqueued message `id`, with retries, until it is saved or `timeout` has passed without a newly saved
     /// envelope. After an error the message stays in the outbox.
     pub async fn transmit_message(&self, id: MessageId, timeout: Duration) -> Result<SendReport, ClientError> {
+        // The user has requested this message, and so has checked its recipient.
+        let find_unchecked_id = |transaction: &mut dyn Transaction| match OutboxRecord::load(transaction, id)? {
+            Some(OutboxRecord { conversation_id: id, .. }) => Ok(is_unchecked(transaction, id)?.then_some(id)),
+            None => Ok::<_, StoreError>(None),
+        };
+        if let Some(conversation_id) = self.store().read(find_unchecked_id)? {
+            self.store().write(|transaction| confirm_conversation(transaction, conversation_id))?;
+        }
         self.run_send(id, compute_deadline(timeout), &Notify::new()).await
     }
 

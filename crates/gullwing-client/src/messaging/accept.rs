@@ -213,8 +213,9 @@ fn record_envelope(
             previous_key.into_iter().chain([(peer_mailbox_id, key)]).max_by_key(|(_, key)| key.last_epoch);
     }
     let written_at = envelope.part.sent_at.min(router.now());
-    // A message to a group must not select the identity of the user's direct replies.
-    if delivered_id.is_some() && envelope.part.header.group_id.is_none() {
+    // Only a direct message that the user reads may select the identity of the user's replies.
+    let is_shown = ![MessageKind::INSTRUCTION, MessageKind::FILE_CHUNK].contains(&envelope.part.kind);
+    if delivered_id.is_some() && is_shown && envelope.part.header.group_id.is_none() {
         (conversation.is_used, conversation.last_written_at) = (true, conversation.last_written_at.max(written_at));
     }
     moves::move_to_successor_mailbox(router, transaction, conversation, mailbox_id)?;

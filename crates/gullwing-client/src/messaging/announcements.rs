@@ -105,7 +105,7 @@ pub(crate) fn repeat_announcements(router: &Router, transaction: &mut dyn Transa
             Ok(_) | Err(Hold::Removed | Hold::Blocked | Hold::NoLocalMailbox) => log.repeats_announcement = false,
             Err(Hold::UnknownRevocation(..)) => queue_control(router, transaction, &mut log, ANNOUNCEMENT, true)?,
             // The end of these holds is a change of the peer, or needs the user.
-            Err(Hold::Revoked | Hold::NoRoute | Hold::Conflict | Hold::RestoredGroup) => {
+            Err(_) => {
                 schedule_repeat_check(transaction, &log, get_oldest_retained_epoch(router).max(Epoch(1)))?;
             }
         }

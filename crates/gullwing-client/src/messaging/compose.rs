@@ -11,6 +11,7 @@ use gullwing_protocol::token::SpendableToken;
 use parking_lot::Mutex;
 
 use super::announcements::{compute_route_hash, record_route_save};
+use super::consent::check_message;
 use super::content::{self, Content};
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_route};
@@ -63,15 +64,17 @@ fn resolve_message(
             Some(_) => {}
         }
     }
-    let ends_membership = unlisted.is_some_and(|unlisted| unlisted.ends_membership());
-    Ok(match resolve_route(transaction, record.conversation_id, ends_membership && !is_repeat)? {
-        Ok(destination)
-            if is_repeat && !message.iter().any(|message| message.is_repeatable(Some(destination.version))) =>
-        {
-            Err(Preparation::Obsolete)
+    let ends_membership = unlisted.as_ref().is_some_and(UnlistedMessage::ends_membership);
+    let mut result = resolve_route(transaction, record.conversation_id, ends_membership && !is_repeat)?;
+    if let Ok(destination) = &result {
+        if is_repeat && !message.iter().any(|message| message.is_repeatable(Some(destination.version))) {
+            return Ok(Err(Preparation::Obsolete));
         }
+        result = check_message(transaction, &record, unlisted.as_ref(), destination)?.map_or(result, Err);
+    }
+    Ok(match result {
         Ok(destination) => Ok((record, message, destination)),
-        Err(Hold::Removed | Hold::Blocked) => Err(Preparation::Obsolete),
+        Err(Hold::Removed | Hold::Blocked | Hold::NoConsent) => Err(Preparation::Obsolete),
         Err(Hold::Revoked) if is_repeat => Err(Preparation::Obsolete),
         // Only the user's own messages wait for another mailbox.
         Err(Hold::NoLocalMailbox) if ends_membership || !matches!(record.payload, Payload::Content { .. }) => {
@@ -84,7 +87,7 @@ fn resolve_message(
 /// Returns why the queued message `id` waits for its recipient or the user, if it does.
 pub(crate) fn find_hold(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Hold>, StoreError> {
     let Err(Preparation::Held(hold)) = resolve_message(transaction, id)? else { return Ok(None) };
-    Ok((!matches!(hold, Hold::UnknownRevocation(..))).then_some(hold))
+    Ok((!matches!(hold, Hold::UnknownRevocation(..) | Hold::QueuedInstruction(_))).then_some(hold))
 }
 
 /// Deletes the queued message `id` if it will never be sent.

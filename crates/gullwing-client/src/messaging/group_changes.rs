@@ -14,8 +14,8 @@ use gullwing_protocol::message::{
 use gullwing_protocol::time::Epoch;
 use rand::RngExt as _;
 
+use super::consent::admit_ending;
 use super::content::{insert_notice, queue_instruction};
-use super::lifecycle::is_unchecked;
 use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
 use super::messages::CompletedMessage;
 use super::outbox::{OutboxRecord, sample_reaction_delay};
@@ -94,7 +94,7 @@ impl<'a> GroupChanges<'a> {
             if route.is_some_and(|route| !administration.refresh_member(party.id, *route, epoch)) {
                 groups::request_synchronization(transaction, epoch + 1)?;
             }
-            move_to_successor(self.router, transaction, &mut contact, index)?;
+            move_to_successor(self.router, transaction, &party, (&mut contact, index))?;
         }
         let identity = identities::find_identity(transaction, group.identity_id)?;
         let (Role::Administrator(administration), Some(identity)) = (&mut group.role, identity) else { return Ok(()) };
@@ -102,7 +102,10 @@ impl<'a> GroupChanges<'a> {
             groups::request_synchronization(transaction, epoch + 1)?;
         }
         for (party, update) in administration.take_updates(identity.credentials.certificate().generation(), now) {
-            if let Some((contact, index)) = find_member(transaction, group, &party)? {
+            if let Some((contact, index)) = find_member(transaction, group, &party)?
+                && (party.removed_at.is_none()
+                    || admit_ending(transaction, contact.conversations[index].id, (group.id, party.id))?)
+            {
                 let audience = (group.id, party.removed_at.is_none().then_some(party.id));
                 self.queue_message(
                     transaction,
@@ -124,6 +127,8 @@ impl<'a> GroupChanges<'a> {
             true => open_member(self.router, transaction, group, &party, &mut self.events)?,
             false => find_member(transaction, group, &party)?.filter(|_| is_member || !is_blocked),
         };
+        // Anyone can invite the user and remove it, so such a membership permits no report by itself.
+        let is_answered = group.role.get_state() == GroupState::Left || group.role.get_reading_end().is_some();
         let Role::Member(participation) = &mut group.role else { return Ok(()) };
         // Without the administrator's removals, the user would keep writing to former members.
         if is_blocked {
@@ -136,7 +141,9 @@ impl<'a> GroupChanges<'a> {
             group.mailbox_id = conversation.mailbox_id;
             participation.administrator = conversation.peer.last_route().map_or(party.peer, |route| (*route).into());
             let routes = if is_member && !is_blocked { participation.list_later_routes() } else { Vec::new() };
-            self.queue_report(transaction, (group.id, participation), (party.id, conversation), routes)?;
+            if is_answered || routes::is_accepted(transaction, conversation.id)? {
+                self.queue_report(transaction, (group.id, participation), (party.id, conversation), routes)?;
+            }
             if routes::get_peer_version(transaction, conversation.id)?.is_none() {
                 own_route = routes::sign_own_route(transaction, conversation)?;
             }
@@ -166,6 +173,9 @@ impl<'a> GroupChanges<'a> {
         let ends = (conversation.mailbox_id, conversation.peer.last_route());
         let report = if self.defers_reports { None } else { participation.take_report(party_id, ends, routes) };
         let Some(report) = report else { return Ok(()) };
+        if !report.is_member && !admit_ending(transaction, conversation.id, (group_id, report.membership_id))? {
+            return Ok(());
+        }
         let audience = (group_id, report.is_member.then_some(party_id));
         self.queue_message(transaction, conversation.id, audience, Instruction::MemberReport(report))
     }
@@ -179,6 +189,9 @@ impl<'a> GroupChanges<'a> {
     ) -> Result<(), StoreError> {
         let former_ids = Vec::from_iter(former_parties.iter().map(|party| party.id));
         let update = administration.build_dismissal(&former_ids, RemovalSecret(self.router.fork_rng().random()));
+        if !admit_ending(transaction, conversation_id, (group_id, update.membership_id))? {
+            return Ok(());
+        }
         self.queue_message(transaction, conversation_id, (group_id, None), Instruction::GroupUpdate(update))
     }
 
@@ -209,11 +222,9 @@ pub(crate) fn list_queued_instructions(
 ) -> Result<Vec<MessageId>, StoreError> {
     let Some(group_id) = groups::find_id(transaction, name)? else { return Ok(Vec::new()) };
     let mut ids = Vec::new();
-    for (id, record) in OutboxRecord::list(transaction)? {
+    for (id, _) in OutboxRecord::list(transaction)? {
         let instruction = UnlistedMessage::load(transaction, id)?.filter(|other| other.get_parent_id().is_none());
-        if instruction.and_then(|other| other.audience).is_some_and(|audience| audience.group_id == group_id)
-            && !is_unchecked(transaction, record.conversation_id)?
-        {
+        if instruction.and_then(|other| other.audience).is_some_and(|audience| audience.group_id == group_id) {
             ids.push(id);
         }
     }
@@ -347,8 +358,10 @@ pub(super) fn dismiss_sender(
     };
     let parties =
         Vec::from_iter(group.role.list_parties().into_iter().filter(|other| is_party(message.contact, other)));
-    // One answer serves all the messages that the sender writes in an epoch, unless it is restored in between.
-    let key = (id, message.contact.id, received.epoch, received.envelope.route_revision);
+    // One answer serves all the messages that a contact writes in an epoch, unless it is restored in between, and all
+    // that a stranger ever writes.
+    let is_accepted = routes::is_accepted(transaction, message.conversation_id)?;
+    let key = (id, message.contact.id, is_accepted.then_some((received.epoch, received.envelope.route_revision)));
     let answer_id = MessageId(compute_truncated_hash("gullwing/v4/dismissal", &key));
     if matches!(group.role, Role::Member(_))
         || parties.iter().any(|party| party.removed_at.is_none())

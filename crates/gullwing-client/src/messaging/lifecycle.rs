@@ -11,6 +11,7 @@ use super::outbox::{
 };
 use super::reports::{defer_former_mailbox_events, queue_report};
 use super::routes::get_local_identity;
+use super::submission::assign_position;
 use crate::conversations::{ConversationLog, SentMessage, list_sent_ids};
 use crate::model::ids::ConversationId;
 use crate::routing::Router;
@@ -21,9 +22,6 @@ use crate::{contacts, groups, timers};
 
 /// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
 const UNCHECKED_IDS: Index<(), ConversationId> = Index::local("unchecked_conversations");
-
-/// The `pending_reason` of their messages.
-pub(crate) const UNCHECKED_REASON: &str = "the identity was restored: check the contact list before anything is sent";
 
 /// Returns the queued messages of `log`, with the user's in the order in which they were written.
 fn list_queued_messages(
@@ -104,6 +102,39 @@ pub(crate) fn restart_conversation(
         OutboxRecord { seal: None, ..record }.save(transaction)?;
     }
     log.save(transaction)
+}
+
+/// Moves the sent messages of the conversation `source_id` to `target_id`, which has another local identity. They keep
+/// no number, seal or timer setting of the former.
+pub(crate) fn transfer_messages(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    source_id: ConversationId,
+    target_id: ConversationId,
+) -> Result<(), StoreError> {
+    let source_log = ConversationLog::load(transaction, source_id)?;
+    let queued_messages = list_queued_messages(transaction, &source_log)?;
+    for (record, _) in queued_messages.iter().rev() {
+        withdraw_message(transaction, record.seed.derive_id())?;
+    }
+    for id in list_sent_ids(transaction, source_id)? {
+        if UnlistedMessage::load(transaction, id)?.is_none()
+            && let Some(message) = SentMessage::load(transaction, id)?
+        {
+            SentMessage { conversation_id: target_id, ..message }.save(transaction, id)?;
+        }
+    }
+    for (record, _) in queued_messages {
+        let id = record.seed.derive_id();
+        if let Some(mut message) =
+            SentMessage::load(transaction, id)?.filter(|other| other.conversation_id == target_id)
+        {
+            assign_position(router, transaction, id, &mut message)?;
+            message.save(transaction, id)?;
+            OutboxRecord { conversation_id: target_id, seal: None, ..record }.save(transaction)?;
+        }
+    }
+    Ok(())
 }
 
 /// Moves the streams and messages of the conversation `source_id` to `target_id`, which has the same two identities.

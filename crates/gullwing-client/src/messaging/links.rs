@@ -4,7 +4,7 @@ use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::mailbox::MailboxSecret;
 
 use super::contact_changes::{describe_change, merge_stranger, save_changes};
-use super::{lifecycle, moves, outbox, recipients, routes};
+use super::{lifecycle, moves, recipients, routes};
 use crate::contacts::{self, ClaimStatus, ContactRecord, RouteStatus, SenderKey};
 use crate::model::event::{ContactChangeReason, Event};
 use crate::model::ids::{LocalIdentityId, MailboxId};
@@ -37,6 +37,8 @@ pub(crate) fn add_contact(
     if needs_pseudonym {
         mailbox_id = Some(create_pseudonym(router, transaction)?);
     }
+    let is_replaced =
+        named_contact.as_ref().is_some_and(|named| owner.as_ref().is_none_or(|owner| owner.id != named.id));
     let mut contact = match (named_contact, owner) {
         (Some(contact), Some(owner)) if contact.id == owner.id => contact,
         (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
@@ -73,6 +75,14 @@ pub(crate) fn add_contact(
         Some(mailbox_id) => select_mailbox(router, transaction, &mut contact, mailbox_id)?,
         None => reply_index,
     };
+    // The link's owner gets the pending and resent messages only from the identity that the user has chosen for it.
+    for source in contact
+        .conversations
+        .iter()
+        .filter(|other| is_replaced && mailbox_id.is_some() && other.id != contact.conversations[index].id)
+    {
+        lifecycle::transfer_messages(router, transaction, source.id, contact.conversations[index].id)?;
+    }
     contact.select_reply_conversation(index);
     contact.is_published = link.is_published;
     // A recovered contact may have meant the link only for the identity that it has told, and recognize another by it.
@@ -129,8 +139,8 @@ fn replace_link(
     let change = describe_change(contact, ContactChangeReason::Replaced, link.route, previous_link.route);
     events.push(Event::ContactChanged(crate::ContactChange { other_link: previous_link, ..change }.into()));
     for conversation in &mut contact.conversations {
-        // The link's owner may not know these identities, unless a pending message will show them.
-        if selects_mailbox && !outbox::has_pending_messages(transaction, conversation.id)? {
+        // The link's owner may not know these identities.
+        if selects_mailbox {
             (conversation.is_accepted, conversation.is_used) = (false, false);
         }
         if conversation.route_status == RouteStatus::Acknowledged {

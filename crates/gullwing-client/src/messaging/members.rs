@@ -94,20 +94,23 @@ pub(crate) fn open_member(
     if let Ok(name) = names::validate_name(&party.name) {
         suggestions::suggest_name(transaction, &contact, name, false)?;
     }
-    move_to_successor(router, transaction, &mut contact, index)?;
+    move_to_successor(router, transaction, party, (&mut contact, index))?;
     Ok(Some((contact, index)))
 }
 
-/// Moves the conversation of a member from a retired mailbox, as if the member were named. A recovery is not announced:
-/// the member list may be from a backup that predates a removal, and the administrator passes the new route on.
+/// Moves the conversation of a member from a retired mailbox, as if the member were named, unless a restore may have
+/// lost its removal. A recovery is not announced, because the administrator passes the new route on.
 pub(super) fn move_to_successor(
     router: &Router,
     transaction: &mut dyn Transaction,
-    contact: &mut ContactRecord,
-    index: usize,
+    party: &Party,
+    (contact, index): (&mut ContactRecord, usize),
 ) -> Result<(), StoreError> {
     let conversation = &mut contact.conversations[index];
-    if let Some(mailbox_id) = moves::find_successor(transaction, conversation.mailbox_id)? {
+    if party.removed_at.is_none()
+        && (!party.is_held || (conversation.is_accepted && !contact.is_stranger))
+        && let Some(mailbox_id) = moves::find_successor(transaction, conversation.mailbox_id)?
+    {
         let is_announced = identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some()
             && !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked;
         moves::change_route(router, transaction, conversation, (mailbox_id, &mut moves::Revisions::new()))?;

@@ -1,7 +1,7 @@
 //! The durable queue of messages that are not saved yet.
 //!
 //! It has the user's messages, automatic repeats of them, and at most one control message per conversation. Whether
-//! one may be sealed is decided only by [`super::routes::resolve_destination`].
+//! one may be sealed is decided only by [`super::compose::prepare_message`].
 
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use crate::unlisted::{UnlistedMessage, list_child_ids};
 
 pub(crate) const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
 const IDS_BY_CONVERSATION: Index<ConversationId, MessageId> = Index::backed_up("outbox_by_conversation");
+const INSTRUCTION_IDS: Index<ConversationId, MessageId> = Index::backed_up("outbox_instructions");
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutboxRecord {
@@ -98,6 +99,9 @@ impl OutboxRecord {
     pub(crate) fn save(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
         let id = self.seed.derive_id();
         IDS_BY_CONVERSATION.insert(transaction, &self.conversation_id, &id)?;
+        if UnlistedMessage::load(transaction, id)?.is_some_and(|message| message.get_parent_id().is_none()) {
+            INSTRUCTION_IDS.insert(transaction, &self.conversation_id, &id)?;
+        }
         OUTBOX.put(transaction, &id, self)
     }
 
@@ -109,6 +113,7 @@ impl OutboxRecord {
             delete_required_options(transaction, id)?;
         }
         IDS_BY_CONVERSATION.remove(transaction, &self.conversation_id, &id)?;
+        INSTRUCTION_IDS.remove(transaction, &self.conversation_id, &id)?;
         OUTBOX.delete(transaction, &id).map(drop)
     }
 
@@ -132,8 +137,12 @@ pub(crate) fn list_conversation_records(
     ids.into_iter().filter_map(|id| OutboxRecord::load(transaction, id).transpose()).collect()
 }
 
-pub(crate) fn has_pending_messages(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
-    Ok(IDS_BY_CONVERSATION.get_first(transaction, &id)?.is_some())
+/// Returns the queued instructions of the conversation `id`, without reading its other records.
+pub(crate) fn list_instruction_ids(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Vec<MessageId>, StoreError> {
+    INSTRUCTION_IDS.list(transaction, &id)
 }
 
 /// Returns the oldest epoch that the relays retain, by the corrected clock.

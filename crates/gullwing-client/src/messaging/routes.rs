@@ -1,4 +1,5 @@
-//! The two ends of an envelope. [`resolve_destination`] is the only function that decides whether one may be sealed.
+//! The two ends of an envelope. [`resolve_destination`] decides whether both exist, and [`super::consent`] whether a
+//! message may use them.
 
 use std::sync::OnceLock;
 
@@ -6,6 +7,7 @@ use gullwing_protocol::directory::GuardHalf;
 use gullwing_protocol::identity::{Certificate, Credentials, IdentityId, RevocationId, Route, SignedRoute};
 use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 use rand::RngExt as _;
@@ -47,8 +49,8 @@ impl Destination {
     }
 }
 
-/// Why nothing may be sealed in a conversation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+/// Why a message may not be sealed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Hold {
     #[error("the contact is removed")]
     Removed,
@@ -70,6 +72,20 @@ pub(crate) enum Hold {
          administrator for another member's, or add this member again"
     )]
     RestoredGroup,
+    #[error("the identity was restored: check the contact list before anything is sent")]
+    Unchecked,
+    #[error("the recipient gets only the messages that you request")]
+    NoConsent,
+    #[error("the device of the group's administrator is revoked: wait for the member list of its new one")]
+    RevokedAdministrator,
+    #[error(
+        "the administrator of the group {0:?} would give your new link to a member that you have blocked: leave the \
+         group, have that member removed, or unblock it"
+    )]
+    BlockedMember(String),
+    /// An attempt of the message sends that instruction first.
+    #[error("an earlier change of a group is not saved for the contact yet")]
+    QueuedInstruction(MessageId),
     /// [`Router::look_up_revocation`] ends it, through the guards that the send will use.
     #[error("no relay has confirmed yet that the contact's device is not revoked")]
     UnknownRevocation(RevocationId, GuardHalf),
@@ -90,7 +106,7 @@ pub(crate) fn is_contact_revoked(
             == Err(RouteError::Revoked))
 }
 
-fn find_conversation(
+pub(super) fn find_conversation(
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<Option<(ContactRecord, Conversation)>, StoreError> {
@@ -212,6 +228,37 @@ pub(crate) fn get_mailbox_name(transaction: &mut dyn Transaction, id: Conversati
     Ok(identities::get_mailbox(transaction, conversation.mailbox_id)?.map(|mailbox| mailbox.name).unwrap_or_default())
 }
 
+/// Fails if only the named `contact` has selected its conversation with `index`, the user has chosen another, and either is
+/// meant to be anonymous. What the user writes to that name would show the contact that both identities have one owner.
+pub(crate) fn check_identity(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+    index: usize,
+) -> Result<(), ClientError> {
+    let selected = &contact.conversations[index];
+    if contact.is_stranger || selected.is_accepted {
+        return Ok(());
+    }
+    for chosen in contact.conversations.iter().filter(|other| other.is_accepted) {
+        if contact.is_published || is_anonymous(transaction, chosen)? || is_anonymous(transaction, selected)? {
+            return Err(ClientError::AmbiguousMailbox(contact.name.clone()));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the local mailbox of `conversation`, or one from which it was moved, is published or a pseudonym.
+fn is_anonymous(transaction: &mut dyn Transaction, conversation: &Conversation) -> Result<bool, StoreError> {
+    for &id in conversation.former_mailbox_ids.iter().chain([&conversation.mailbox_id]) {
+        if let Some(mailbox) = identities::get_mailbox(transaction, id)?
+            && (mailbox.is_published || identities::get_binding(transaction, id)?.is_pseudonym)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Records that the user writes in the conversation `id`. Fails if only the user can make that possible.
 pub(crate) fn check_conversation(
     router: &Router,
@@ -223,10 +270,11 @@ pub(crate) fn check_conversation(
     if contact.is_blocked {
         return Err(ClientError::BlockedContact(contact.name));
     }
+    let index = contact.find_conversation_index(id).expect("the index names the conversation's contact");
     if contact.has_ambiguous_reply() {
         return Err(ClientError::AmbiguousMailbox(contact.name));
     }
-    let index = contact.find_conversation_index(id).expect("the index names the conversation's contact");
+    check_identity(transaction, &contact, index)?;
     let conversation = &mut contact.conversations[index];
     let mailbox = identities::get_mailbox(transaction, conversation.mailbox_id)?;
     if mailbox.is_none_or(|mailbox| mailbox.last_epoch.is_some_and(|epoch| epoch < router.get_current_epoch()))

@@ -1,6 +1,6 @@
 //! One attempt to save a message of the outbox.
 //!
-//! Nothing is sealed or put until the revocation log is confirmed and `resolve_destination` has then allowed it. The
+//! Nothing is sealed or put until the revocation log is confirmed and `prepare_message` has then allowed it. The
 //! connection of a send confirms the log, so that costs no round trip of its own.
 
 use std::ops::ControlFlow::{self, Break, Continue};

@@ -14,6 +14,7 @@ use crate::message_options::find_options_mismatch;
 use crate::messaging::active_sends::ActiveSend;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::outbox::OutboxRecord;
+use crate::messaging::routes::Hold;
 use crate::messaging::sent_messages::read_saved_report;
 use crate::routing::{Priority, RoutingError};
 use crate::send::read_progress;
@@ -36,7 +37,7 @@ pub(super) fn is_withdrawal(error: &ClientError) -> bool {
     matches!(error, ClientError::UnknownMessage(_) | ClientError::BlockedContact(_) | ClientError::EndedMembership(_))
 }
 
-/// Returns the messages that a poll or a follower may send.
+/// Returns the messages that a poll or a follower schedules. The delay of one that is unchecked starts at its check.
 pub(super) fn list_released_records(client: &Client) -> Result<Vec<(MessageId, OutboxRecord)>, StoreError> {
     client.store().read(|transaction| {
         let mut records = Vec::new();
@@ -113,7 +114,7 @@ async fn run_exclusive_attempt(
     }
     let (router, permits) = (client.router(), &client.active_sends().background_permits);
     let is_queued = permits.available_permits() == 0;
-    let permit = if policy == RetryPolicy::Send { None } else { permits.acquire().await.ok() };
+    let mut permit = if policy == RetryPolicy::Send { None } else { permits.acquire().await.ok() };
     match policy {
         RetryPolicy::Follow => router.wait_for_retry(Priority::Send, 0).await,
         // The attempts that preceded this one have spent the retry budget.
@@ -122,20 +123,33 @@ async fn run_exclusive_attempt(
         }
         _ => {}
     }
-    let _attempt_guard = match send.attempt_lock.try_lock() {
-        Ok(guard) => guard,
-        Err(_) if policy == RetryPolicy::Poll => return Ok(build_pending_report(client, id, None)?),
-        Err(_) => send.attempt_lock.lock().await,
-    };
     let record_progress = || send.progress.notify_waiters();
-    let result = match Box::pin(attempt_message(client, id, &record_progress)).await {
-        Ok(Continue(chunks)) => {
-            // Chunks have a limit of their own, so no short message waits for a file.
-            drop(permit);
-            Box::pin(attempt_file(client, id, chunks, &record_progress)).await
+    let (result, _attempt_guard) = loop {
+        let attempt_guard = match send.attempt_lock.try_lock() {
+            Ok(guard) => guard,
+            Err(_) if policy == RetryPolicy::Poll => return Ok(build_pending_report(client, id, None)?),
+            Err(_) => send.attempt_lock.lock().await,
+        };
+        let result = match Box::pin(attempt_message(client, id, &record_progress)).await {
+            Ok(Continue(chunks)) => {
+                // Chunks have a limit of their own, so no short message waits for a file.
+                drop(permit.take());
+                Box::pin(attempt_file(client, id, chunks, &record_progress)).await
+            }
+            Ok(Break(outcome)) => Ok(outcome),
+            Err(error) => Err(error),
+        };
+        let Ok(AttemptOutcome::Held(Hold::QueuedInstruction(instruction_id))) = result else {
+            break (result, Some(attempt_guard));
+        };
+        // The attempt of the instruction may need this message as its announcement.
+        drop(attempt_guard);
+        let instruction = client.active_sends().join_send(instruction_id);
+        match Box::pin(run_exclusive_attempt(client, instruction_id, &instruction, RetryPolicy::Send)).await {
+            Ok(report) if report.status == SendStatus::Pending => break (result, None),
+            Err(error) if !is_withdrawal(&error) => break (Err(error), None),
+            _ => record_progress(),
         }
-        Ok(Break(outcome)) => Ok(outcome),
-        Err(error) => Err(error),
     };
     if let Err(error) = &result
         && policy != RetryPolicy::Send

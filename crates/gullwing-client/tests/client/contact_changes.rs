@@ -162,8 +162,11 @@ async fn a_retirement_notifies_a_corrected_link_only_of_a_mailbox_that_it_has_us
         }
         bob.save_text("work", "selects the mailbox of replies").await;
         alice.run_poll(Full).await;
-        let (link, is_used) = (retire_mailbox(&alice, "default", "new").await, usage != "none");
+        let (link, is_used) =
+            (retire_mailbox(&alice, "default", "new").await, ["incoming", "stranger"].contains(&usage));
         bob.run_poll(Full).await;
+        let expected_sender = ["pending", "resend"].contains(&usage).then_some("work");
+        assert_eq!(find_sender(&bob, "text").as_deref(), expected_sender, "usage={usage}");
         assert_eq!(writes_to(&bob, "alice", &link), is_used, "usage={usage}");
         assert_eq!(get_contact(&alice, "bob").has_unacknowledged_move, is_used, "usage={usage}");
     }

@@ -7,6 +7,7 @@ mod catch_up;
 mod chains;
 mod compact;
 mod connectivity;
+mod consent;
 mod contact_changes;
 mod contacts;
 mod convergence;

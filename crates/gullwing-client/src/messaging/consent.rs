@@ -1,0 +1,157 @@
+//! Whom the client may write to. [`check_message`] decides that for each seal, so a caller may queue without a check.
+//!
+//! A message that the user has not requested shows its recipient when the user is online, and gives it the local route.
+//! It is therefore sealed only for a peer with [`has_consent`], or as the repeat of a requested one.
+
+use gullwing_protocol::hash::compute_truncated_hash;
+use gullwing_protocol::message::{GroupId, MembershipId, MessageId};
+use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
+
+use super::lifecycle::is_unchecked;
+use super::members::{find_member, get_sender, is_administrator_revoked, is_party};
+use super::outbox::{OutboxRecord, Payload, list_instruction_ids};
+use super::routes::{Destination, Hold, find_conversation, is_accepted};
+use crate::contacts::{self, ContactRecord, Conversation};
+use crate::groups::{self, GroupRecord};
+use crate::model::group::{ADMINISTRATOR_ID, Party};
+use crate::model::ids::ConversationId;
+use crate::received_ids::{is_message_delivered, record_delivered_id};
+use crate::store::{StoreError, Transaction};
+use crate::unlisted::UnlistedMessage;
+
+/// Returns whether the peer of the conversation `id` may get messages that the user has not requested: the user has
+/// accepted it as a contact, or both are members of a group. A member list from a backup does not count.
+pub(crate) fn has_consent(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+    if is_accepted(transaction, id)? {
+        return Ok(true);
+    }
+    let Some((contact, conversation)) = find_conversation(transaction, id)? else { return Ok(false) };
+    let is_member = |party: &Party| party.is_joined && !party.is_held;
+    Ok(!contact.is_blocked && !list_shared_groups(transaction, (&contact, &conversation), is_member)?.is_empty())
+}
+
+/// Returns the groups in which the local identity of `conversation` writes to `contact`, as a party that `is_selected`.
+fn list_shared_groups(
+    transaction: &mut dyn Transaction,
+    (contact, conversation): (&ContactRecord, &Conversation),
+    is_selected: impl Fn(&Party) -> bool,
+) -> Result<Vec<GroupRecord>, StoreError> {
+    let mut groups = groups::list_groups(transaction)?;
+    groups.retain(|group| {
+        group.identity_id == conversation.identity_id
+            && group.role.list_recipients().iter().any(|party| is_selected(party) && is_party(contact, party))
+    });
+    Ok(groups)
+}
+
+/// Returns whether an instruction that ends `membership`, which the user has chosen, may be queued in the conversation
+/// `id`. Only an accepted contact gets more than one, so no other peer can provoke any.
+pub(super) fn admit_ending(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+    membership: (GroupId, MembershipId),
+) -> Result<bool, StoreError> {
+    let ending_id = MessageId(compute_truncated_hash("gullwing/v5/membership-ending", &membership));
+    let is_first = !is_message_delivered(transaction, ending_id)?;
+    if is_first {
+        record_delivered_id(transaction, ending_id)?;
+    }
+    Ok(is_first || is_accepted(transaction, id)?)
+}
+
+/// Returns why `record`, whose `destination` is resolved, may not be sealed now. `unlisted` is its content, unless that
+/// is in the history.
+pub(super) fn check_message(
+    transaction: &mut dyn Transaction,
+    record: &OutboxRecord,
+    unlisted: Option<&UnlistedMessage>,
+    destination: &Destination,
+) -> Result<Option<Hold>, StoreError> {
+    let id = record.conversation_id;
+    if is_unchecked(transaction, id)? {
+        return Ok(Some(Hold::Unchecked));
+    }
+    if !is_permitted(transaction, record, unlisted, destination)? {
+        return Ok(Some(Hold::NoConsent));
+    }
+    if destination.is_moved
+        && let Some(name) = find_disclosing_group(transaction, id)?
+    {
+        return Ok(Some(Hold::BlockedMember(name)));
+    }
+    let copy = unlisted.filter(|message| message.get_parent_id().is_some()).and_then(|copy| copy.audience);
+    if let Some(group) = copy.map_or(Ok(None), |audience| groups::get_group(transaction, audience.group_id))?
+        && let Some(hold) = check_administrator(transaction, &group, destination)?
+    {
+        return Ok(Some(hold));
+    }
+    // A member would answer a copy that overtakes a removal to the removed member too, and an administrator would pass
+    // on a route that overtakes its owner's leaving.
+    if copy.is_some() || record.is_announcement() {
+        for id in list_instruction_ids(transaction, id)? {
+            if UnlistedMessage::load(transaction, id)?.is_some_and(|instruction| instruction.audience.is_some()) {
+                return Ok(Some(Hold::QueuedInstruction(id)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns whether the user has requested `record`, or its recipient needs no request.
+fn is_permitted(
+    transaction: &mut dyn Transaction,
+    record: &OutboxRecord,
+    unlisted: Option<&UnlistedMessage>,
+    destination: &Destination,
+) -> Result<bool, StoreError> {
+    let is_requested = match record.payload {
+        Payload::Repeat { .. } => true,
+        // The membership of a group's message is checked before, and its end by `admit_ending`.
+        Payload::Content { .. } => record.due_at.is_none() || unlisted.is_some_and(|other| other.audience.is_some()),
+        // A move is announced until it is acknowledged. That of a group's member ends with its membership.
+        Payload::Control { purpose, .. } => {
+            (record.due_at.is_none() || (purpose.is_announcement && destination.is_moved))
+                && find_conversation(transaction, record.conversation_id)?
+                    .is_some_and(|(contact, conversation)| conversation.is_accepted || !contact.is_stranger)
+        }
+    };
+    Ok(is_requested || has_consent(transaction, record.conversation_id)?)
+}
+
+/// Returns the name of a group in which the peer of the conversation `id` would pass its new mailbox on to a blocked member.
+fn find_disclosing_group(transaction: &mut dyn Transaction, id: ConversationId) -> Result<Option<String>, StoreError> {
+    let Some((contact, conversation)) = find_conversation(transaction, id)? else { return Ok(None) };
+    if conversation.former_mailbox_ids.is_empty() {
+        return Ok(None);
+    }
+    for group in list_shared_groups(transaction, (&contact, &conversation), |party| party.id == ADMINISTRATOR_ID)? {
+        for party in group.role.list_recipients().iter().filter(|party| party.id != ADMINISTRATOR_ID) {
+            if contacts::is_sender_blocked(transaction, get_sender(party))?
+                && !find_member(transaction, &group, party)?.is_some_and(|(member, index)| {
+                    member.conversations[index].has_used_mailbox(conversation.mailbox_id)
+                })
+            {
+                return Ok(Some(group.name));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns why the member list of `group` may have a thief's additions.
+fn check_administrator(
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+    destination: &Destination,
+) -> Result<Option<Hold>, StoreError> {
+    let Some(party) = group.role.list_parties().into_iter().find(|party| party.id == ADMINISTRATOR_ID) else {
+        return Ok(None);
+    };
+    if is_administrator_revoked(transaction, group)? {
+        return Ok(Some(Hold::RevokedAdministrator));
+    }
+    let Some((contact, _)) = find_member(transaction, group, &party)? else { return Ok(None) };
+    let id = contact.get_shared_state().certificate().revocation_id();
+    let is_unknown = get_revocation_status(transaction, &id)? == RevocationStatus::Unknown;
+    Ok(is_unknown.then(|| Hold::UnknownRevocation(id, destination.derive_guard_half())))
+}
