@@ -16,6 +16,7 @@ mod receive;
 pub(crate) mod recovery;
 pub(crate) mod retained_events;
 pub(crate) mod send;
+pub(crate) mod setup;
 pub(crate) mod status;
 mod timers;
 mod tokens;

@@ -52,6 +52,9 @@ pub enum ClientError {
     /// An identity belongs to one network.
     #[error("the invitation is for another network than this identity: join in an empty data directory")]
     ForeignInvitation,
+    /// Joining would use up the invitation.
+    #[error("this is your own invitation: send it to the person whom you invite")]
+    OwnInvitation,
     /// No source of an invitation has served its network's genesis.
     #[error("cannot download the invitation's network: check the connection, or use a proxy. The last failure: {0}")]
     GenesisUnavailable(std::io::Error),
@@ -139,6 +142,9 @@ pub enum ClientError {
     /// A user has one recovery code.
     #[error("this identity already has a recovery code")]
     RecoveryCodeExists,
+    /// A new code would make the store refuse that of the lost device.
+    #[error("the lost device is not locked out yet: repeat the recovery with its code")]
+    UnfinishedRecovery,
     /// The code is valid, and belongs to another user.
     #[error("the recovery code is not that of this identity")]
     IncorrectRecoveryCode,
@@ -260,6 +266,7 @@ impl ClientError {
             | Self::InvalidProxy(_)
             | Self::AmbiguousSuggestion(_)
             | Self::ForeignInvitation
+            | Self::OwnInvitation
             | Self::FullGroup(_)
             | Self::FileTooLong
             | Self::File(_)
@@ -287,6 +294,7 @@ impl ClientError {
             | Self::ContactWithoutLink(_)
             | Self::RecoveryRequired(_)
             | Self::ConcurrentRecovery
+            | Self::UnfinishedRecovery
             | Self::NoGenerationLeft
             | Self::ConfirmedMessage(_)
             | Self::MessageWithoutSeed(_) => ErrorKind::InvalidState,

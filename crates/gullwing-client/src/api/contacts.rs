@@ -26,7 +26,7 @@ pub struct Contact {
     pub mailbox: String,
     /// Whether the user has neither added nor renamed it.
     pub is_stranger: bool,
-    /// Whether its safety number is the one of [`Client::set_verified_number`].
+    /// Whether its safety number is the one of [`Client::set_verified_number`], and it is neither revoked nor in conflict.
     pub is_verified: bool,
     /// Whether its messages are discarded.
     pub is_blocked: bool,
@@ -101,6 +101,9 @@ fn compute_safety_number(transaction: &mut dyn Transaction, contact: &ContactRec
 
 fn is_verified(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<bool, StoreError> {
     let Some(verified_number) = contacts::get_verified_number(transaction, contact.id)? else { return Ok(false) };
+    if contact.has_open_claim() || contact.has_state_conflict() || routes::is_contact_revoked(transaction, contact)? {
+        return Ok(false);
+    }
     match compute_safety_number(transaction, contact) {
         Err(ClientError::Store(error)) => Err(error),
         result => Ok(result.is_ok_and(|number| number == verified_number)),

@@ -12,12 +12,13 @@ use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
 
+use super::setup::{UnfinishedSetup, finish_setup};
 use crate::contacts::{self, find_contact, suggestions};
 use crate::messaging::content::queue_instruction;
 use crate::messaging::{links, recipients, routes};
 use crate::names::{self, Namespace, clean_name};
 use crate::store::StoreError;
-use crate::{Client, ClientError, ClientOptions, SendReport, identities, invitations};
+use crate::{Client, ClientError, ClientOptions, ContactLink, SendReport, identities, invitations};
 
 impl Client {
     /// Returns an invitation to `mailbox`, or to the default one, that is valid for 30 days. Its first user arrives as a
@@ -82,6 +83,9 @@ impl Client {
             return Err(ClientError::ForeignInvitation);
         }
         let (router, link) = (self.router(), &invitation.link);
+        if self.is_own_link(link)? {
+            return Err(ClientError::OwnInvitation);
+        }
         let (id, events) = self.store().write(|transaction| {
             let owner_id = links::find_owner(transaction, link)?.map(|owner| owner.id);
             if let Some(other) = contacts::find_by_name(transaction, name)?.filter(|other| Some(other.id) != owner_id) {
@@ -92,11 +96,18 @@ impl Client {
             routes::check_conversation(router, transaction, conversation_id)?;
             let instruction = Instruction::Join(invitation.secret);
             let id = queue_instruction(router, transaction, (conversation_id, None), &instruction, None)?;
+            finish_setup(transaction, |setup| matches!(setup, UnfinishedSetup::Join { .. }))?;
             Ok((id, self.log_events(transaction, events)?))
         })?;
         self.emit_events(events);
         invitation.voucher.map(|voucher| self.add_voucher(&voucher)).transpose()?;
         self.transmit_message(id, timeout).await
+    }
+
+    /// Returns whether `link` leads to one of this user's identities.
+    pub fn is_own_link(&self, link: &ContactLink) -> Result<bool, ClientError> {
+        let identities = self.store().read(identities::list_identities)?;
+        Ok(identities.iter().any(|identity| identity.has_public_id(link.certificate().identity_id())))
     }
 
     /// Gives a stranger its suggested name, and returns that. `name` is that name, or the stranger's own.

@@ -8,9 +8,10 @@ use gullwing_protocol::identity::RecoveryCode;
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{sleep, timeout_at};
 
+use super::setup::{UNFINISHED_SETUP, UnfinishedSetup, finish_setup};
 use crate::messaging::recovery::{self, Renewal, Scope};
 use crate::messaging::revocations;
-use crate::store::Transaction;
+use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, ErrorKind, Retirement, contacts, identities};
 
 /// The delays between the attempts of a recovery that the network has not answered.
@@ -67,6 +68,9 @@ impl Client {
     /// An announcement to each named contact is queued.
     pub fn set_recovery_code(&self, code: &RecoveryCode) -> Result<(), ClientError> {
         self.store().write(|transaction| {
+            if UNFINISHED_SETUP.get(transaction, &())? == Some(UnfinishedSetup::RecoveryWithoutBackup) {
+                return Err(ClientError::UnfinishedRecovery);
+            }
             recovery::install_code(transaction, code, false)?;
             Ok(recovery::announce_certificates(self.router(), transaction, |_| true, true)?)
         })
@@ -121,6 +125,18 @@ impl Client {
         })
     }
 
+    /// Fails if [`Client::recover`] would refuse `code` for this store or for one of `links`. A store without a code
+    /// accepts any, because it cannot tell which one the lost device has.
+    pub fn check_recovery_code(&self, code: &RecoveryCode, links: &[ContactLink]) -> Result<(), ClientError> {
+        if links.iter().any(|link| code.find_recovery_key(link.certificate()).is_none()) {
+            return Err(ClientError::UnrecoverableLink);
+        }
+        match self.store().read(identities::get_seed)? {
+            Some(seed) if !seed.is_derived_from(code) => Err(ClientError::IncorrectRecoveryCode),
+            _ => Ok(()),
+        }
+    }
+
     /// Revokes the keys of a lost device, replaces them, and queues the announcements for [`Client::retry_outbox`]. The
     /// store is a restored backup of any age, or one that this client has just created, which gets the default identity
     /// without its contacts.
@@ -132,7 +148,20 @@ impl Client {
         options: &RecoveryOptions,
         timeout: Duration,
     ) -> Result<RecoveryReport, ClientError> {
-        self.run_recovery(Some(code), options, timeout).await
+        self.check_recovery_code(code, &options.links)?;
+        let is_first_attempt = self.store().write(|transaction| {
+            let setup = match UNFINISHED_SETUP.get(transaction, &())? {
+                Some(_) => return Ok(false),
+                None if self.is_created_for_recovery(transaction)? => UnfinishedSetup::RecoveryWithoutBackup,
+                None => UnfinishedSetup::Lockout,
+            };
+            UNFINISHED_SETUP.put(transaction, &(), &setup).map(|()| true)
+        })?;
+        let result = self.run_recovery(Some(code), options, timeout).await;
+        if is_first_attempt && result.is_err() {
+            self.store().write(|transaction| finish_setup(transaction, |setup| *setup == UnfinishedSetup::Lockout))?;
+        }
+        result
     }
 
     /// Continues the recovery whose [`RecoveryPlan::is_resumed`] is set, which needs no code.
@@ -160,7 +189,10 @@ impl Client {
                 }
                 link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
                 revocations::submit_revocations(self.router(), self.store(), self.wallet()).await?;
-                Ok::<_, ClientError>(self.store().write(revocations::end_recovery)?)
+                Ok::<_, ClientError>(self.store().write(|transaction| {
+                    finish_setup(transaction, |setup| !matches!(setup, UnfinishedSetup::Join { .. }))?;
+                    revocations::end_recovery(transaction)
+                })?)
             };
             let error = match timeout_at(deadline, Box::pin(attempt)).await {
                 Ok(Ok(())) => return Ok(RecoveryReport { is_certified: true, link, pending_reason: None }),
@@ -177,6 +209,11 @@ impl Client {
         Ok(RecoveryReport { is_certified: false, link, pending_reason: Some(reason) })
     }
 
+    fn is_created_for_recovery(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+        let is_marked = UNFINISHED_SETUP.get(transaction, &())? == Some(UnfinishedSetup::RecoveryWithoutBackup);
+        Ok((is_marked || self.has_created_store()) && recovery::is_store_unused(transaction)?)
+    }
+
     fn compute_scope(
         &self,
         transaction: &mut dyn Transaction,
@@ -185,7 +222,7 @@ impl Client {
         let RecoveryOptions { mailbox, successor, links } = options;
         let mut scope = recovery::compute_scope(transaction, mailbox.as_deref(), successor.as_deref(), links)?;
         // Only the mailbox of a store that was created for this recovery is not the lost device's.
-        if self.has_created_store() && recovery::is_store_unused(transaction)? {
+        if self.is_created_for_recovery(transaction)? {
             scope = Scope::default();
             scope.identity_ids.insert(identities::find_identity_id(transaction, None)?);
         }
@@ -260,6 +297,8 @@ impl Client {
                 return Err(ClientError::ConcurrentRecovery);
             }
             recovery::replace_keys(router, transaction, code, &scope, renewals)?;
+            // From here on, the pending revocations show that the lockout is unfinished.
+            finish_setup(transaction, |setup| matches!(setup, UnfinishedSetup::Restore | UnfinishedSetup::Lockout))?;
             Ok(revocations::begin_recovery(router, transaction, options_hash)?)
         })
     }

@@ -1,5 +1,7 @@
 //! The router's view of the revocation log, with honest, stale and lying relays.
 
+mod lockouts;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
