@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::serve_connection;
 pub(crate) use self::json_rpc::{Parameters, RpcError, build_notification, handle_line};
-pub(crate) use self::methods::{PathAccess, call_method};
+pub(crate) use self::methods::{PathAccess, call_method, convert_reports};
 pub(crate) use self::notifications::{Notifier, Subscription};
 pub(crate) use self::socket::PrivateListener;
 

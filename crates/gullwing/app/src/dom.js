@@ -66,6 +66,35 @@ export function generateId() {
 
 /** @type {WeakMap<Element, Map<string, {version: string, element: HTMLElement}>>} */
 const renderedLists = new WeakMap();
+/** @type {WeakMap<Element, HTMLElement>} */
+const buttonSuccessors = new WeakMap();
+
+/**
+ * Records which button of `element` stands for each of `previousElement`: the one with its label, or its index.
+ * @param {HTMLElement} previousElement
+ * @param {HTMLElement} element
+ */
+function linkButtons(previousElement, element) {
+  const describeButton = (/** @type {HTMLElement} */ button) =>
+    `${button.closest("li")?.querySelector("strong")?.textContent}:${button.ariaLabel ?? button.textContent}`;
+  const [previousButtons, buttons] = [previousElement, element].map((item) => [...item.querySelectorAll("button")]);
+  for (const [index, previous] of previousButtons.entries()) {
+    const successor =
+      buttons.find((button) => describeButton(button) === describeButton(previous)) ??
+      (buttons.length === previousButtons.length ? buttons[index] : undefined);
+    if (successor) buttonSuccessors.set(previous, successor);
+  }
+}
+
+/**
+ * Focuses `element`, or the button that `renderList` has put in its position. Returns whether one is in the document.
+ * @param {Element | null | undefined} element
+ */
+export function restoreFocus(element) {
+  while (element && !element.isConnected) element = buttonSuccessors.get(element);
+  if (element instanceof HTMLElement) element.focus({ preventScroll: true });
+  return !!element;
+}
 
 /**
  * Makes `items` the children of `container`. Unchanged ones keep their elements, and so the selection and the focus.
@@ -74,13 +103,13 @@ const renderedLists = new WeakMap();
  */
 export function renderList(container, items) {
   const previousEntries = renderedLists.get(container) ?? new Map();
-  const focusedElement = document.activeElement;
+  const focusedElement = container.contains(document.activeElement) ? document.activeElement : null;
   const entries = new Map();
-  let focusedKey;
   for (const { key, state, build } of items) {
     const [previous, version] = [previousEntries.get(key), JSON.stringify(state)];
-    if (previous?.element.contains(focusedElement)) focusedKey = key;
-    entries.set(key, previous?.version === version ? previous : { version, element: build() });
+    const entry = previous?.version === version ? previous : { version, element: build() };
+    if (previous && previous !== entry) linkButtons(previous.element, entry.element);
+    entries.set(key, entry);
   }
   for (const [key, entry] of previousEntries) if (entries.get(key) !== entry) entry.element.remove();
   let next = container.firstElementChild;
@@ -89,9 +118,7 @@ export function renderList(container, items) {
     else container.insertBefore(element, next);
   }
   renderedLists.set(container, entries);
-  if (focusedKey && document.activeElement !== focusedElement) {
-    entries.get(focusedKey).element.querySelector("button")?.focus({ preventScroll: true });
-  }
+  if (document.activeElement !== focusedElement) restoreFocus(focusedElement);
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { showErrorToast } from "./controls/feedback.js";
 import { applyLocale } from "./i18n.js";
+import { installInputGuards } from "./input.js";
 import { addNotificationListener, ErrorCode, getSessionToken, hasErrorCode, runConnection } from "./rpc.js";
 import { store } from "./store.js";
 import { isSetupRunning, showWelcome } from "./views/setup.js";
@@ -22,6 +23,7 @@ function applyState(app) {
 }
 
 applyLocale();
+installInputGuards();
 addEventListener("unhandledrejection", (event) => {
   event.preventDefault();
   if (!hasErrorCode(event.reason, ErrorCode.LOCKED, ErrorCode.DISCONNECTED)) showErrorToast(event.reason);

@@ -1,9 +1,10 @@
 // What the page knows of the unlocked identity. It is only in memory, and the program is asked again after each change.
 
 import { translate, removeDirectionControls } from "./i18n.js";
+import { isControlPressed, waitForRelease } from "./input.js";
 import { callMethod } from "./rpc.js";
 
-/** @import {AppState, Conversation, IncomingFile, Mailbox, Message, Status, Warning} from "./types.js" */
+/** @import {AppState, Conversation, IncomingFile, Mailbox, Message, Setup, Status, Warning} from "./types.js" */
 
 /**
  * @typedef {{kind: "none" | "settings" | "tip-lines"} | {kind: "conversation", name: string, messageId?: string}} Route
@@ -16,6 +17,10 @@ export const store = {
   app: { state: "locked", error: null, version: "", fixed_proxy: null },
   /** @type {Status | undefined} */
   status: undefined,
+  /** @type {Setup | null} */
+  setup: null,
+  /** When the last completed refresh started. */
+  refreshedAtMs: 0,
   /** When the conversations were first shown. */
   loadedAtMs: 0,
   /** @type {Conversation[]} */
@@ -31,11 +36,6 @@ export const store = {
   /** @type {string | null} */
   proxy: null,
   route: /** @type {Route} */ ({ kind: "none" }),
-  /**
-   * The unsent text of each conversation.
-   * @type {Map<string, string>}
-   */
-  drafts: new Map(),
 };
 
 /** `change` follows each change of `store`. `stale` says that the history may have changed, and `deletion` that it has shrunk. */
@@ -57,6 +57,26 @@ export function coalesceCalls(operation) {
   return () => (queued ??= running = running.then(start, start));
 }
 
+const notifyAfterRelease = coalesceCalls(async () => {
+  await waitForRelease();
+  notifyChange();
+});
+
+export function notifyChange() {
+  if (isControlPressed()) void notifyAfterRelease();
+  else storeEvents.dispatchEvent(new Event("change"));
+}
+
+/**
+ * Calls `update` after each change of the store, until `dialog` closes.
+ * @param {{element: HTMLElement}} dialog
+ * @param {() => unknown} update
+ */
+export function followStore(dialog, update) {
+  storeEvents.addEventListener("change", update);
+  dialog.element.addEventListener("close", () => storeEvents.removeEventListener("change", update));
+}
+
 /**
  * A sender chooses the timestamp, and one in the future must not keep its conversation at the top.
  * @param {Conversation} conversation
@@ -75,16 +95,17 @@ function compareConversations(first, second) {
 }
 
 const loadStore = coalesceCalls(async () => {
-  const methods = ["status", "conversation.list", "warning.list", "mailbox.list", "proxy.show"];
-  const [status, conversations, warnings, mailboxes, proxy] = await Promise.all([
+  const methods = ["status", "conversation.list", "warning.list", "mailbox.list", "proxy.show", "setup.show"];
+  const refreshedAtMs = performance.now();
+  const [status, conversations, warnings, mailboxes, proxy, setup] = await Promise.all([
     ...methods.map((method) => callMethod(method)),
     refreshIncomingFiles(),
   ]);
   conversations.reverse().sort(compareConversations);
   store.conversationsByName = new Map(conversations.map((/** @type {Conversation} */ row) => [row.name, row]));
-  Object.assign(store, { status, conversations, warnings, mailboxes, proxy: proxy.address });
+  Object.assign(store, { status, conversations, warnings, mailboxes, proxy: proxy.address, setup, refreshedAtMs });
   scheduleExpiry(store.conversations.flatMap(({ last_message }) => last_message ?? []));
-  storeEvents.dispatchEvent(new Event("change"));
+  notifyChange();
 });
 
 /** A chunk has no notification. */
@@ -92,7 +113,7 @@ export const refreshIncomingFiles = coalesceCalls(async () => {
   const files = await callMethod("conversation.incoming_files");
   if (JSON.stringify(files) === JSON.stringify(store.incomingFiles)) return;
   store.incomingFiles = files;
-  storeEvents.dispatchEvent(new Event("change"));
+  notifyChange();
 });
 
 /** @param {string} name The contact or group. */
@@ -121,7 +142,7 @@ export async function applyChange(method, parameters) {
 /** @param {Route} route */
 export function navigate(route) {
   store.route = route;
-  storeEvents.dispatchEvent(new Event("change"));
+  notifyChange();
 }
 
 /** @param {string} name */
@@ -186,6 +207,7 @@ export function listShownConversations() {
     (row) =>
       !row.is_stranger ||
       row.last_message ||
+      row.draft ||
       listIncomingFiles(row.name).length ||
       row.is_blocked ||
       isOpen(row) ||

@@ -70,6 +70,7 @@
  * @property {number} unread_count
  * @property {string | null} first_unread_id
  * @property {Message | null} last_message
+ * @property {string | null} draft
  */
 
 /**
@@ -93,6 +94,11 @@
  * @property {boolean} is_revoked
  * @property {boolean} has_pending_revocations
  * @property {boolean} has_unchecked_contacts
+ */
+
+/**
+ * The procedure that this device has begun and not finished.
+ * @typedef {{type: "join", link: string, name: string} | {type: "restore" | "lockout" | "recovery_without_backup"}} Setup
  */
 
 /**

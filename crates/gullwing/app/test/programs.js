@@ -83,3 +83,8 @@ export async function createContacts(aliceOptions) {
   await Promise.all([alice.run("contact", "add", "Bob", bob.link), bob.run("contact", "add", "Alice", alice.link)]);
   return { alice, bob };
 }
+
+/** Returns the texts of the messages among `records`. */
+export function listTexts(records) {
+  return records.flatMap((record) => record.text ?? []);
+}

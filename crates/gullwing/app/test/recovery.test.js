@@ -52,7 +52,6 @@ describe("recovery", { concurrency: true }, () => {
     await page.checkScreen("recover");
     await page.clickButton("Lock out the device");
     await page.waitForText("does not belong to this identity");
-    await page.clickButton("Back");
     await page.getByLabel("Recovery code").fill(alice.recoveryCode);
     await page.clickButton("Lock out the device");
     await page.getByText("The other device is locked out").waitFor(RECOVERY_TIMEOUT);

@@ -378,7 +378,7 @@ async fn change_proxy(
 }
 
 /// Returns one result for a contact, and an array for a list or group.
-fn convert_reports(mut reports: Vec<RecipientReport>) -> Result<Value, RpcError> {
+pub(crate) fn convert_reports(mut reports: Vec<RecipientReport>) -> Result<Value, RpcError> {
     match reports.pop_if(|report| report.list.is_none()) {
         Some(RecipientReport { id, result, .. }) => {
             Ok(build_send_record(&result.map_err(|cause| RpcError::FailedSend { id, cause })?))

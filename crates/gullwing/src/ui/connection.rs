@@ -36,7 +36,7 @@ async fn exchange_messages(app: &Arc<App>, mut socket: WebSocket) -> anyhow::Res
             () = app.shutdown.cancelled() => return Ok(()),
             _ = lock_state.changed() => {
                 subscription = app.get_session().map(|session| session.notifier.subscribe(session.client)).transpose()?;
-                vec![build_notification("state", describe_state(app)?)]
+                vec![build_notification("state", describe_state(app))]
             }
             Some(output) = output_receiver.recv() => vec![output],
             message = socket.recv() => match message.transpose()? {

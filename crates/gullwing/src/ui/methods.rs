@@ -4,13 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use gullwing_client::{
-    Client, ClientError, ContactLink, Event, IncomingFile, Invitation, Message, MessageId, NetworkId, Warning,
-    clean_name,
+    Client, ClientError, ContactLink, Event, IncomingFile, Invitation, Message, MessageId, NetworkId, OutgoingFile,
+    RecoveryCode, SendOptions, UnfinishedSetup, Warning, clean_name,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::daemon::{Parameters, PathAccess, RpcError, call_method};
+use super::setup::decode_base64;
+use crate::daemon::{Parameters, PathAccess, RpcError, call_method, convert_reports};
 use crate::records::{
     build_contact_change_record, build_contact_record, build_group_record, build_message_record, build_missing_record,
 };
@@ -20,6 +21,12 @@ const PREVIEW_LENGTH: usize = 160;
 
 /// After this, the follower sends the message to the inviter.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this without a token, a file is queued anyway.
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// After this without progress, the follower sends a file.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// In bytes. It is 16 times the limit of a message, so that a text which is too long can be shortened later.
+const MAX_DRAFT_LENGTH: usize = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(tag = "method", deny_unknown_fields)]
@@ -34,11 +41,34 @@ enum Call {
     ListWarnings {},
     #[serde(rename = "warning.dismiss")]
     DismissWarning { key: String },
-    /// Like `contact.add`, or for an invitation `join`. It fails instead of replacing the link of an existing contact.
+    /// Like `contact.add`, or for an invitation `join`. It fails instead of replacing the link of an existing contact,
+    /// and adds no link of the user.
     #[serde(rename = "contact.create")]
     CreateContact { name: String, link: String, mailbox: Option<String> },
     #[serde(rename = "contact.set_verified")]
     SetVerified { name: String, safety_number: Option<String> },
+    #[serde(rename = "draft.save")]
+    SaveDraft { name: String, text: String },
+    /// Queues nothing, so the page offers to cancel it.
+    #[serde(rename = "file.prepare")]
+    PrepareFile { name: String, length: usize },
+    #[serde(rename = "file.send")]
+    SendFile {
+        name: String,
+        file_name: String,
+        media_type: Option<String>,
+        base64: String,
+        needs_prefetch: bool,
+        confirm: bool,
+        idempotency_key: String,
+    },
+    /// Fails if `recover` would refuse the code, so that the page blocks nobody first.
+    #[serde(rename = "recovery.check")]
+    CheckRecovery { recovery_code: String, links: Vec<String> },
+    #[serde(rename = "setup.show")]
+    ShowSetup {},
+    #[serde(rename = "setup.finish")]
+    FinishSetup {},
     #[serde(other)]
     Daemon,
 }
@@ -63,17 +93,42 @@ pub(super) async fn call_session_method(
         }
         Call::CreateContact { name, link, mailbox } => {
             if let Ok(invitation) = Invitation::parse(&link) {
-                client.join(&invitation, &name, JOIN_TIMEOUT).await?;
+                match client.join(&invitation, &name, JOIN_TIMEOUT).await {
+                    Err(ClientError::OwnInvitation) => return Ok(json!({"is_own_link": true})),
+                    result => result?,
+                };
                 return Ok(json!({"name": clean_name(&name)}));
             }
             let link = ContactLink::parse(&link, network_id).map_err(RpcError::from_parameter_error)?;
             if client.list_contacts()?.iter().any(|contact| clean_name(&contact.name) == clean_name(&name)) {
                 return Err(ClientError::DuplicateContact(name).into());
             }
+            if client.is_own_link(&link)? {
+                return Ok(json!({"is_own_link": true}));
+            }
             client.add_contact_to_mailbox(&name, &link, mailbox.as_deref())?;
             json!({"name": clean_name(&name)})
         }
         Call::SetVerified { name, safety_number } => client.set_verified_number(&name, safety_number)?.into(),
+        Call::SaveDraft { text, .. } if text.len() > MAX_DRAFT_LENGTH => {
+            let reason = format!("text has {} bytes, expected at most {MAX_DRAFT_LENGTH}", text.len());
+            return Err(RpcError::from_parameter_error(reason));
+        }
+        Call::SaveDraft { name, text } => client.save_draft(&name, text)?.into(),
+        Call::PrepareFile { name, length } => client.prepare_file(&name, length, PREPARATION_TIMEOUT).await?.into(),
+        Call::SendFile { name, file_name, media_type, base64, needs_prefetch, confirm, idempotency_key } => {
+            let file = OutgoingFile { name: file_name, media_type, content: decode_base64(&base64)? };
+            let options = SendOptions { requests_confirmation: confirm, idempotency_key: Some(idempotency_key) };
+            convert_reports(client.send_prepared_file(&name, &file, needs_prefetch, &options, SEND_TIMEOUT).await?)?
+        }
+        Call::CheckRecovery { recovery_code, links } => {
+            let code: RecoveryCode = recovery_code.parse().map_err(RpcError::from_parameter_error)?;
+            let links = links.iter().map(|link| ContactLink::parse(link, network_id));
+            let links: Vec<_> = links.collect::<Result<_, _>>().map_err(RpcError::from_parameter_error)?;
+            client.check_recovery_code(&code, &links)?.into()
+        }
+        Call::ShowSetup {} => client.get_unfinished_setup()?.map(build_setup_record).into(),
+        Call::FinishSetup {} => client.set_unfinished_setup(None)?.into(),
         Call::Daemon => call_method(client, data_directory, PathAccess::Denied, method, parameters).await?,
     })
 }
@@ -83,11 +138,12 @@ fn list_conversations(client: &Client) -> Result<Value, ClientError> {
     let groups = client.list_group_conversations()?.into_iter().map(|summary| {
         let group = build_group_record(&summary.group);
         let record =
-            json!({"name": group["name"], "confirms_immediately": group["confirms_immediately"], "timer_seconds": group["timer_seconds"], "group": group});
+            json!({"draft": summary.draft, "name": group["name"], "confirms_immediately": group["confirms_immediately"], "timer_seconds": group["timer_seconds"], "group": group});
         add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
     });
     let contacts = client.list_conversations()?.into_iter().map(|summary| {
-        let record = build_contact_record(&summary.contact, &client.network_id());
+        let mut record = build_contact_record(&summary.contact, &client.network_id());
+        record["draft"] = summary.draft.into();
         add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
     });
     Ok(contacts.chain(groups).collect())
@@ -109,6 +165,15 @@ fn add_summary(
         }
     }
     record
+}
+
+fn build_setup_record(setup: UnfinishedSetup) -> Value {
+    match setup {
+        UnfinishedSetup::Join { invitation, name } => json!({"type": "join", "link": invitation, "name": name}),
+        UnfinishedSetup::Restore => json!({"type": "restore"}),
+        UnfinishedSetup::Lockout => json!({"type": "lockout"}),
+        UnfinishedSetup::RecoveryWithoutBackup => json!({"type": "recovery_without_backup"}),
+    }
 }
 
 fn build_incoming_record(IncomingFile { contact, group, received_length, total_length }: IncomingFile) -> Value {

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use gullwing_client::{Client, ClientError, ClientOptions};
+use gullwing_client::{Client, ClientError, ClientOptions, UnfinishedSetup};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -77,6 +77,8 @@ impl App {
         let (notifier, cancellation) = (Notifier::install(&client)?, CancellationToken::new());
         let session = Session { client: client.clone(), notifier, cancellation: cancellation.clone() };
         replace_state(&self.lock_state, LockState::Unlocked(session));
+        // The page that has started the session may have closed meanwhile.
+        self.page_count.send_modify(|_| {});
         let lock_state = self.lock_state.clone();
         tokio::spawn(async move {
             if let Some(Err(error)) = cancellation.run_until_cancelled(receive_messages(&client)).await {
@@ -115,7 +117,7 @@ fn replace_state(lock_state: &watch::Sender<LockState>, new_state: LockState) {
 /// Follows the mailboxes. A restored identity first waits for the user to say whether its device was lost, because
 /// only a recovery marks the messages that a thief can have forged.
 async fn receive_messages(client: &Client) -> Result<(), ClientError> {
-    while client.has_unchecked_contacts()? {
+    while client.has_unchecked_contacts()? || client.get_unfinished_setup()? == Some(UnfinishedSetup::Restore) {
         sleep(RESTORE_CHECK_INTERVAL).await;
     }
     client.follow().await

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use gullwing_client::{
-    Client, ClientError, ClientOptions, Genesis, Invitation, RecoveryCode, Voucher, generate_passphrase,
-    is_passphrase_guessable, validate_name,
+    Client, ClientError, ClientOptions, Genesis, Invitation, RecoveryCode, UnfinishedSetup, Voucher,
+    generate_passphrase, is_passphrase_guessable, validate_name,
 };
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_runtime::config::check_address;
@@ -23,7 +23,7 @@ enum Call {
     #[serde(rename = "app.generate_secrets")]
     GenerateSecrets {},
     /// Fails if a given value is invalid, so that a form can refuse it before anything is stored. Returns `name` as
-    /// it would be stored.
+    /// it would be stored, and whether `network` is an invitation with a voucher.
     #[serde(rename = "app.check")]
     Check {
         network: Option<NetworkInput>,
@@ -33,8 +33,18 @@ enum Call {
         new_passphrase: Option<String>,
         name: Option<String>,
     },
+    /// `inviter_name` and `is_recovery` record what the identity is for, so that any page continues with that.
     #[serde(rename = "app.create")]
-    Create { network: NetworkInput, passphrase: String, recovery_code: Option<String>, proxy: Option<String> },
+    Create {
+        network: NetworkInput,
+        passphrase: String,
+        recovery_code: Option<String>,
+        proxy: Option<String>,
+        voucher: Option<Voucher>,
+        inviter_name: Option<String>,
+        #[serde(default)]
+        is_recovery: bool,
+    },
     #[serde(rename = "app.restore")]
     Restore { base64: String, passphrase: String, proxy: Option<String> },
     #[serde(rename = "app.unlock")]
@@ -78,6 +88,10 @@ impl NetworkInput {
                 Ok(Network::Invitation(Invitation::parse(invitation).map_err(RpcError::from_parameter_error)?.into()))
             }
             Self::Files { genesis, directory } => {
+                // The parser's message would quote the invitation, which is a secret.
+                if Invitation::parse(genesis).is_ok() {
+                    return Err(RpcError::from_parameter_error("the file has an invitation: paste that instead"));
+                }
                 let genesis = Genesis::from_toml(genesis).map_err(ClientError::from)?;
                 let file = directory.as_deref().map(decode_base64).transpose()?;
                 let view = file.as_ref().map(|file| DirectoryView::decode_file(&genesis, file)).transpose();
@@ -90,6 +104,10 @@ impl NetworkInput {
 }
 
 impl Network {
+    fn get_invitation(&self) -> Option<&Invitation> {
+        if let Self::Invitation(invitation) = self { Some(invitation) } else { None }
+    }
+
     async fn create_client(
         self,
         directory: &Path,
@@ -109,14 +127,18 @@ impl Network {
 }
 
 /// Returns the parameters of the `state` notification.
-pub(super) fn describe_state(app: &App) -> Result<Value, ClientError> {
+pub(super) fn describe_state(app: &App) -> Value {
     let (state, error) = match &*app.lock_state.borrow() {
         LockState::Unlocked(_) => ("unlocked", None),
-        LockState::Locked { error } if Client::exists(&app.data_directory)? => ("locked", error.clone()),
-        LockState::Locked { .. } => ("absent", None),
+        LockState::Locked { error } => match Client::exists(&app.data_directory) {
+            Ok(true) => ("locked", error.clone()),
+            Ok(false) => ("absent", None),
+            // The lock screen can still erase a store that is unreadable, for example on a full disk.
+            Err(error) => ("locked", Some(error.to_string())),
+        },
     };
     let version = env!("CARGO_PKG_VERSION");
-    Ok(json!({"state": state, "error": error, "version": version, "fixed_proxy": app.options.socks5_proxy}))
+    json!({"state": state, "error": error, "version": version, "fixed_proxy": app.options.socks5_proxy})
 }
 
 pub(super) async fn call_setup_method(
@@ -136,25 +158,37 @@ pub(super) async fn call_setup_method(
             return Ok(json!({"passphrase": *generate_passphrase(), "recovery_code": *code.encode()}));
         }
         Call::Check { network, voucher, recovery_code, proxy, new_passphrase, name } => {
-            network.as_ref().map(NetworkInput::parse).transpose()?;
+            let network = network.as_ref().map(NetworkInput::parse).transpose()?;
+            let has_voucher = network.and_then(|network| network.get_invitation()?.voucher).is_some();
             parse_text::<Voucher>(voucher)?;
             parse_text::<RecoveryCode>(recovery_code)?;
             proxy.map_or(Ok(()), |address| check_address("proxy", &address)).map_err(ClientError::from)?;
             new_passphrase.as_deref().map_or(Ok(()), check_new_passphrase)?;
-            return Ok(json!({"name": name.as_deref().map(validate_name).transpose()?}));
+            return Ok(json!({"name": name.as_deref().map(validate_name).transpose()?, "has_voucher": has_voucher}));
         }
-        Call::Create { network, passphrase, recovery_code, proxy } => {
+        Call::Create { network, passphrase, recovery_code, proxy, voucher, inviter_name, is_recovery } => {
             check_new_passphrase(&passphrase)?;
             let (network, code) = (network.parse()?, parse_text::<RecoveryCode>(recovery_code)?);
+            let vouchers = [voucher, network.get_invitation().and_then(|invitation| invitation.voucher)];
+            let setup = match network.get_invitation().zip(inviter_name) {
+                Some((invitation, name)) => Some(UnfinishedSetup::Join { invitation: invitation.encode(), name }),
+                None => is_recovery.then_some(UnfinishedSetup::RecoveryWithoutBackup),
+            };
             let create_client = async {
                 let client = network.create_client(directory, &passphrase, build_options(proxy)).await?;
+                client.set_unfinished_setup(setup.as_ref())?;
+                vouchers.iter().flatten().try_for_each(|voucher| client.add_voucher(voucher))?;
                 code.map_or(Ok(()), |code| client.set_first_recovery_code(&code)).map(|()| client)
             };
             app.open_session(create_client).await?;
         }
         Call::Restore { base64, passphrase, proxy } => {
             let backup = decode_base64(&base64)?;
-            app.open_session(Client::restore_backup(directory, &passphrase, backup, build_options(proxy))).await?;
+            let restore_client = async {
+                let client = Client::restore_backup(directory, &passphrase, backup, build_options(proxy)).await?;
+                client.set_unfinished_setup(Some(&UnfinishedSetup::Restore)).map(|()| client)
+            };
+            app.open_session(restore_client).await?;
         }
         Call::Unlock { passphrase } => {
             app.open_session(Client::open(directory, &passphrase, app.options.clone())).await?
@@ -180,7 +214,7 @@ fn parse_text<T: std::str::FromStr<Err: ToString>>(text: Option<String>) -> Resu
     text.map(|text| text.parse()).transpose().map_err(RpcError::from_parameter_error)
 }
 
-fn decode_base64(text: &str) -> Result<Vec<u8>, RpcError> {
+pub(super) fn decode_base64(text: &str) -> Result<Vec<u8>, RpcError> {
     BASE64_STANDARD.decode(text).map_err(RpcError::from_parameter_error)
 }
 

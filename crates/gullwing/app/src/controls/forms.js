@@ -78,16 +78,16 @@ export function createPassphraseField(label, hint) {
 
 /**
  * @param {string} label
- * @param {{hint?: string, isMultiple?: boolean}} [options]
+ * @param {{hint?: string, isMultiple?: boolean, isOptional?: boolean}} [options]
  */
-export function createFileField(label, { hint, isMultiple } = {}) {
+export function createFileField(label, { hint, isMultiple, isOptional } = {}) {
   const name = createElement("span", { dir: "auto" }, translate("common.chooseFile"));
   const onchange = () => {
     const names = Array.from(input.files ?? [], (file) => file.name);
     setChildren(name, names.join(", ") || translate("common.chooseFile"));
     control.classList.toggle("has-file", names.length > 0);
   };
-  const input = createElement("input", { type: "file", required: true, multiple: isMultiple, onchange });
+  const input = createElement("input", { type: "file", required: !isOptional, multiple: isMultiple, onchange });
   const control = createElement("div", { class: "file-input" }, createIcon("upload"), name, input);
   return wrapInput(label, input, hint, control);
 }
@@ -116,10 +116,24 @@ export function createFieldset(legend, ...children) {
 }
 
 /**
+ * Awaits a step of a submission that changes nothing. If the user leaves the form meanwhile, it rejects.
+ * @typedef {<T>(step: Promise<T>) => Promise<T>} RunCancellable
+ */
+
+/**
+ * Returns whether `container` has a form whose submission cannot be cancelled.
+ * @param {Element} container
+ */
+export function hasCommittingForm(container) {
+  return !!container.querySelector("form.is-committing");
+}
+
+/**
  * @typedef {object} FormOptions
  * @property {Child[]} content
  * @property {string} submitLabel
- * @property {(showProgress: (label: string) => void) => unknown} submit
+ * @property {(showProgress: (label: string) => void, runCancellable: RunCancellable) => unknown} submit
+ *   While it runs, the form offers no way to leave it, because that would not stop it.
  * @property {boolean} [isDangerous]
  * @property {Action} [secondaryAction]
  */
@@ -133,12 +147,17 @@ export function createForm({ content, submitLabel, submit, isDangerous, secondar
     { class: `button ${isDangerous ? "danger" : "primary"}` },
     createElement("span", {}, submitLabel),
   );
-  const buttons = createElement(
-    "div",
-    { class: "form-buttons" },
-    secondaryAction && createButton(secondaryAction),
-    submitButton,
-  );
+  const secondaryButton = secondaryAction && createButton(secondaryAction);
+  secondaryButton?.classList.add("leaves-form");
+  const buttons = createElement("div", { class: "form-buttons" }, secondaryButton, submitButton);
+  /** @type {RunCancellable} */
+  const runCancellable = async (step) => {
+    form.classList.remove("is-committing");
+    const result = await step;
+    if (!form.checkVisibility()) throw new Error("the form was closed");
+    form.classList.add("is-committing");
+    return result;
+  };
   const clearError = () => {
     setChildren(errorRegion);
     form.querySelector("[aria-invalid]")?.removeAttribute("aria-invalid");
@@ -147,10 +166,11 @@ export function createForm({ content, submitLabel, submit, isDangerous, secondar
     event.preventDefault();
     if (submitButton.ariaDisabled) return;
     submitButton.ariaDisabled = "true";
+    form.classList.add("is-committing");
     clearError();
     try {
       checkRequiredInputs(form);
-      await submit((label) => setChildren(progressRegion, createProgress(label)));
+      await submit((label) => setChildren(progressRegion, createProgress(label)), runCancellable);
     } catch (error) {
       const { input } = convertError(error);
       const field = input?.closest(".field");
@@ -162,6 +182,7 @@ export function createForm({ content, submitLabel, submit, isDangerous, secondar
       errorRegion.scrollIntoView({ block: "nearest" });
     } finally {
       submitButton.ariaDisabled = null;
+      form.classList.remove("is-committing");
       setChildren(progressRegion);
     }
   };

@@ -18,9 +18,10 @@ const FRAME_INTERVAL_MS = 200;
  * Returns a field for a link, which can be pasted or scanned.
  * @param {string} label
  * @param {string} hint
+ * @param {{isOptional?: boolean}} [options]
  */
-export function createScannableField(label, hint) {
-  const field = createTextField(label, { isCode: true, rowCount: 3, hint });
+export function createScannableField(label, hint, { isOptional } = {}) {
+  const field = createTextField(label, { isCode: true, rowCount: 3, hint, isOptional });
   const run = () => openScanner((text) => (field.input.value = text));
   field.element.append(
     createElement(

@@ -1,9 +1,9 @@
 // Dialogs and full-window screens. Both show one step of a procedure at a time.
 
-import { createElement, generateId, setChildren } from "../dom.js";
+import { createElement, generateId, restoreFocus, setChildren } from "../dom.js";
 import { translate } from "../i18n.js";
 import { createIconButton } from "./buttons.js";
-import { createForm } from "./forms.js";
+import { createForm, hasCommittingForm } from "./forms.js";
 
 /** @import {Child} from "../dom.js" */
 /** @import {FormOptions} from "./forms.js" */
@@ -30,6 +30,16 @@ function focusStep(container, heading) {
   (isFirstControl ? input : heading).focus();
 }
 
+/**
+ * @param {"back" | "close"} icon
+ * @param {() => void} leave
+ */
+function createLeaveButton(icon, leave) {
+  const button = createIconButton(icon, translate(icon === "back" ? "common.back" : "common.close"), leave);
+  button.classList.add("leaves-form");
+  return button;
+}
+
 /** @param {...Child} children */
 export function replaceDocument(...children) {
   setChildren(document.body, ...children);
@@ -41,7 +51,7 @@ export function showScreen({ title, text, content, goBack, hasLogo, position }) 
   const navigation = createElement(
     "div",
     { class: "screen-navigation" },
-    goBack && createIconButton("back", translate("common.back"), goBack),
+    goBack && createLeaveButton("back", goBack),
     position && createElement("span", {}, translate("common.step", { number: position[0], count: position[1] })),
   );
   const card = createElement(
@@ -63,18 +73,28 @@ export function openDialog() {
     class: "dialog",
     "aria-labelledby": headingId,
   });
-  dialog.addEventListener("close", () => dialog.remove());
+  const opener = document.activeElement;
+  // A browser ignores the second `preventDefault` of a `cancel` event, but none of the key.
+  const blockEscape = (/** @type {KeyboardEvent} */ event) =>
+    event.key === "Escape" && hasCommittingForm(dialog) && event.preventDefault();
+  addEventListener("keydown", blockEscape, true);
+  dialog.addEventListener("close", () => {
+    removeEventListener("keydown", blockEscape, true);
+    dialog.remove();
+    if (document.activeElement === document.body) restoreFocus(opener);
+    dispatchEvent(new Event("dialogclose"));
+  });
   const close = () => dialog.close();
   /** @type {ShowStep} */
   const showStep = ({ title, text, content, goBack }) => {
     const heading = createElement("h2", { id: headingId, tabindex: -1 }, title);
-    const backButton = goBack && createIconButton("back", translate("common.back"), goBack);
+    const backButton = goBack && createLeaveButton("back", goBack);
     const header = createElement(
       "div",
       { class: "dialog-header" },
       backButton,
       heading,
-      createIconButton("close", translate("common.close"), close),
+      createLeaveButton("close", close),
     );
     const body = createElement(
       "div",
@@ -100,8 +120,8 @@ export function openFormDialog({ title, text, content = [], submit, ...options }
     content,
     secondaryAction: { label: translate("common.cancel"), run: dialog.close },
     ...options,
-    submit: async (showProgress) => {
-      await submit(showProgress);
+    submit: async (showProgress, runCancellable) => {
+      await submit(showProgress, runCancellable);
       dialog.close();
     },
   });

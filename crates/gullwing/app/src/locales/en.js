@@ -106,6 +106,8 @@ export const ENGLISH = {
   "recoveryCode.text": "If this device is lost or seized, these 12 words lock it out and give you your identity back.",
   "recoveryCode.warning":
     "Write them on paper and keep it away from this device. They are shown only now, and whoever has them can take your identity.",
+  "recoveryCode.conditions":
+    "To use them you also need a backup, or an invitation from any contact. They take effect when you finish these steps, so discard the words of an earlier attempt.",
   "recoveryCode.written": "I have written it down",
   "recoveryCode.checkTitle": "Check your recovery code",
   "recoveryCode.checkText": "Type the words from your paper, so that you know that it is right.",
@@ -142,7 +144,15 @@ export const ENGLISH = {
   "recovery.open": "Lock out",
   "recovery.withoutBackup":
     "This recovers your identity, but not your contacts, messages or tip lines. If you have a backup, restore it instead.",
-  "recovery.voucherHint": "Locking out a device costs tokens. Ask your sponsor for a new voucher.",
+  "recovery.voucherHint": "Locking out a device costs tokens, so you need a voucher unless the invitation has one.",
+  "recovery.invitationHint": "The one that you joined with, or a new one from any contact. It only names your network.",
+  "recovery.noNetwork": "Paste an invitation, or choose the network file below.",
+  "recovery.resumeText": "The recovery was interrupted. Enter the code of the lost device again.",
+  "recovery.unconfirmedTitle": "Any device with this code is locked out",
+  "recovery.unconfirmed":
+    "Gullwing cannot tell whether your lost device had this code. Ask a contact: within 2 minutes, their app must say that your device is revoked. If it does not, the device still works, and they must stop writing to it.",
+  "recovery.doneWithoutBackupText":
+    "Nobody gets your new link automatically. Give it to each contact in person, or in a call where they know your voice.",
   "recovery.recipients": "These contacts get your new link",
   "recovery.moreLinks": "I opened a tip line, or wrote to one, after my last backup",
   "recovery.links": "Your links that the backup lacks",
@@ -186,6 +196,8 @@ export const ENGLISH = {
   "link.label": "Their link",
   "link.hint": "They find it under “Your link”. You can paste the whole message that contains it.",
   "link.invalid": "That is not a link of this network. Check that you have copied all of it.",
+  "link.isOwn": "That is your own link or invitation. Enter the one of the other person.",
+  "link.revoked": "This link is of a revoked device. Ask for the link of the new one.",
   "link.own": "Your link",
   "link.ownText": "Anyone with this link can write to you. For the public, open a tip line instead.",
   "link.show": "Show link",
@@ -210,6 +222,7 @@ export const ENGLISH = {
   "contact.unblock": "Unblock",
   "contact.blockTitle": "Block {name}?",
   "contact.blockText": "Their messages will be discarded. They are not told.",
+  "contact.blockSource": "Anyone with the link of the tip line can write again, as a new source.",
   "contact.blockLeavesGroups": "You also leave their groups: {names}.",
   "contact.blockRemovesMember": "They are also removed from your groups: {names}.",
   "contact.clear": "Delete all messages",
@@ -227,6 +240,8 @@ export const ENGLISH = {
     "Compare this number with the one on the device of {name}, in person or by voice. If they match, nobody is between you.",
   "verification.match": "They match",
   "verification.differ": "They differ",
+  "verification.changed": "The number has just changed. What you compared before no longer counts.",
+  "verification.compareAgain": "Compare again",
   "verification.clear": "Clear verification",
   "verification.verified": "Verified",
   "verification.unverified": "Not verified",
@@ -237,6 +252,10 @@ export const ENGLISH = {
   "conversation.unread": "New messages",
   "conversation.showNewest": "Go to the newest message",
   "conversation.emptyText": "Only you and {name} can read what you write here.",
+
+  "draft.unsaved": "This text could not be saved. It is lost if you lock or close Gullwing.",
+  "draft.discardTitle": "Discard the unsaved text?",
+  "draft.discardText": "Gullwing could not save what you typed last.",
 
   "composer.label": "Message to {name}",
   "composer.placeholder": "Message",
@@ -341,7 +360,7 @@ export const ENGLISH = {
   "tipLines.retire": "Close tip line",
   "tipLines.retireTitle": "Close {name}?",
   "tipLines.retireText":
-    "You can no longer answer its sources, and after a week their messages stop arriving. They are not told, so remove the link wherever you published it.",
+    "For a week, its sources’ messages still arrive and you can answer them. They are not told, so remove the link wherever you published it.",
 
   "settings.title": "Settings",
   "settings.identity": "Identity",
@@ -391,6 +410,9 @@ export const ENGLISH = {
   "join.link": "Invitation",
   "join.linkHint": "You can paste the whole message that contains it.",
   "join.invalid": "That is not an invitation. Check that you have copied all of it.",
+  "join.contactLink":
+    "That is not an invitation. It is the link of a person or a tip line. To write to it, first choose “Create an identity”, with the network file of its organization.",
+  "join.noTokens": "The invitation has no voucher, or one that is used up or revoked. Ask for a voucher.",
   "join.name": "Who invited you?",
   "join.progress": "Writing to the person who invited you…",
   "join.failed": "Your identity is ready, but your inviter does not know yet",

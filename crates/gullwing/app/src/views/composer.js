@@ -1,43 +1,47 @@
 // The field in which a message is written.
 
 import { createIconButton } from "../controls/buttons.js";
-import { createErrorNotice, showErrorToast } from "../controls/feedback.js";
+import { createErrorNotice, createNotice, showErrorToast } from "../controls/feedback.js";
 import { createElement, setChildren } from "../dom.js";
-import { InputError } from "../errors.js";
+import { findDraftError, getDraft, hasLocalEdit, setDraft, submitDraft } from "../drafts.js";
+import { convertError, InputError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { addNotificationListener, ErrorCode, hasErrorCode, RpcError } from "../rpc.js";
-import { applyChange, findConversation, getDisplayName, store } from "../store.js";
+import { applyChange, findConversation, getDisplayName, notifyChange } from "../store.js";
 import { offerFiles, recordVoiceNote } from "./send_file.js";
+
+/** @import {Conversation} from "../types.js" */
 
 const MAX_MESSAGE_LENGTH = 65_536;
 
-let lastSubmission = Promise.resolve();
-
 /**
- * Resolves once the history has the message, after those of earlier calls. The program then sends it by itself.
- * @param {object} parameters Those of `send`.
+ * Resolves once the history has the message, which needs no network. The program then sends it by itself.
+ * @param {"send" | "file.send"} method
+ * @param {object} parameters
  * @returns {Promise<void>}
  */
-function submitMessage(parameters) {
-  const submit = () => {
-    const key = crypto.randomUUID();
-    /** @type {PromiseWithResolvers<void>} */
-    const { promise, resolve, reject } = Promise.withResolvers();
-    let isSubmitted = false;
-    const removeListener = addNotificationListener((method, { idempotency_key }) => {
-      isSubmitted ||= method === "submitted" && idempotency_key === key;
-      if (isSubmitted) resolve();
-    });
-    const handleFailure = (/** @type {unknown} */ error) => {
-      if (!isSubmitted && !(error instanceof RpcError && error.messageId)) return reject(error);
-      resolve();
-      // The user may have deleted the message, or locked the identity.
-      if (!hasErrorCode(error, ErrorCode.NOT_FOUND, ErrorCode.LOCKED, ErrorCode.DISCONNECTED)) showErrorToast(error);
-    };
-    applyChange("send", { ...parameters, idempotency_key: key }).then(resolve, handleFailure);
-    return promise.finally(removeListener);
+function submitMessage(method, parameters) {
+  const key = crypto.randomUUID();
+  /** @type {PromiseWithResolvers<void>} */
+  const { promise, resolve, reject } = Promise.withResolvers();
+  let isSubmitted = false;
+  const removeListener = addNotificationListener((notification, { idempotency_key }) => {
+    isSubmitted ||= notification === "submitted" && idempotency_key === key;
+    if (isSubmitted) resolve();
+  });
+  const handleFailure = (/** @type {unknown} */ error) => {
+    if (!isSubmitted && !(error instanceof RpcError && error.messageId)) return reject(error);
+    resolve();
+    // The user may have deleted the message, or locked the identity.
+    if (!hasErrorCode(error, ErrorCode.NOT_FOUND, ErrorCode.LOCKED, ErrorCode.DISCONNECTED)) showErrorToast(error);
   };
-  return (lastSubmission = lastSubmission.then(submit, submit));
+  applyChange(method, { ...parameters, idempotency_key: key }).then(resolve, handleFailure);
+  return promise.finally(removeListener);
+}
+
+/** @param {Conversation} conversation */
+export function isWritable({ is_blocked, revoked_contact, group }) {
+  return group ? group.state === "member" : !is_blocked && !revoked_contact;
 }
 
 /**
@@ -54,36 +58,67 @@ export function createComposer(name, onSubmit) {
     autocomplete: "off",
   });
   const errorRegion = createElement("div", { class: "form-feedback", role: "alert" });
-  const setText = (/** @type {string} */ text) => {
-    if (input.value !== text) input.value = text;
-    store.drafts.set(name, text);
-    [sendButton.hidden, recordButton.hidden] = [!text.trim(), !!text.trim()];
+  const draftErrorRegion = createElement("div", { class: "form-feedback", role: "alert" });
+  /** The field keeps a text until the history has it. It is selected meanwhile, so that the next one replaces it. */
+  let submission = /** @type {Promise<void> | undefined} */ (undefined);
+  let [submittedValue, canWrite] = ["", true];
+  const updateLayout = () => {
+    const hasText = !!input.value.trim();
+    [sendButton.hidden, recordButton.hidden] = [!canWrite || !hasText, !canWrite || hasText];
+    attachButton.hidden = !canWrite;
+    input.classList.toggle("is-submitted", !!submission);
     input.style.height = "auto";
-    if (text) input.style.height = `${input.scrollHeight}px`;
+    if (input.value) input.style.height = `${input.scrollHeight}px`;
   };
-  const send = async (/** @type {object} */ content) => {
+  const update = () => {
+    const conversation = findConversation(name);
+    if (!conversation) return;
+    const [draft, draftError, couldWrite] = [getDraft(name), findDraftError(name), canWrite];
+    canWrite = isWritable(conversation);
+    // A text that the user can no longer send stays, to be copied or erased.
+    element.hidden = !canWrite && !draft && !submission;
+    if (!draftError) setChildren(draftErrorRegion);
+    else if (!draftErrorRegion.hasChildNodes()) {
+      const { detail } = convertError(draftError);
+      setChildren(draftErrorRegion, createNotice({ level: "warning", text: translate("draft.unsaved"), detail }));
+    }
+    if (!submission && input.value !== draft) {
+      // The timer does not erase the text of an open field.
+      if (!draft && conversation.timer_seconds && !hasLocalEdit(name)) void setDraft(name, input.value);
+      else input.value = draft;
+    } else if (canWrite === couldWrite) return;
+    updateLayout();
+  };
+  /** @type {Parameters<typeof offerFiles>[0]["send"]} */
+  const send = async (method, content) => {
     const conversation = findConversation(name);
     if (conversation?.group?.members.length === 0) throw new InputError(translate("group.noMembers"));
     // A stranger's device sends no confirmation.
-    await submitMessage({ name, ...content, confirm: !conversation?.is_stranger });
+    await submitMessage(method, { name, ...content, confirm: !conversation?.is_stranger });
     onSubmit();
   };
   const sendFiles = (/** @type {FileList | null | undefined} */ files) =>
-    offerFiles({ name, send }, [...(files ?? [])]);
+    canWrite && offerFiles({ name, send }, [...(files ?? [])]);
   const sendText = async () => {
     const text = input.value.trim();
-    if (!text) return;
-    setText("");
+    if (!text || !canWrite || (submission && input.value === submittedValue)) return;
     input.focus();
-    try {
-      const excessLength = new Blob([text]).size - MAX_MESSAGE_LENGTH;
-      if (excessLength > 0) throw new InputError(translate("composer.tooLong", { count: excessLength }));
-      await send({ text });
-    } catch (error) {
-      setText([text, store.drafts.get(name)].filter(Boolean).join("\n"));
-      if (element.isConnected) setChildren(errorRegion, createErrorNotice(error));
-      else showErrorToast(error);
+    const excessLength = new Blob([text]).size - MAX_MESSAGE_LENGTH;
+    if (excessLength > 0) {
+      const error = new InputError(translate("composer.tooLong", { count: excessLength }));
+      return setChildren(errorRegion, createErrorNotice(error));
     }
+    const ownSubmission = submitDraft(name, text, () => send("send", { text }));
+    [submission, submittedValue] = [ownSubmission, input.value];
+    input.select();
+    updateLayout();
+    await ownSubmission.catch((error) =>
+      element.isConnected ? setChildren(errorRegion, createErrorNotice(error)) : showErrorToast(error),
+    );
+    if (submission === ownSubmission) submission = undefined;
+    update();
+    updateLayout();
+    if (!element.isConnected) notifyChange();
   };
   const sendButton = createIconButton("send", translate("composer.send"), sendText);
   sendButton.classList.add("send-button");
@@ -99,7 +134,9 @@ export function createComposer(name, onSubmit) {
     if (!event.clipboardData?.types.includes("text/plain")) void sendFiles(event.clipboardData?.files);
   });
   input.addEventListener("input", () => {
-    setText(input.value);
+    submission = undefined;
+    void setDraft(name, input.value);
+    updateLayout();
     setChildren(errorRegion);
   });
   input.addEventListener("keydown", (event) => {
@@ -110,10 +147,10 @@ export function createComposer(name, onSubmit) {
   const element = createElement(
     "div",
     { class: "composer" },
+    draftErrorRegion,
     errorRegion,
     createElement("div", { class: "composer-row" }, attachButton, fileInput, input, recordButton, sendButton),
   );
-  // The height of a draft is known once the field is in the document.
-  queueMicrotask(() => setText(store.drafts.get(name) ?? ""));
-  return { element, sendFiles, focus: () => input.focus() };
+  updateLayout();
+  return { element, update, sendFiles, focus: () => input.focus() };
 }

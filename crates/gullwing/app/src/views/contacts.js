@@ -7,12 +7,27 @@ import { createLinkCard } from "../controls/identity.js";
 import { createScannableField } from "../controls/scanner.js";
 import { openDialog, openFormDialog } from "../controls/surfaces.js";
 import { createElement } from "../dom.js";
-import { explainErrors } from "../errors.js";
+import { setDraft } from "../drafts.js";
+import { explainErrors, InputError } from "../errors.js";
 import { formatList, translate } from "../i18n.js";
+import { waitForRelease } from "../input.js";
 import { callMethod, ErrorCode } from "../rpc.js";
-import { applyChange, applyDeletion, findConversation, getDisplayName, navigate, store } from "../store.js";
+import {
+  applyChange,
+  applyDeletion,
+  coalesceCalls,
+  findConversation,
+  findTipLine,
+  followStore,
+  getDisplayName,
+  navigate,
+  notifyChange,
+  store,
+} from "../store.js";
 import { dismissWarnings } from "./warnings.js";
 
+/** @import {Notice} from "../controls/feedback.js" */
+/** @import {StringKey} from "../i18n.js" */
 /** @import {Conversation} from "../types.js" */
 
 /**
@@ -42,6 +57,7 @@ export function openAddContactDialog() {
     submit: async () => {
       const parameters = { name: name.input.value, link: link.input.value };
       const contact = await applyChange("contact.create", parameters).catch(link.explainError).catch(name.explainError);
+      if (contact.is_own_link) throw new InputError(translate("link.isOwn"), link.input);
       dialog.close();
       navigate({ kind: "conversation", name: contact.name });
     },
@@ -54,20 +70,9 @@ export async function openOwnLinkDialog() {
   openDialog().showStep({ title: translate("link.own"), text: translate("link.ownText"), content });
 }
 
-/**
- * @param {string} name
- * @param {string} newName
- */
-export function showRenamed(name, newName) {
-  const draft = store.drafts.get(name) ?? "";
-  store.drafts.delete(name);
-  store.drafts.set(newName, draft);
-  navigate({ kind: "conversation", name: newName });
-}
-
 /** @param {string} name A stranger for which a name is suggested. */
 export async function acceptContact(name) {
-  showRenamed(name, (await applyChange("contact.accept", { name })).name);
+  navigate({ kind: "conversation", name: (await applyChange("contact.accept", { name })).name });
 }
 
 /**
@@ -87,9 +92,9 @@ export function openNameDialog({ name, link, mailbox, is_stranger, group }) {
         is_stranger && link && isActive
           ? applyChange("contact.create", { name: newName, link, mailbox })
           : applyChange(group ? "group.rename" : "contact.rename", { name, new_name: newName });
-      await change.catch(field.explainError);
+      if ((await change.catch(field.explainError))?.is_own_link) throw new InputError(translate("link.isOwn"));
       dialog.close();
-      showRenamed(name, newName);
+      navigate({ kind: "conversation", name: newName });
     },
   });
 }
@@ -102,39 +107,66 @@ export function openReplaceLinkDialog(name) {
     text: translate("contact.replaceLinkText", { name: getDisplayName(name) }),
     content: [link.element],
     submitLabel: translate("common.save"),
-    submit: () => applyChange("contact.add", { name, link: link.input.value }).catch(link.explainError),
+    submit: async () => {
+      await applyChange("contact.add", { name, link: link.input.value }).catch(link.explainError);
+      if (findConversation(name)?.is_revoked) throw new InputError(translate("link.revoked"), link.input);
+    },
   });
 }
 
 /** @param {string} name */
 export async function openVerificationDialog(name) {
-  /** @type {{safety_number: string}} */
-  const { safety_number } = await callMethod("contact.verify", { name });
+  /** @type {() => Promise<string>} */
+  const readNumber = async () => (await callMethod("contact.verify", { name })).safety_number;
+  let [safetyNumber, hasChanged, shownState] = [await readNumber(), false, ""];
   const [dialog, parameters] = [openDialog(), { name: getDisplayName(name) }];
+  const createAction = (/** @type {StringKey} */ key, /** @type {() => unknown} */ run, isPrimary = false) =>
+    createButton({ label: translate(key), run, style: isPrimary ? "primary" : undefined });
+  const setVerified = async (/** @type {string | null} */ safety_number) => {
+    await applyChange("contact.set_verified", { name, safety_number });
+    if (findConversation(name)?.is_verified) await dismissWarnings(name, "contact_changed");
+  };
+  const replaceLink = () => {
+    dialog.close();
+    openReplaceLinkDialog(name);
+  };
+  const acknowledgeChange = () => {
+    hasChanged = false;
+    showNumber();
+  };
+  /** @returns {{notice?: Notice, buttons: HTMLElement[]}} */
+  const describeState = () => {
+    const { is_verified, is_revoked, has_conflict } = findConversation(name) ?? {};
+    if (is_revoked || has_conflict) {
+      const text = translate(has_conflict ? "warning.conflict" : "warning.revoked", parameters);
+      return { notice: { level: "danger", text }, buttons: [createAction("contact.replaceLink", replaceLink, true)] };
+    }
+    // A click that was meant for the earlier number must not verify this one.
+    if (hasChanged) {
+      const buttons = [createAction("verification.compareAgain", acknowledgeChange, true)];
+      return { notice: { level: "warning", text: translate("verification.changed") }, buttons };
+    }
+    if (!is_verified) {
+      const matchButton = createAction("verification.match", () => setVerified(safetyNumber), true);
+      return { buttons: [createAction("verification.differ", replaceLink), matchButton] };
+    }
+    return {
+      notice: { level: "success", text: translate("verification.verifiedText", parameters) },
+      buttons: [
+        createAction("verification.clear", () => setVerified(null)),
+        createAction("common.done", dialog.close, true),
+      ],
+    };
+  };
   const showNumber = () => {
-    const isVerified = findConversation(name)?.is_verified;
-    const toggleVerification = async () => {
-      await applyChange("contact.set_verified", { name, safety_number: isVerified ? null : safety_number });
-      if (findConversation(name)?.is_verified) await dismissWarnings(name, "contact_changed");
-      showNumber();
-    };
-    const replaceLink = () => {
-      dialog.close();
-      openReplaceLinkDialog(name);
-    };
-    const buttons = isVerified
-      ? [
-          createButton({ label: translate("verification.clear"), run: toggleVerification }),
-          createButton({ label: translate("common.done"), style: "primary", run: dialog.close }),
-        ]
-      : [
-          createButton({ label: translate("verification.differ"), run: replaceLink }),
-          createButton({ label: translate("verification.match"), style: "primary", run: toggleVerification }),
-        ];
-    const groups = safety_number.split(" ").map((group) => createElement("span", {}, `${group} `));
+    const { notice, buttons } = describeState();
+    const state = JSON.stringify([safetyNumber, notice]);
+    if (state === shownState) return;
+    shownState = state;
+    const groups = safetyNumber.split(" ").map((group) => createElement("span", {}, `${group} `));
     const content = [
       createElement("p", { class: "safety-number code", dir: "ltr" }, groups),
-      isVerified && createNotice({ level: "success", text: translate("verification.verifiedText", parameters) }),
+      notice && createNotice(notice),
       createElement("div", { class: "form-buttons" }, buttons),
     ];
     dialog.showStep({
@@ -143,11 +175,21 @@ export async function openVerificationDialog(name) {
       content,
     });
   };
+  const refreshNumber = async () => {
+    if (!findConversation(name)) return dialog.close();
+    const newNumber = await readNumber();
+    await waitForRelease();
+    [safetyNumber, hasChanged] = [newNumber, hasChanged || newNumber !== safetyNumber];
+    showNumber();
+  };
+  followStore(dialog, coalesceCalls(refreshNumber));
   showNumber();
 }
 
 /** @param {string} name */
 export function openBlockDialog(name) {
+  const conversation = findConversation(name);
+  const isSource = conversation && findTipLine(conversation);
   const groups = store.conversations.flatMap(({ group }) => (group?.state === "member" ? group : []));
   const describeGroups = (
     /** @type {"contact.blockLeavesGroups" | "contact.blockRemovesMember"} */ key,
@@ -161,7 +203,11 @@ export function openBlockDialog(name) {
   openFormDialog({
     title: translate("contact.blockTitle", { name: getDisplayName(name) }),
     text: translate("contact.blockText"),
-    content: [describeGroups("contact.blockLeavesGroups", name), describeGroups("contact.blockRemovesMember", null)],
+    content: [
+      isSource && createNotice({ level: "info", text: translate("contact.blockSource") }),
+      describeGroups("contact.blockLeavesGroups", name),
+      describeGroups("contact.blockRemovesMember", null),
+    ],
     submitLabel: translate("contact.block"),
     isDangerous: true,
     submit: () => applyChange("contact.block", { name }),
@@ -175,9 +221,11 @@ export function openClearDialog(name) {
     text: translate("contact.clearText"),
     submitLabel: translate("common.delete"),
     isDangerous: true,
-    submit: (showProgress) => {
+    submit: async (showProgress) => {
       showProgress(translate("common.deleting"));
-      return applyDeletion("history.clear", { name });
+      await setDraft(name, "");
+      notifyChange();
+      await applyDeletion("history.clear", { name });
     },
   });
 }
@@ -195,7 +243,6 @@ export function openRemoveDialog({ name, is_blocked }) {
       showProgress(translate("common.deleting"));
       if (block.input.checked) await callMethod("contact.block", { name });
       await applyDeletion("contact.remove", { name });
-      store.drafts.delete(name);
     },
   });
 }

@@ -6,7 +6,7 @@ import { createAvatar } from "../controls/identity.js";
 import { createElement, createIcon, renderList } from "../dom.js";
 import { formatDuration, translate } from "../i18n.js";
 import { applyChange, findConversation, findTipLine, getDisplayName, listIncomingFiles } from "../store.js";
-import { createComposer } from "./composer.js";
+import { createComposer, isWritable } from "./composer.js";
 import {
   openBlockDialog,
   openClearDialog,
@@ -49,7 +49,7 @@ export function createConversationView(name, messageId, backButton) {
     "div",
     {
       class: "conversation",
-      ondrop: (event) => composer.element.hidden || composer.sendFiles(event.dataTransfer.files),
+      ondrop: (event) => composer.sendFiles(event.dataTransfer.files),
     },
     createElement("div", { class: "bar" }, backButton, title, verifyButton, membersButton, menuButton),
     identityNotices,
@@ -71,15 +71,15 @@ export function createConversationView(name, messageId, backButton) {
       findTipLine(conversation),
     ];
     renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
-    const hadFocus = notices.contains(document.activeElement);
+    const hadFocus = element.contains(document.activeElement);
     renderList(notices, convertNotices(listConversationNotices(conversation)));
     renderList(incomingFiles, listIncomingFiles(name).slice(-MAX_INCOMING_FILE_COUNT).map(createIncomingItem));
     renderList(identityNotices, convertNotices(listBlockingNotices()));
-    composer.element.hidden = !isWritable(conversation);
+    composer.update();
     verifyButton.hidden = !!revoked_contact || !!group;
     membersButton.hidden = group?.state !== "member";
     timeline.update();
-    if (hadFocus && document.activeElement === document.body) focus();
+    if (hadFocus && !(element.contains(document.activeElement) && document.activeElement?.checkVisibility())) focus();
   };
   // On a touch screen, the keyboard would cover the messages.
   const focus = () => (composer.element.hidden || matchMedia("(pointer: coarse)").matches ? title : composer).focus();
@@ -101,11 +101,6 @@ function createIncomingItem(file, index) {
       createElement("progress", progress),
     );
   return { key: String(index), state: file, build };
-}
-
-/** @param {Conversation} conversation */
-function isWritable({ is_blocked, revoked_contact, group }) {
-  return group ? group.state === "member" : !is_blocked && !revoked_contact;
 }
 
 /** @param {Conversation} conversation */

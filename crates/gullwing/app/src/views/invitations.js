@@ -41,10 +41,12 @@ export function openInvitationDialog() {
 export async function runJoin(parameters, finish) {
   showScreen({ title: translate("welcome.join"), content: [createProgress(translate("join.progress"))] });
   try {
-    await callMethod("join", parameters);
+    await callMethod("join", parameters).catch(
+      explainErrors(undefined, { [ErrorCode.VOUCHER_REQUIRED]: "join.noTokens" }),
+    );
   } catch (error) {
     const buttons = [
-      createButton({ label: translate("common.later"), run: finish }),
+      createButton({ label: translate("common.later"), run: () => callMethod("setup.finish").then(finish) }),
       createButton({ label: translate("voucher.add"), run: openVoucherDialog }),
       createButton({ label: translate("common.retry"), style: "primary", run: () => runJoin(parameters, finish) }),
     ];

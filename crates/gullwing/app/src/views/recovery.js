@@ -11,12 +11,14 @@ import { translate } from "../i18n.js";
 import { callMethod, ErrorCode, hasErrorCode } from "../rpc.js";
 import { applyChange, getDisplayName, refreshStore, store } from "../store.js";
 import { createRecoveryCodeField, showRecoveryCodeSteps } from "./secrets.js";
+import { openProxyDialog } from "./settings.js";
 import { openVoucherDialog } from "./tokens.js";
+import { openWipeDialog } from "./wipe.js";
 
 /** @import {ShowStep} from "../controls/surfaces.js" */
 
 /**
- * Returns a checkbox per contact. A backup lacks later blocks, so `blockUnchecked` blocks those that the user clears.
+ * Returns a checkbox per contact. A backup lacks later blocks, so the caller blocks those that the user clears.
  * @param {string} legend
  * @param {string[]} names
  */
@@ -28,11 +30,8 @@ function createContactChecklist(legend, names) {
     options.map((option) => option.element),
   );
   const hint = createElement("p", { class: "hint" }, translate("restored.checklistHint"));
-  const blockUnchecked = async () => {
-    for (const name of names.filter((_, index) => !options[index].input.checked))
-      await callMethod("contact.block", { name });
-  };
-  return { element: names.length > 0 && createFieldset(legend, list, hint), blockUnchecked };
+  const listUnchecked = () => names.filter((_, index) => !options[index].input.checked);
+  return { element: names.length > 0 && createFieldset(legend, list, hint), listUnchecked };
 }
 
 /**
@@ -47,8 +46,9 @@ export function showRestored(finish) {
       .map((contact) => contact.name);
     const checklist = createContactChecklist(translate("restored.contacts"), names);
     const submit = async () => {
-      await checklist.blockUnchecked();
+      for (const name of checklist.listUnchecked()) await callMethod("contact.block", { name });
       await callMethod("contact.list");
+      await callMethod("setup.finish");
       await finish();
     };
     const form = createForm({ content: [checklist.element], submitLabel: translate("common.continue"), submit });
@@ -86,7 +86,7 @@ export function openRecoveryDialog() {
 async function showRecovery(showStep, finish, goBack) {
   /** @type {{recipients: string[], is_resumed: boolean}} */
   const plan = await callMethod("recover", { dry_run: true });
-  if (plan.is_resumed) return runRecovery(showStep, {}, finish);
+  if (plan.is_resumed) return runRecovery({ showStep, finish }, {});
   const checklist = createContactChecklist(translate("recovery.recipients"), plan.recipients);
   const code = createRecoveryCodeField();
   const links = createTextField(translate("recovery.links"), {
@@ -95,17 +95,18 @@ async function showRecovery(showStep, finish, goBack) {
     rowCount: 2,
     hint: translate("recovery.linksHint"),
   });
-  const recover = async (/** @type {string} */ recoveryCode) => {
+  const recover = async (/** @type {string} */ recoveryCode, /** @type {boolean} */ isCodeUnconfirmed) => {
     const parameters = { recovery_code: recoveryCode, links: links.input.value.split(/\s+/).filter(Boolean) };
     await callMethod("recover", { dry_run: true, links: parameters.links }).catch(
       explainInvalidValue(links.input, "link.invalid"),
     );
-    await checklist.blockUnchecked();
-    await runRecovery(showStep, parameters, finish, showForm);
+    await callMethod("recovery.check", parameters).catch(explainInvalidValue(code.input, "recovery.refused"));
+    for (const name of checklist.listUnchecked()) await callMethod("contact.block", { name });
+    await runRecovery({ showStep, finish, goBack: showForm, isCodeUnconfirmed }, parameters);
   };
   const createCode = {
     label: translate("recovery.noCode"),
-    run: () => showRecoveryCodeSteps(showStep, recover, { goBack: showForm }),
+    run: () => showRecoveryCodeSteps(showStep, (newCode) => recover(newCode, false), { goBack: showForm }),
   };
   const form = createForm({
     content: [
@@ -115,7 +116,7 @@ async function showRecovery(showStep, finish, goBack) {
     ],
     submitLabel: translate("recovery.submit"),
     secondaryAction: store.status?.has_recovery_code ? undefined : createCode,
-    submit: async () => recover(await code.readValue()),
+    submit: async () => recover(await code.readValue(), !store.status?.has_recovery_code),
   });
   const showForm = () =>
     showStep({ title: translate("recovery.title"), text: translate("recovery.text"), content: [form], goBack });
@@ -123,13 +124,50 @@ async function showRecovery(showStep, finish, goBack) {
 }
 
 /**
- * Runs a recovery and shows its progress and result.
- * @param {ShowStep} showStep
+ * Continues the recovery of an identity that was created for it. The code is not stored, so it may be needed again.
+ * @param {() => unknown} finish
+ * @returns {Promise<void>}
+ */
+export async function resumeRecoveryWithoutBackup(finish) {
+  if ((await callMethod("recover", { dry_run: true })).is_resumed) return runRecoveryWithoutBackup({}, finish);
+  const code = createRecoveryCodeField();
+  const form = createForm({
+    content: [code.element],
+    submitLabel: translate("recovery.submit"),
+    submit: async () => runRecoveryWithoutBackup({ recovery_code: await code.readValue() }, finish),
+  });
+  const content = [
+    form,
+    createButton({ label: translate("wipe.open"), icon: "trash", style: "quiet", run: openWipeDialog }),
+  ];
+  showScreen({ title: translate("recovery.pendingTitle"), text: translate("recovery.resumeText"), content });
+}
+
+/**
  * @param {object} parameters Those of `recover`.
  * @param {() => unknown} finish
- * @param {() => void} [goBack] Returns to the input after a failure.
  */
-export async function runRecovery(showStep, parameters, finish, goBack) {
+export function runRecoveryWithoutBackup(parameters, finish) {
+  return runRecovery({ showStep: showScreen, finish, isCodeUnconfirmed: true, lacksBackup: true }, parameters);
+}
+
+/**
+ * @typedef {object} Procedure
+ * @property {ShowStep} showStep
+ * @property {() => unknown} finish
+ * @property {() => void} [goBack] Returns to the input after a failure.
+ * @property {boolean} [isCodeUnconfirmed] Whether the store cannot tell that the lost device has this code.
+ * @property {boolean} [lacksBackup] Whether the identity is of no use until the recovery has ended.
+ */
+
+/**
+ * Runs a recovery and shows its progress and result.
+ * @param {Procedure} procedure
+ * @param {object} parameters Those of `recover`.
+ * @returns {Promise<void>}
+ */
+async function runRecovery(procedure, parameters) {
+  const { showStep, finish, goBack, isCodeUnconfirmed, lacksBackup } = procedure;
   showStep({
     title: translate("recovery.title"),
     text: translate("recovery.runningText"),
@@ -138,11 +176,16 @@ export async function runRecovery(showStep, parameters, finish, goBack) {
   const result = await applyChange("recover", parameters).catch((error) => ({ error }));
   if (result.status === "recovered") {
     const content = [
+      isCodeUnconfirmed && createNotice({ level: "warning", text: translate("recovery.unconfirmed") }),
       result.link && (await createLinkCard(result.link)),
       createNotice({ level: "info", text: translate("recovery.nextSteps") }),
       createButton({ label: translate("common.done"), run: finish }),
     ];
-    return showStep({ title: translate("recovery.doneTitle"), text: translate("recovery.doneText"), content });
+    return showStep({
+      title: translate(isCodeUnconfirmed ? "recovery.unconfirmedTitle" : "recovery.doneTitle"),
+      text: translate(lacksBackup ? "recovery.doneWithoutBackupText" : "recovery.doneText"),
+      content,
+    });
   }
   const notice = hasErrorCode(result.error, ErrorCode.INVALID_VALUE)
     ? createNotice({ level: "danger", text: translate("recovery.refused"), detail: result.error.message })
@@ -150,12 +193,15 @@ export async function runRecovery(showStep, parameters, finish, goBack) {
       ? createErrorNotice(result.error)
       : createNotice({ level: "warning", text: translate("recovery.pending"), detail: result.reason });
   const buttons = [
-    createButton({ label: translate("common.later"), run: () => refreshStore().then(finish) }),
+    lacksBackup
+      ? createButton({ label: translate("wipe.open"), run: openWipeDialog })
+      : createButton({ label: translate("common.later"), run: () => refreshStore().then(finish) }),
+    !store.app.fixed_proxy && createButton({ label: translate("proxy.change"), run: openProxyDialog }),
     createButton({ label: translate("voucher.add"), run: openVoucherDialog }),
     createButton({
       label: translate("common.retry"),
       style: "primary",
-      run: () => runRecovery(showStep, parameters, finish, goBack),
+      run: () => runRecovery(procedure, parameters),
     }),
   ];
   showStep({

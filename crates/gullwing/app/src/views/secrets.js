@@ -12,9 +12,28 @@ import { store } from "../store.js";
 
 const TOR_ADDRESS = "127.0.0.1:9050";
 
+/**
+ * The user may have written these down, so going back or retrying shows the same ones until they are used.
+ * @type {{passphrase?: string, recovery_code?: string}}
+ */
+const unusedSecrets = {};
+
+/**
+ * @param {keyof typeof unusedSecrets} kind
+ * @returns {Promise<string>}
+ */
+async function getUnusedSecret(kind) {
+  const secrets = await callMethod("app.generate_secrets");
+  return (unusedSecrets[kind] ??= secrets[kind]);
+}
+
+export function discardUnusedSecrets() {
+  unusedSecrets.passphrase = unusedSecrets.recovery_code = undefined;
+}
+
 /** Returns the fields for a new passphrase, with a generated suggestion. `readValue` refuses a guessable one. */
 export async function createNewPassphraseFields() {
-  const { passphrase: suggestion } = await callMethod("app.generate_secrets");
+  const suggestion = await getUnusedSecret("passphrase");
   const passphrase = createPassphraseField(translate("passphrase.new"));
   const repetition = createPassphraseField(translate("passphrase.repeat"));
   const suggestionElement = createElement(
@@ -111,8 +130,7 @@ export function createRecoveryCodeField() {
  * @param {{goBack?: () => void, position?: [number, number]}} [navigation]
  */
 export async function showRecoveryCodeSteps(showStep, useCode, navigation) {
-  /** @type {{recovery_code: string}} */
-  const { recovery_code: code } = await callMethod("app.generate_secrets");
+  const code = await getUnusedSecret("recovery_code");
   const words = code.split(" ");
   const showCode = () => {
     const items = words.map((word) => createElement("li", {}, word));
@@ -120,6 +138,7 @@ export async function showRecoveryCodeSteps(showStep, useCode, navigation) {
       content: [
         createElement("ol", { class: "recovery-words code", dir: "ltr", lang: "en" }, items),
         createNotice({ level: "warning", text: translate("recoveryCode.warning") }),
+        createElement("p", { class: "hint" }, translate("recoveryCode.conditions")),
       ],
       submitLabel: translate("recoveryCode.written"),
       submit: showCheck,

@@ -14,7 +14,7 @@ import { getDisplayName } from "../store.js";
 import { createFileSummary } from "./attachment.js";
 
 /** @typedef {ReturnType<typeof openDialog>} Dialog */
-/** @typedef {{name: string, send: (parameters: object) => Promise<void>}} Destination */
+/** @typedef {{name: string, send: (method: "send" | "file.send", parameters: object) => Promise<void>}} Destination */
 /** @typedef {{file: File, label?: string, keepsMetadata?: boolean}} Variant */
 
 const MAX_FILE_LENGTH = 10 << 20;
@@ -24,7 +24,7 @@ const VOICE_BITS_PER_SECOND = 12_000;
 const MAX_RECORDING_S = 600;
 
 /**
- * Asks about each of `files` in turn, until the user cancels one.
+ * Asks about each of `files` in turn, until the user cancels one that could be sent.
  * @param {Destination} destination
  * @param {File[]} files
  */
@@ -40,7 +40,7 @@ export async function offerFiles(destination, files) {
       dialog.showStep({ title: describeDestination(destination.name), content: [createErrorNotice(error)] }),
     );
     await closing;
-    if (!dialog.element.returnValue) return;
+    if (!dialog.element.returnValue && !dialog.element.dataset.isRefused) return;
   }
 }
 
@@ -82,6 +82,7 @@ async function showVariants(dialog, { name, send }, variants) {
   const [{ file: firstFile, keepsMetadata: isDocument }, title] = [variants[0], describeDestination(name)];
   const preview = isDocument ? createFileSummary(firstFile.name, firstFile.size) : createPreview(dialog, firstFile);
   if (firstFile.size > MAX_FILE_LENGTH) {
+    dialog.element.dataset.isRefused = "true";
     return dialog.showStep({
       title,
       content: [preview, createNotice({ level: "danger", text: translate("file.tooLarge") })],
@@ -119,17 +120,16 @@ async function showVariants(dialog, { name, send }, variants) {
     ],
     submitLabel: translate("composer.send"),
     secondaryAction: { label: translate("common.cancel"), run: dialog.close },
-    submit: async (showProgress) => {
+    submit: async (showProgress, runCancellable) => {
       const { file } = variants[getIndex()];
       showProgress(translate("voucher.progress"));
-      const parameters = {
-        name: file.name,
-        media_type: file.type.split(";")[0] || undefined,
-        base64: await encodeBase64(file),
-      };
-      await send({ file: parameters }).catch(
+      const preparation = callMethod("file.prepare", { name, length: file.size }).catch(
         explainErrors(undefined, { [ErrorCode.VOUCHER_REQUIRED]: "file.tooFewTokens" }),
       );
+      const [needs_prefetch, base64] = await runCancellable(Promise.all([preparation, encodeBase64(file)]));
+      showProgress(translate("file.preparing"));
+      const media_type = file.type.split(";")[0] || undefined;
+      await send("file.send", { file_name: file.name, media_type, base64, needs_prefetch });
       dialog.element.close("sent");
     },
   });

@@ -11,8 +11,9 @@ import { translate } from "../i18n.js";
 import { callMethod } from "../rpc.js";
 import { applyChange, store } from "../store.js";
 import { openOwnLinkDialog } from "./contacts.js";
+import { endSession } from "./lock.js";
 import { openRecoveryCodeDialog, openRecoveryDialog } from "./recovery.js";
-import { createConnectionFields, createNewPassphraseFields } from "./secrets.js";
+import { createConnectionFields, createNewPassphraseFields, discardUnusedSecrets } from "./secrets.js";
 import { openVoucherDialog } from "./tokens.js";
 import { openWipeDialog } from "./wipe.js";
 
@@ -101,14 +102,14 @@ export function createSettingsView(backButton) {
           icon: "power",
           title: translate("settings.quitTitle"),
           text: translate("settings.quitText"),
-          actions: [{ label: translate("settings.quit"), run: () => callMethod("app.quit") }],
+          actions: [{ label: translate("settings.quit"), run: () => endSession("app.quit") }],
         },
       ]),
     ];
   });
 }
 
-function openProxyDialog() {
+export function openProxyDialog() {
   const [connection, passphrase] = [
     createConnectionFields(store.proxy),
     createPassphraseField(translate("passphrase.label")),
@@ -140,6 +141,7 @@ async function openPassphraseDialog() {
     submit: async () => {
       const parameters = { passphrase: current.input.value, new_passphrase: await replacement.readValue() };
       await callMethod("passphrase.change", parameters).catch(explainIncorrectPassphrase(current.input));
+      discardUnusedSecrets();
       showToast(translate("passphrase.changed"));
     },
   });

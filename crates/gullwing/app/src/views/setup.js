@@ -10,15 +10,14 @@ import { explainErrors, explainIncorrectPassphrase, explainInvalidValue, InputEr
 import { encodeBase64 } from "../files.js";
 import { translate } from "../i18n.js";
 import { callMethod, ErrorCode } from "../rpc.js";
-import { refreshStore } from "../store.js";
 import { createNameField } from "./contacts.js";
-import { runJoin } from "./invitations.js";
-import { runRecovery, showRestored } from "./recovery.js";
+import { runRecoveryWithoutBackup } from "./recovery.js";
 import {
   createConnectionFields,
   createNewPassphraseFields,
   createRecoveryCodeField,
   createVoucherField,
+  discardUnusedSecrets,
   showRecoveryCodeSteps,
 } from "./secrets.js";
 import { startSession } from "./shell.js";
@@ -52,8 +51,10 @@ export function showWelcome() {
   showScreen({ title: translate("welcome.title"), text: translate("welcome.text"), hasLogo: true, content });
 }
 
-function createNetworkField() {
+/** @param {{isOptional?: boolean}} [options] */
+function createNetworkField({ isOptional } = {}) {
   const { element, input } = createFileField(translate("network.label"), {
+    isOptional,
     hint: translate("network.hint"),
     isMultiple: true,
   });
@@ -71,7 +72,24 @@ function createNetworkField() {
     await callMethod("app.check", { network }).catch(explainInvalidValue(input, "network.invalid"));
     return network;
   };
-  return { element, readValue };
+  return { element, input, readValue };
+}
+
+/**
+ * @param {string} hint
+ * @param {{isOptional?: boolean}} [options]
+ */
+function createInvitationField(hint, options) {
+  const { element, input } = createScannableField(translate("join.link"), hint, options);
+  const readValue = async () => {
+    const network = { invitation: input.value };
+    /** @type {{has_voucher: boolean}} */
+    const { has_voucher } = await callMethod("app.check", { network }).catch(
+      explainInvalidValue(input, /gwlink/i.test(input.value) ? "join.contactLink" : "join.invalid"),
+    );
+    return { network, hasVoucher: has_voucher };
+  };
+  return { element, input, readValue };
 }
 
 /**
@@ -104,6 +122,7 @@ async function createIdentity(parameters, voucher, showProgress) {
   isRunning = true;
   showProgress(translate("setup.creating"));
   await callMethod("app.create", parameters);
+  discardUnusedSecrets();
   showProgress(translate("voucher.progress"));
   const explainRefusal = explainErrors(undefined, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
   const redemption = voucher && callMethod("voucher.add", { code: voucher }).catch(explainRefusal);
@@ -133,18 +152,15 @@ function showSecretSteps(goBack, useSecrets) {
 }
 
 function showJoin() {
-  const invitation = createScannableField(translate("join.link"), translate("join.linkHint"));
+  const invitation = createInvitationField(translate("join.linkHint"));
   const [inviter, connection] = [createNameField("", translate("join.name")), createConnectionFields()];
   const submit = async () => {
-    const [link, name] = [invitation.input.value, inviter.input.value];
-    await callMethod("app.check", { network: { invitation: link } }).catch(
-      explainInvalidValue(invitation.input, "join.invalid"),
-    );
+    const [{ network }, name] = [await invitation.readValue(), inviter.input.value];
     await callMethod("app.check", { name }).catch(inviter.explainError);
     const proxy = await connection.readValue();
     await showSecretSteps(showForm, async (secrets, showProgress) => {
-      await createIdentity({ network: { invitation: link }, proxy, ...secrets }, null, showProgress);
-      await runJoin({ link, name }, startSession);
+      await createIdentity({ network, proxy, inviter_name: name, ...secrets }, null, showProgress);
+      await startSession();
     });
   };
   const form = createForm({
@@ -206,9 +222,7 @@ function showRestore() {
     await callMethod("app.restore", { base64: await encodeBase64(file), passphrase: passphrase.input.value, proxy })
       .catch(explainIncorrectPassphrase(passphrase.input))
       .catch(explainErrors(backup.input, { [ErrorCode.STORAGE]: "restore.failed" }));
-    // A backup without contacts needs this question too.
-    await refreshStore();
-    showRestored(startSession);
+    await startSession();
   };
   const form = createForm({
     content: [backup.element, passphrase.element, connection.element],
@@ -224,20 +238,29 @@ function showRestore() {
 }
 
 function showRecoveryWithoutBackup() {
-  const [code, network, connection] = [createRecoveryCodeField(), createNetworkField(), createConnectionFields()];
-  const voucher = createVoucherField({ hint: translate("recovery.voucherHint") });
+  const [code, connection] = [createRecoveryCodeField(), createConnectionFields()];
+  const invitation = createInvitationField(translate("recovery.invitationHint"), { isOptional: true });
+  const file = createNetworkField({ isOptional: true });
+  const voucher = createVoucherField({ isOptional: true, hint: translate("recovery.voucherHint") });
   const submit = async () => {
     const recoveryCode = await code.readValue();
-    const parameters = { network: await network.readValue(), proxy: await connection.readValue() };
+    const hasInvitation = !!invitation.input.value.trim();
+    if (!hasInvitation && !file.input.files?.length)
+      throw new InputError(translate("recovery.noNetwork"), invitation.input);
+    const { network, hasVoucher } = hasInvitation
+      ? await invitation.readValue()
+      : { network: await file.readValue(), hasVoucher: false };
     const voucherCode = await voucher.readValue();
+    if (!voucherCode && !hasVoucher) throw new InputError(translate("error.required"), voucher.input);
+    const parameters = { network, proxy: await connection.readValue(), voucher: voucherCode, is_recovery: true };
     await showPassphraseStep({ goBack: showForm, position: [2, 2] }, async (passphrase, showProgress) => {
-      // Without tokens the recovery stays pending, and its screen says why.
-      await createIdentity({ ...parameters, passphrase }, voucherCode, showProgress);
-      await runRecovery(showScreen, { recovery_code: recoveryCode }, startSession);
+      // The recovery redeems the voucher. Without tokens it stays pending, and its screen says why.
+      await createIdentity({ ...parameters, passphrase }, null, showProgress);
+      await runRecoveryWithoutBackup({ recovery_code: recoveryCode }, startSession);
     });
   };
   const form = createForm({
-    content: [code.element, network.element, voucher.element, connection.element],
+    content: [code.element, invitation.element, file.element, voucher.element, connection.element],
     submitLabel: translate("common.continue"),
     submit,
   });

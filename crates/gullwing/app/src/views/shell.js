@@ -4,14 +4,14 @@ import { createButton, createIconButton } from "../controls/buttons.js";
 import { announce, createErrorNotice, createProgress } from "../controls/feedback.js";
 import { replaceDocument, showScreen } from "../controls/surfaces.js";
 import { createElement, setChildren } from "../dom.js";
+import { hasUnstoredText } from "../drafts.js";
 import { translate } from "../i18n.js";
-import { addNotificationListener, callMethod } from "../rpc.js";
+import { addNotificationListener } from "../rpc.js";
 import {
   coalesceCalls,
   findConversation,
   getConversationName,
   getDisplayName,
-  listShownConversations,
   navigate,
   refreshIncomingFiles,
   refreshStore,
@@ -20,9 +20,10 @@ import {
 } from "../store.js";
 import { openAddContactDialog } from "./contacts.js";
 import { createConversationView } from "./conversation.js";
-import { openInvitationDialog } from "./invitations.js";
+import { openInvitationDialog, runJoin } from "./invitations.js";
+import { endSession } from "./lock.js";
 import { describeContent } from "./message.js";
-import { showRestored } from "./recovery.js";
+import { resumeRecoveryWithoutBackup, showRestored } from "./recovery.js";
 import { createSettingsView } from "./settings.js";
 import { createSidebar } from "./sidebar.js";
 import { createTipLinesView } from "./tip_lines.js";
@@ -45,7 +46,10 @@ export async function startSession() {
     const content = [createErrorNotice(error), createButton({ label: translate("common.retry"), run: startSession })];
     return showScreen({ title: translate("app.name"), hasLogo: true, content });
   }
-  if (store.status?.has_unchecked_contacts) showRestored(startSession);
+  const { setup, status } = store;
+  if (setup?.type === "join") await runJoin({ link: setup.link, name: setup.name }, startSession);
+  else if (setup?.type === "recovery_without_backup") await resumeRecoveryWithoutBackup(startSession);
+  else if (setup?.type === "restore" || status?.has_unchecked_contacts) showRestored(startSession);
   else showShell();
 }
 
@@ -73,13 +77,17 @@ function showShell() {
   replaceDocument(shell);
   update();
   storeEvents.addEventListener("change", update);
+  // The button that opened a dialog may be gone when that closes.
+  const keepFocus = () =>
+    document.activeElement === document.body && (shown?.route.kind === "none" ? sidebar : shown?.view)?.focus();
+  addEventListener("dialogclose", keepFocus);
   followIdentity(shell);
   // Closing the window stops the program, and with it a message that has not left yet.
   addEventListener("beforeunload", (event) => {
     const isSending = store.conversations.some(({ last_message }) => last_message?.status === "pending");
-    if (isSending && shell.isConnected && store.app.state === "unlocked") event.preventDefault();
+    if ((isSending || hasUnstoredText()) && shell.isConnected && store.app.state === "unlocked") event.preventDefault();
   });
-  addEventListener("keydown", (event) => handleShortcut(event, sidebar.focusSearch));
+  addEventListener("keydown", (event) => handleShortcut(event, sidebar));
 }
 
 /** @param {HTMLElement} shell The updates end when it leaves the document. */
@@ -121,27 +129,19 @@ function announceMessage(message) {
 
 /**
  * @param {KeyboardEvent} event
- * @param {() => void} focusSearch
+ * @param {ReturnType<typeof createSidebar>} sidebar
  */
-function handleShortcut(event, focusSearch) {
+function handleShortcut(event, sidebar) {
   const hasModifier = event.ctrlKey || event.metaKey;
-  if (hasModifier && event.shiftKey && event.code === "KeyL") void callMethod("app.lock");
+  if (hasModifier && event.shiftKey && event.code === "KeyL") void endSession("app.lock");
   else if (document.querySelector("dialog[open], .menu:popover-open") || event.defaultPrevented || event.isComposing)
     return;
-  else if (hasModifier && event.code === "KeyK") focusSearch();
-  else if (event.altKey && event.key === "ArrowDown") openAdjacentConversation(1);
-  else if (event.altKey && event.key === "ArrowUp") openAdjacentConversation(-1);
+  else if (hasModifier && event.code === "KeyK") sidebar.focusSearch();
+  else if (event.altKey && event.key === "ArrowDown") sidebar.openAdjacent(1);
+  else if (event.altKey && event.key === "ArrowUp") sidebar.openAdjacent(-1);
   else if (event.key === "Escape") navigate({ kind: "none" });
   else return;
   event.preventDefault();
-}
-
-/** @param {number} offset */
-function openAdjacentConversation(offset) {
-  const [{ route }, conversations] = [store, listShownConversations()];
-  const index = conversations.findIndex(({ name }) => route.kind === "conversation" && route.name === name);
-  const conversation = conversations[index < 0 ? 0 : index + offset];
-  if (conversation) navigate({ kind: "conversation", name: conversation.name });
 }
 
 /**

@@ -4,8 +4,8 @@ import { createButton, createIconButton, createMenuButton } from "../controls/bu
 import { convertNotices, createEmptyState } from "../controls/feedback.js";
 import { createAvatar } from "../controls/identity.js";
 import { createElement, createIcon, enableArrowNavigation, renderList } from "../dom.js";
+import { getDraft } from "../drafts.js";
 import { formatNumber, formatRecentTime, translate } from "../i18n.js";
-import { callMethod } from "../rpc.js";
 import {
   findConversation,
   findTipLine,
@@ -15,11 +15,13 @@ import {
   listShownConversations,
   navigate,
   needsAttention,
+  notifyChange,
   store,
 } from "../store.js";
 import { openAddContactDialog, openOwnLinkDialog } from "./contacts.js";
 import { openGroupCreationDialog } from "./groups.js";
 import { openInvitationDialog } from "./invitations.js";
+import { endSession } from "./lock.js";
 import { createStateIcon, describeContent } from "./message.js";
 import { createSearch, createSnippet, hasMatch } from "./search.js";
 import { listIdentityNotices } from "./warnings.js";
@@ -31,8 +33,9 @@ import { listIdentityNotices } from "./warnings.js";
 export function createSidebar() {
   const list = createElement("ul", { class: "conversation-list" });
   const notices = createElement("div", { class: "sidebar-notices", "aria-live": "polite" });
+  const scroller = createElement("div", { class: "sidebar-scroller" }, list);
   const setTabStop = enableArrowNavigation(list, ".row");
-  const search = createSearch(() => update());
+  const search = createSearch(notifyChange);
   const pageButtons = [
     createPageButton("tip-lines", "inbox", translate("tipLines.title")),
     createPageButton("settings", "settings", translate("settings.title")),
@@ -51,11 +54,13 @@ export function createSidebar() {
       { class: "bar" },
       createElement("img", { class: "logo", src: "/logo.svg", alt: "" }),
       createElement("h1", {}, translate("app.name")),
-      createIconButton("lock", translate("sidebar.lock"), () => callMethod("app.lock")),
+      createIconButton("lock", translate("sidebar.lock"), () => endSession("app.lock")),
       newButton,
     ),
     search.element,
-    createElement("div", { class: "sidebar-scroller" }, notices, list),
+    scroller,
+    // Above the list, a new notice would move the rows.
+    notices,
     createElement("div", { class: "sidebar-footer" }, pageButtons),
   );
   search.input.addEventListener("keydown", (event) => {
@@ -64,9 +69,29 @@ export function createSidebar() {
     list.querySelector("button")?.focus();
   });
   let lastOpenedIndex = 0;
+  /** @type {Conversation[]} */
+  let conversations = [];
+  /** The route of the last shortcut. @type {Route | undefined} */
+  let shortcutRoute;
+  let isHovered = false;
+  scroller.addEventListener("pointerenter", () => (isHovered = true));
+  scroller.addEventListener("pointerleave", () => {
+    isHovered = false;
+    notifyChange();
+  });
+  /** Returns whether the user may be about to choose a row by its position. */
+  const isOrderHeld = () => isHovered || shortcutRoute === store.route || !!list.querySelector(":focus-visible");
+  const openAdjacent = (/** @type {number} */ offset) => {
+    const { route } = store;
+    const index = conversations.findIndex(({ name }) => route.kind === "conversation" && route.name === name);
+    const conversation = conversations[index < 0 ? 0 : index + offset];
+    if (conversation) navigate((shortcutRoute = { kind: "conversation", name: conversation.name }));
+  };
   const update = () => {
+    const heldConversations = isOrderHeld() ? conversations.flatMap(({ name }) => findConversation(name) ?? []) : [];
+    conversations = [...new Set([...heldConversations, ...listShownConversations()])];
     renderList(notices, convertNotices(listIdentityNotices()));
-    renderList(list, search.getText() ? listSearchItems(search) : listConversationItems());
+    renderList(list, search.getText() ? listSearchItems(search, conversations) : listConversationItems(conversations));
     const index = [...list.querySelectorAll(".row")].findIndex((row) => row.ariaCurrent);
     if (index >= 0) lastOpenedIndex = index;
     setTabStop(lastOpenedIndex < list.childElementCount && !search.getText() ? lastOpenedIndex : 0);
@@ -78,7 +103,7 @@ export function createSidebar() {
     search.input.select();
     search.input.focus();
   };
-  return { element, update, focus, focusSearch };
+  return { element, update, focus, focusSearch, openAdjacent };
 }
 
 /**
@@ -102,8 +127,8 @@ function createItem(key, state, buildContent) {
   return { key, state, build: () => createElement("li", {}, buildContent()) };
 }
 
-function listConversationItems() {
-  const conversations = listShownConversations();
+/** @param {Conversation[]} conversations */
+function listConversationItems(conversations) {
   if (conversations.length > 0) return conversations.map(createConversationItem);
   const buildEmptyState = () =>
     createEmptyState(
@@ -115,10 +140,14 @@ function listConversationItems() {
   return [createItem("empty", null, buildEmptyState)];
 }
 
-/** @param {ReturnType<typeof createSearch>} search */
-function listSearchItems(search) {
+/**
+ * @param {ReturnType<typeof createSearch>} search
+ * @param {Conversation[]} shownConversations
+ */
+function listSearchItems(search, shownConversations) {
   const text = search.getText();
-  const conversations = store.conversations.filter(({ name }) => hasMatch(getDisplayName(name), text));
+  const allConversations = [...new Set([...shownConversations, ...store.conversations])];
+  const conversations = allConversations.filter(({ name }) => hasMatch(getDisplayName(name), text));
   const messages = search.listMessages();
   const createHeading = (/** @type {string} */ title) =>
     createItem(`heading:${title}`, null, () => createElement("h2", { class: "list-heading" }, title));
@@ -161,7 +190,7 @@ function createConversationItem(conversation) {
   const { name, last_message: message, unread_count: count } = conversation;
   const isCurrent = store.route.kind === "conversation" && store.route.name === name;
   const [time, tipLine] = [message ? formatRecentTime(message.timestamp_ms) : undefined, findTipLine(conversation)];
-  const draft = isCurrent ? undefined : store.drafts.get(name)?.trim().slice(0, 100);
+  const draft = isCurrent ? undefined : getDraft(name).trim().slice(0, 100);
   const [hasWarning, preview] = [needsAttention(conversation), describePreview(conversation, draft)];
   const createMark = (/** @type {string} */ className, /** @type {string} */ label, /** @type {Child} */ content) =>
     createElement("span", { class: className, role: "img", "aria-label": label, title: label }, content);
@@ -216,7 +245,7 @@ function createResultItem(message, searchText) {
         route: { kind: "conversation", name, messageId: message.id },
         isCurrent,
         time: formatRecentTime(message.timestamp_ms),
-        preview: createSnippet(message.text ?? "", searchText),
+        preview: createSnippet(describeContent(message), searchText),
       }),
   );
 }

@@ -4,6 +4,7 @@ import { createButton, createIconButton } from "../controls/buttons.js";
 import { createEmptyState, createErrorNotice, createProgress } from "../controls/feedback.js";
 import { createElement, enableArrowNavigation, renderList } from "../dom.js";
 import { countDaysSince, formatDay, translate } from "../i18n.js";
+import { waitForRelease } from "../input.js";
 import { callMethod, ErrorCode, hasErrorCode } from "../rpc.js";
 import { applyChange, coalesceCalls, findConversation, getDisplayName, scheduleExpiry, storeEvents } from "../store.js";
 
@@ -153,6 +154,7 @@ export function createTimeline(name, highlightedId) {
     const visibleMessages = isAtNewest ? [] : listVisibleMessages();
     try {
       const result = await loadWindow(name, targetId ?? visibleMessages[visibleMessages.length >> 1]?.dataset.id);
+      await waitForRelease();
       // The user has asked for the newest messages meanwhile, and that load is queued.
       if (isAtNewest && result.hasNewer) return;
       ({ hasOlder, hasNewer } = result);

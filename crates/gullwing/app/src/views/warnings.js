@@ -67,8 +67,11 @@ export function listBlockingNotices() {
       text: translate("warning.ownRevokedText"),
       actions,
     });
-  } else if (status.has_pending_revocations) {
+  } else if (status.has_pending_revocations || store.setup?.type === "lockout") {
+    /** @type {Action[]} */
     const actions = [{ label: translate("common.continue"), run: openRecoveryDialog }];
+    if (!status.has_pending_revocations)
+      actions.push({ label: translate("common.dismiss"), style: "quiet", run: () => applyChange("setup.finish") });
     notices.push({
       level: "danger",
       title: translate("recovery.pendingTitle"),
