@@ -1,6 +1,7 @@
 //! Configures and runs one validator's consensus tasks.
 
 mod actors;
+mod replay;
 mod restored_files;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use zeroize::Zeroizing;
 
 use self::actors::{Actors, compute_max_message_length};
+pub use self::replay::replay_stored_blocks;
 use crate::archive::Archive;
 use crate::block::Block;
 use crate::execution::Executor;

@@ -51,6 +51,28 @@ impl Reporter for ArchiveReporter {
     }
 }
 
+/// Returns the stored snapshot and its state, unless it is absent or damaged.
+pub(crate) fn read_snapshot(store: &dyn SnapshotStore) -> io::Result<Option<(Snapshot, Bytes)>> {
+    let result = store.load_snapshot()?.map(|bytes| Snapshot::decode_file(bytes.into()));
+    Ok(result
+        .and_then(|result| result.inspect_err(|error| tracing::warn!(%error, "ignoring the stored snapshot")).ok()))
+}
+
+/// Applies `block` to an `application` whose state is that at `applied`, and returns the new position.
+pub(crate) async fn apply_next_block(
+    application: &dyn Application,
+    applied: Position,
+    block: &Digested<Block>,
+) -> io::Result<Position> {
+    let (position, block) = (Position::from(block), block.inner());
+    if block.parent.0 != applied.digest {
+        let reason = format!("block {} does not extend the applied chain", block.height);
+        return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+    }
+    application.apply_block(block.height, &block.payload).await;
+    Ok(position)
+}
+
 pub(crate) struct Executor {
     pub(crate) chain_id: [u8; 32],
     pub(crate) application: Arc<dyn Application>,
@@ -63,12 +85,7 @@ pub(crate) struct Executor {
 impl Executor {
     /// Restores the stored snapshot. Without a valid one, recovery later downloads one.
     fn load_snapshot(&self) -> io::Result<()> {
-        let Some(bytes) = self.store.load_snapshot()? else { return Ok(()) };
-        match Snapshot::decode_file(bytes.into()) {
-            Ok((snapshot, state)) => self.restore_snapshot(snapshot, &state)?,
-            Err(error) => tracing::warn!(%error, "ignoring the stored snapshot"),
-        }
-        Ok(())
+        read_snapshot(&*self.store)?.map_or(Ok(()), |(snapshot, state)| self.restore_snapshot(snapshot, &state))
     }
 
     /// Applies each finalized block, and each snapshot from `downloads`, until a disk operation fails. The replay
@@ -119,14 +136,9 @@ impl Executor {
 
     /// Returns the snapshot after `block`, if one is due.
     fn apply_block(&self, block: &Digested<Block>) -> io::Result<Option<Snapshot>> {
-        let (position, block) = (Position::from(block), block.inner());
-        if block.parent.0 != self.progress.get().applied.digest {
-            let reason = format!("block {} does not extend the applied chain", block.height);
-            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-        }
-        block_on(self.application.apply_block(block.height, &block.payload));
+        let position = block_on(apply_next_block(&*self.application, self.progress.get().applied, block))?;
         self.progress.update(|progress| progress.applied = position);
-        let is_due = block.height.is_multiple_of(SNAPSHOT_INTERVAL);
+        let is_due = position.height.is_multiple_of(SNAPSHOT_INTERVAL);
         let state = is_due.then(|| block_on(self.application.encode_state())).flatten();
         Ok(state.map(|state| Snapshot::new(position, &state)))
     }

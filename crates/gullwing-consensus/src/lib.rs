@@ -27,7 +27,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-pub use crate::engine::{Config, Engine, EngineError};
+pub use crate::engine::{Config, Engine, EngineError, replay_stored_blocks};
 pub use crate::key_generation::{KeyGenerationError, RoundExchange, generate_key_share};
 pub use crate::key_share::KeyShare;
 pub use crate::resharing::{Dealer, Dealing, ResharingRound};

@@ -46,6 +46,7 @@ const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
 const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 const IO_BUFFER_LENGTH: NonZeroUsize = NZUsize!(64 << 10);
+pub(super) const BLOCK_ARCHIVE_NAME: &str = "blocks";
 const VOTE_PARTITION: &str = "votes";
 /// Pruning frees disk space in sections of this many blocks.
 const SECTION_LENGTH: NonZeroU64 = NZU64!(32);
@@ -58,6 +59,26 @@ pub(super) fn compute_max_message_length(validator_count: u32) -> u32 {
         simplex::max_payload_size::<GatedScheme, Digest>(validator_count),
         marshal::max_payload_size::<Standard<Block>, GatedScheme>(validator_count, &()),
     ])
+}
+
+pub(super) fn create_page_cache() -> CacheRef {
+    CacheRef::new(NZU16!(4096), NZUsize!(256))
+}
+
+pub(super) fn build_archive_config(name: &str, page_cache: &CacheRef) -> prunable::Config<EightCap, ()> {
+    prunable::Config {
+        translator: EightCap,
+        metadata_partition: format!("{name}-metadata"),
+        key_partition: format!("{name}-keys"),
+        key_page_cache: page_cache.clone(),
+        value_partition: format!("{name}-values"),
+        compression: None,
+        codec_config: (),
+        items_per_section: SECTION_LENGTH,
+        key_write_buffer: IO_BUFFER_LENGTH,
+        value_write_buffer: IO_BUFFER_LENGTH,
+        replay_buffer: IO_BUFFER_LENGTH,
+    }
 }
 
 pub(super) struct Actors {
@@ -77,28 +98,12 @@ impl Actors {
         scheme: GatedScheme,
         genesis: Digested<Block>,
     ) -> Self {
-        let page_cache = CacheRef::new(NZU16!(4096), NZUsize!(256));
+        let page_cache = create_page_cache();
         Self { runtime, oracle, scheme, genesis, page_cache, tasks: vec![network_task] }
     }
 
     pub(super) fn take_tasks(&mut self) -> Vec<Handle<()>> {
         std::mem::take(&mut self.tasks)
-    }
-
-    fn build_archive_config(&self, name: &str) -> prunable::Config<EightCap, ()> {
-        prunable::Config {
-            translator: EightCap,
-            metadata_partition: format!("{name}-metadata"),
-            key_partition: format!("{name}-keys"),
-            key_page_cache: self.page_cache.clone(),
-            value_partition: format!("{name}-values"),
-            compression: None,
-            codec_config: (),
-            items_per_section: SECTION_LENGTH,
-            key_write_buffer: IO_BUFFER_LENGTH,
-            value_write_buffer: IO_BUFFER_LENGTH,
-            replay_buffer: IO_BUFFER_LENGTH,
-        }
     }
 
     pub(super) async fn start_archive(
@@ -132,10 +137,15 @@ impl Actors {
         let (broadcast, buffer) = buffered::Engine::new(self.runtime.child("broadcast"), broadcast_config);
         self.tasks.push(broadcast.start(broadcast_channel));
 
-        let finalizations =
-            prunable::Archive::init(self.runtime.child("finalizations"), self.build_archive_config("finalizations"));
+        let finalizations = prunable::Archive::init(
+            self.runtime.child("finalizations"),
+            build_archive_config("finalizations", &self.page_cache),
+        );
         let finalizations = finalizations.await.map_err(io::Error::other)?;
-        let blocks = prunable::Archive::init(self.runtime.child("blocks"), self.build_archive_config("blocks"));
+        let blocks = prunable::Archive::init(
+            self.runtime.child("blocks"),
+            build_archive_config(BLOCK_ARCHIVE_NAME, &self.page_cache),
+        );
         let blocks = blocks.await.map_err(io::Error::other)?;
         let contiguous_height = find_contiguous_height(&blocks, snapshot_store).await?;
         let result = limit_processed_height(self.runtime.child("height_check"), contiguous_height).await;

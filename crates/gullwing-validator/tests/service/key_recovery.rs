@@ -278,3 +278,22 @@ async fn loses_blocks_only_with_the_operators_consent_and_keeps_their_revocation
     committee.append_entry(&signer, &mut entries).await;
     committee.stop_validators(&members).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivors_without_key_shares_keep_every_block() {
+    let mut committee = TestCommittee::start_with_quorum().await;
+    committee.grant_unit(&ALL[1..], 0).await;
+    let StateSummary { treasury, height, .. } = committee.fetch_summary().await;
+    committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    for index in 2..4 {
+        fs::remove_dir_all(committee.get_path(index, "state")).unwrap();
+    }
+    for index in 0..4 {
+        fs::remove_file(committee.get_path(index, "key-share.key")).unwrap();
+        fs::remove_file(committee.get_path(index, "credits")).unwrap();
+    }
+    assert!(committee.prepare_request(ALL, None).await.request.height >= height);
+    committee.recover_ledger(ALL).await;
+    assert_eq!(committee.fetch_summary().await.treasury, treasury);
+    committee.stop_validators(ALL).await;
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_consensus::{Application as _, Committee as _, generate_key_share};
+use gullwing_consensus::{Application as _, Committee as _, generate_key_share, replay_stored_blocks};
 use gullwing_ledger::Ledger;
 use gullwing_ledger::membership::{MAX_VALIDATOR_COUNT, SharingId};
 use gullwing_protocol::directory::DirectoryView;
@@ -105,12 +105,13 @@ pub async fn prepare_recovery(
 impl Node {
     /// Applies the stored blocks and stops the engine. Returns the restart number of their chain.
     async fn replay_blocks(&self, state: &StateDirectory) -> Result<u64, ValidatorError> {
-        let stop = CancellationToken::new();
+        let (stop, mut has_engine) = (CancellationToken::new(), false);
         let wait_for_replay = async {
             loop {
                 tokio::time::sleep(REPLAY_POLL_INTERVAL).await;
-                let term = self.current_term.get_term();
-                if term.is_some_and(|term| term.committee.get().is_none() || term.get_status().has_replayed) {
+                let Some(term) = self.current_term.get_term() else { continue };
+                has_engine = term.committee.get().is_some();
+                if !has_engine || term.get_status().has_replayed {
                     stop.cancel();
                 }
             }
@@ -118,6 +119,12 @@ impl Node {
         tokio::select! {
             result = self.run_terms(state, &stop) => result?,
             () = wait_for_replay => {}
+        }
+        if !has_engine {
+            let term = self.enter_term().await?;
+            let directory = state.open_term(term.number)?;
+            replay_stored_blocks(term.chain_id, directory.consensus_directory.clone(), Arc::new(directory), term)
+                .await?;
         }
         Ok(self.watermark.lock().get_record().restart_number)
     }
