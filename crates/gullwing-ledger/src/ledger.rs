@@ -23,7 +23,7 @@ use crate::rules::Rules;
 use crate::state::{State, migration};
 use crate::transaction::{Action, MAX_TRANSACTION_LENGTH, Proposal, Transaction};
 
-const SNAPSHOT_FORMAT_VERSION: u32 = 3;
+const SNAPSHOT_FORMAT_VERSION: u32 = 4;
 
 /// The reason that a snapshot cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -187,21 +187,17 @@ impl Ledger {
         let lost_directory = newest.filter(|newest| newest.version > self.view.version());
         let lost_credits = credits.filter(|credits| credits.summary().height > state.height);
         let mut base = lost_directory.unwrap_or(self.view.directory()).clone();
+        // With holdings, the following payments only decide which relays and keys are kept.
+        let holdings = lost_credits.and_then(|credits| credits.report.holdings.as_ref());
+        holdings.inspect(|holdings| state.assign_totals(holdings));
         // Escrow pays credit, and credit pays bonds.
         lost_directory.inspect(|directory| state.import_issuers(directory, timestamp, parameters));
-        if let Some(credits) = lost_credits {
-            let ended_escrows = state.repeat_payments(credits, parameters);
-            if state.rules >= Rules::V4 {
-                // Credit and returned bonds pay transfers, and a refund makes up for what an issuer then lacks.
-                lost_directory.inspect(|directory| state.return_bonds(directory, parameters));
-                state.repeat_transfers(credits);
-                state.repeat_refunds(ended_escrows, credits.summary());
-            }
-        }
+        lost_credits.inspect(|credits| state.repeat_payments(credits, parameters));
         if lost_directory.is_some() {
             state.import_relays(&mut base, parameters);
         }
         lost_credits.inspect(|credits| state.import_credits(credits));
+        holdings.inspect(|holdings| state.import_holdings(holdings, &mut base, parameters));
         state.start_block(timestamp.max(Timestamp(base.timestamp.0 + 1)));
         state.apply_restart();
         state.skip_sequences();
@@ -284,19 +280,14 @@ impl Ledger {
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let (state, network_id, directory) = (&self.state, self.view.network_id(), self.view.directory());
         let removed_relays = &state.removed_relays;
+        let later_fields = (removed_relays, &state.revocations, &state.recovery, &state.last_transfers);
         match state.rules {
             Rules::V1 | Rules::V2 => encode_value(&(2_u32, network_id, state, directory.as_version_2())),
             Rules::V3 => encode_value(&(2_u32, network_id, state, directory.as_version_2(), removed_relays)),
-            Rules::V4 => encode_value(&(
-                SNAPSHOT_FORMAT_VERSION,
-                network_id,
-                state,
-                directory,
-                removed_relays,
-                &state.revocations,
-                &state.recovery,
-                &state.transfers,
-            )),
+            Rules::V4 => encode_value(&(3_u32, network_id, state, directory, later_fields)),
+            Rules::V5 => {
+                encode_value(&(SNAPSHOT_FORMAT_VERSION, network_id, state, directory, later_fields, &state.grant_ids))
+            }
         }
     }
 
@@ -313,9 +304,14 @@ impl Ledger {
                 }
                 (network_id, state, directory)
             }
-            SNAPSHOT_FORMAT_VERSION => {
+            3 | SNAPSHOT_FORMAT_VERSION => {
                 let (network_id, mut state, directory) = <(NetworkId, State, Directory)>::deserialize(&mut bytes)?;
-                (state.removed_relays, state.revocations, state.recovery, state.transfers) = borsh::from_slice(bytes)?;
+                (state.removed_relays, state.revocations, state.recovery, state.last_transfers) =
+                    <_>::deserialize(&mut bytes)?;
+                match state.rules >= Rules::V5 {
+                    true => state.grant_ids = borsh::from_slice(bytes)?,
+                    false => borsh::from_slice::<()>(bytes)?,
+                }
                 (network_id, state, directory)
             }
             format_version => return Err(SnapshotError::UnsupportedFormat(format_version)),

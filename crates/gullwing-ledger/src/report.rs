@@ -12,7 +12,7 @@ use gullwing_protocol::token::IssuerKeyId;
 use serde::{Deserialize, Serialize};
 
 pub use self::credits::CertifiedCredits;
-pub(crate) use self::credits::{CreditReport, RelayCredit, TransferRecord};
+pub(crate) use self::credits::{CreditReport, Holdings, RelayCredit};
 pub use self::query::{Answer, AnswerError, CertifiedAnswer, Query, StateReport};
 use crate::audit::{AuditFailure, Challenge};
 use crate::membership::Membership;

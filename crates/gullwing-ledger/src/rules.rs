@@ -17,13 +17,15 @@ pub enum Rules {
     V2,
     /// The rules of the last release without a revocation log.
     V3,
-    /// The rules in `docs/credit.md`, `docs/directory.md` and `docs/revocations.md`.
+    /// The rules of release 0.4.0.
     V4,
+    /// The rules in `docs/credit.md`, `docs/directory.md` and `docs/revocations.md`.
+    V5,
 }
 
 impl Rules {
     /// The version that new blocks name.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// Returns whether `action` exists in this version.
     pub(crate) fn supports_action(self, action: &Action) -> bool {

@@ -6,6 +6,7 @@ mod beacon;
 mod committee;
 mod decisions;
 mod governance;
+mod holdings;
 mod limits;
 pub(crate) mod migration;
 mod payout;
@@ -37,9 +38,9 @@ use self::revocations::Revocations;
 use self::settlement::Settlement;
 use crate::audit::{compute_bucket_bit_count, compute_key_bit_count};
 use crate::membership::Membership;
-use crate::report::{ClaimState, Phase, RelayCredit, TransferRecord};
+use crate::report::{ClaimState, Phase, RelayCredit};
 use crate::rules::Rules;
-use crate::transaction::IssuerCheckpoint;
+use crate::transaction::{IssuerCheckpoint, ProposalId, Transfer};
 
 /// One block takes at most an epoch divided by this from an open window. A longer gap between blocks is an outage
 /// of the validators, in which no relay could claim or answer.
@@ -78,9 +79,12 @@ pub(crate) struct State {
     /// `None` before [`Rules::V4`]. A snapshot has it after `revocations`.
     #[borsh(skip)]
     pub recovery: Option<RecoverySettings>,
-    /// Of each payer and recipient. Empty before [`Rules::V4`]. A snapshot has it last.
+    /// By the payer. Empty before [`Rules::V4`]. A snapshot has it after `recovery`.
     #[borsh(skip)]
-    pub transfers: BTreeMap<AccountId, TransferRecord>,
+    pub last_transfers: BTreeMap<AccountId, Transfer>,
+    /// The grants that were decided under [`Rules::V5`]. A snapshot has them last.
+    #[borsh(skip)]
+    pub grant_ids: BTreeSet<ProposalId>,
 }
 
 impl State {
@@ -111,7 +115,8 @@ impl State {
             removed_relays: BTreeMap::new(),
             revocations: Revocations::default(),
             recovery: None,
-            transfers: BTreeMap::new(),
+            last_transfers: BTreeMap::new(),
+            grant_ids: BTreeSet::new(),
             rules: Rules::V1,
             version_1_audits: BTreeSet::new(),
             limits: Limits::default(),
@@ -167,7 +172,7 @@ impl State {
             for settlement in settlements {
                 let bucket_bit_count = match self.rules {
                     Rules::V1 => compute_bucket_bit_count(epoch_escrow, parameters.audit_budget),
-                    Rules::V2 | Rules::V3 | Rules::V4 => {
+                    Rules::V2 | Rules::V3 | Rules::V4 | Rules::V5 => {
                         compute_key_bit_count(settlement.escrow, epoch_escrow, parameters.audit_budget)
                     }
                 };

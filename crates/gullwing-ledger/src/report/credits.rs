@@ -12,10 +12,10 @@ use gullwing_protocol::token::IssuerKeyId;
 
 use super::StateSummary;
 use super::query::{AnswerError, ReportHeader};
-use crate::transaction::Transfer;
+use crate::transaction::{ProposalId, Transfer};
 
-/// Precedes the transfers, where a report without any starts with its number of unsettled keys.
-const TRANSFERS_MARKER: [u8; 4] = [u8::MAX; 4];
+/// Precedes the holdings, where a report without them starts with its number of unsettled keys.
+const HOLDINGS_MARKER: [u8; 4] = [u8::MAX; 4];
 
 /// What one relay has earned, and whether it has retired.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,39 +25,42 @@ pub(crate) struct RelayCredit {
     pub retired_at: Option<Timestamp>,
 }
 
-/// The transfers of one account.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TransferRecord {
-    pub last_payment: Option<Transfer>,
-    /// All that it has received, less all that it has paid.
-    pub net_amount: i128,
+/// The owner of every unit, and what keeps a movement of units from being repeated.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Holdings {
+    pub treasury: u64,
+    /// Each account's balance together with its bonds and its escrow.
+    pub totals: BTreeMap<AccountId, u64>,
+    pub escrows: BTreeMap<IssuerKeyId, u64>,
+    pub last_transfers: BTreeMap<AccountId, Transfer>,
+    pub grant_ids: BTreeSet<ProposalId>,
+    /// The relays whose bonds have returned, in any term.
+    pub removed_ids: BTreeSet<NodeId>,
 }
 
-/// Without transfers, it has the encoding and hash of release 0.3.0.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct CreditReport {
     pub unsettled_keys: BTreeSet<IssuerKeyId>,
     /// Each relay that has credit or has retired, including those removed in the current term.
     pub relays: BTreeMap<NodeId, RelayCredit>,
-    pub transfers: BTreeMap<AccountId, TransferRecord>,
+    /// `None` before [`crate::Rules::V5`].
+    pub holdings: Option<Holdings>,
 }
 
 impl BorshSerialize for CreditReport {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if !self.transfers.is_empty() {
-            (TRANSFERS_MARKER, &self.transfers).serialize(writer)?;
-        }
+        self.holdings.iter().try_for_each(|holdings| (HOLDINGS_MARKER, holdings).serialize(writer))?;
         (&self.unsettled_keys, &self.relays).serialize(writer)
     }
 }
 
 impl BorshDeserialize for CreditReport {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (transfers, (unsettled_keys, relays)) = match <[u8; 4]>::deserialize_reader(reader)? {
-            TRANSFERS_MARKER => BorshDeserialize::deserialize_reader(reader)?,
-            prefix => (BTreeMap::new(), BorshDeserialize::deserialize_reader(&mut prefix.chain(reader))?),
+        let (holdings, (unsettled_keys, relays)) = match <[u8; 4]>::deserialize_reader(reader)? {
+            HOLDINGS_MARKER => (Some(Holdings::deserialize_reader(reader)?), <_>::deserialize_reader(reader)?),
+            prefix => (None, <_>::deserialize_reader(&mut prefix.chain(reader))?),
         };
-        Ok(Self { unsettled_keys, relays, transfers })
+        Ok(Self { unsettled_keys, relays, holdings })
     }
 }
 
@@ -67,7 +70,7 @@ impl CreditReport {
     }
 }
 
-/// The payments, transfers and retirements up to one block, with the certificate of that block's state.
+/// The holdings, payments and retirements up to one block, with the certificate of that block's state.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedCredits {
     pub(super) header: ReportHeader,
@@ -81,7 +84,7 @@ impl CertifiedCredits {
         &self.header.summary
     }
 
-    /// Returns whether `other` has the same payments, retirements and issuer checkpoints, at any height.
+    /// Returns whether `other` has the same holdings, payments, retirements and issuer checkpoints, at any height.
     pub fn has_equal_report(&self, other: &Self) -> bool {
         let [checkpoints, other_checkpoints] =
             [self, other].map(|credits| credits.summary().issuers.iter().map(|issuer| issuer.checkpoint));

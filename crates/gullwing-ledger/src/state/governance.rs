@@ -64,6 +64,9 @@ impl State {
             }
         }
         if is_decided {
+            if self.rules >= Rules::V5 && matches!(proposal.decision, Decision::Grant { .. }) {
+                self.grant_ids.insert(id);
+            }
             self.apply_decision(&proposal.decision);
         }
     }

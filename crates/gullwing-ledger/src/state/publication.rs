@@ -66,7 +66,7 @@ impl State {
     }
 
     /// Removes the relays that retired before the history of `directory`.
-    pub(crate) fn return_bonds(&mut self, directory: &Directory, parameters: &Parameters) {
+    pub(super) fn return_bonds(&mut self, directory: &Directory, parameters: &Parameters) {
         for (id, credit) in self.registry.remove_retired_relays(directory) {
             self.accounts.add_units(credit.operator, parameters.relay_bond);
             if self.rules >= Rules::V3 {

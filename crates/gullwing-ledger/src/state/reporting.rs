@@ -9,6 +9,7 @@ use super::registry::Registration;
 use crate::report::{
     AccountRole, BalanceReport, CreditReport, IssuerReport, RelayReport, SettlementReport, StateReport, StateSummary,
 };
+use crate::rules::Rules;
 
 impl State {
     pub(crate) fn build_report(&self, view: &DirectoryView) -> StateReport {
@@ -36,18 +37,18 @@ impl State {
             summary,
             self.report_balances(view.parameters()),
             self.report_committee(),
-            self.report_credits(),
+            self.report_credits(view.parameters()),
             relays,
         )
     }
 
-    fn report_credits(&self) -> CreditReport {
+    fn report_credits(&self, parameters: &Parameters) -> CreditReport {
         let credits = self.registry.relays.iter().map(|(id, relay)| (*id, relay.report_credit()));
         let credits = credits.filter(|(_, credit)| credit.settled_credit > 0 || credit.retired_at.is_some());
         CreditReport {
             unsettled_keys: self.settlements.keys().copied().collect(),
             relays: credits.chain(self.removed_relays.clone()).collect(),
-            transfers: self.transfers.clone(),
+            holdings: (self.rules >= Rules::V5).then(|| self.report_holdings(parameters)),
         }
     }
 
@@ -89,7 +90,7 @@ impl State {
         let accounts = self.accounts.balances.iter().map(|(account, &balance)| {
             let is_issuer = self.issuers.values().any(|node| node.id.0 == account.0);
             let role = if is_issuer { AccountRole::Issuer } else { AccountRole::Operator };
-            let last_transfer = self.transfers.get(account).and_then(|record| record.last_payment);
+            let last_transfer = self.last_transfers.get(account).copied();
             BalanceReport { account: account.to_string(), role, balance, last_transfer }
         });
         let escrows =

@@ -1,5 +1,5 @@
 //! The restart from an older state. It keeps what stored messages depend on: each relay's position in the draw, and
-//! each issuer key. It also keeps what relays cannot repeat: payments, transfers and retirements.
+//! each issuer key. It also keeps what relays cannot repeat: payments and retirements.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use super::State;
 use super::settlement::{Settlement, get_claim_opening};
 use crate::report::{CertifiedCredits, StateSummary};
+use crate::rules::Rules;
 
 impl State {
     /// No counter increases as fast as the time in milliseconds, so that exceeds every number in a lost block.
@@ -39,13 +40,9 @@ impl State {
         }
     }
 
-    /// Ends the settlements that lost blocks ended, and pays each relay what `credits` has in excess of this state.
-    /// Returns each issuer's escrow in those settlements.
-    pub(crate) fn repeat_payments(
-        &mut self,
-        credits: &CertifiedCredits,
-        parameters: &Parameters,
-    ) -> BTreeMap<IssuerIndex, u64> {
+    /// Ends the settlements that lost blocks ended, and pays each relay and issuer what `credits` has in excess of this
+    /// state.
+    pub(crate) fn repeat_payments(&mut self, credits: &CertifiedCredits, parameters: &Parameters) {
         // A key that was published after `credits` is not in it either.
         let settled = self.settlements.extract_if(.., |key_id, settlement| {
             !credits.report.unsettled_keys.contains(key_id)
@@ -66,38 +63,11 @@ impl State {
                 relay.import_credit(credit);
             }
         }
-        ended_escrows
-    }
-
-    /// Moves the net amount of each account's transfers in lost blocks. What a payer lacks, because it came from a lost
-    /// grant or refund, is taken by [`Self::collect_units`].
-    pub(crate) fn repeat_transfers(&mut self, credits: &CertifiedCredits) {
-        let former_records = std::mem::replace(&mut self.transfers, credits.report.transfers.clone());
-        let (mut total, mut shortfall, mut receipts) = (0_u64, 0_u64, Vec::new());
-        for (&account, record) in &credits.report.transfers {
-            let change = record.net_amount - former_records.get(&account).map_or(0, |former| former.net_amount);
-            let amount = u64::try_from(change.unsigned_abs()).unwrap_or(u64::MAX);
-            if change < 0 {
-                let paid_amount = amount.min(self.accounts.get_balance(account));
-                self.accounts.remove_units(account, paid_amount);
-                (total, shortfall) = (total + paid_amount, shortfall.saturating_add(amount - paid_amount));
-            } else {
-                receipts.push((account, amount));
+        if self.rules >= Rules::V4 {
+            for (issuer, escrow) in ended_escrows {
+                let amount = self.count_missing_units(issuer, credits.summary());
+                self.refund_issuer(issuer, amount.min(escrow).min(self.accounts.treasury));
             }
-        }
-        total += self.collect_units(shortfall);
-        for (account, amount) in receipts {
-            self.accounts.add_units(account, amount.min(total));
-            total = total.saturating_sub(amount);
-        }
-        self.accounts.treasury += total;
-    }
-
-    /// Returns to each issuer what `summary` has in excess of this state, up to its part of `ended_escrows`.
-    pub(crate) fn repeat_refunds(&mut self, ended_escrows: BTreeMap<IssuerIndex, u64>, summary: &StateSummary) {
-        for (issuer, escrow) in ended_escrows {
-            let amount = self.count_missing_units(issuer, summary);
-            self.refund_issuer(issuer, amount.min(escrow).min(self.accounts.treasury));
         }
     }
 
@@ -193,7 +163,7 @@ impl State {
 
     /// Takes `amount` from `account`, or else from where a lost block can have paid it: the treasury, or an issuer.
     /// Returns whether one of them had that much.
-    fn withdraw_units(&mut self, account: AccountId, amount: u64) -> bool {
+    pub(super) fn withdraw_units(&mut self, account: AccountId, amount: u64) -> bool {
         if self.accounts.get_balance(account) < amount && self.accounts.treasury >= amount {
             self.accounts.treasury -= amount;
             return true;

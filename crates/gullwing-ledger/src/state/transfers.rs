@@ -1,5 +1,4 @@
-//! Payments between accounts. The state keeps only each account's net amount and its last payment, whose nonce makes
-//! the earlier ones stale.
+//! Payments between accounts. The state keeps only each account's last one, whose nonce makes the earlier ones stale.
 
 use gullwing_protocol::signature::{AccountId, NodeId};
 
@@ -10,7 +9,7 @@ use crate::transaction::Transfer;
 
 impl State {
     pub(super) fn check_transfer(&self, payer: AccountId, transfer: &Transfer) -> Result<(), Rejection> {
-        if let Some(last) = self.transfers.get(&payer).and_then(|record| record.last_payment.as_ref()) {
+        if let Some(last) = self.last_transfers.get(&payer) {
             require_condition(last != transfer, Rejection::AlreadyApplied)?;
             require_condition(last.nonce < transfer.nonce, Rejection::StaleNonce { last_nonce: last.nonce })?;
         }
@@ -31,8 +30,6 @@ impl State {
     pub(super) fn apply_transfer(&mut self, payer: AccountId, transfer: Transfer) {
         self.accounts.remove_units(payer, transfer.amount);
         self.accounts.add_units(transfer.recipient, transfer.amount);
-        self.transfers.entry(transfer.recipient).or_default().net_amount += i128::from(transfer.amount);
-        let record = self.transfers.entry(payer).or_default();
-        (record.last_payment, record.net_amount) = (Some(transfer), record.net_amount - i128::from(transfer.amount));
+        self.last_transfers.insert(payer, transfer);
     }
 }

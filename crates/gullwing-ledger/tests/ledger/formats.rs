@@ -45,8 +45,8 @@ fn settles_from_the_stored_samples() {
 #[test]
 fn refuses_a_snapshot_of_a_newer_format_or_another_network() {
     assert!(matches!(
-        Ledger::decode_snapshot(&NETWORK.genesis, &[4, 0, 0, 0]),
-        Err(SnapshotError::UnsupportedFormat(4))
+        Ledger::decode_snapshot(&NETWORK.genesis, &[5, 0, 0, 0]),
+        Err(SnapshotError::UnsupportedFormat(5))
     ));
     let other_genesis = Genesis { treasury: 1, ..NETWORK.genesis.clone() };
     assert!(matches!(Ledger::decode_snapshot(&other_genesis, SNAPSHOT), Err(SnapshotError::WrongNetwork(_))));

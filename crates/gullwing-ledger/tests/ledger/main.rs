@@ -4,6 +4,7 @@ mod audit;
 mod coalition;
 mod directory;
 mod formats;
+mod holdings;
 mod key_recovery;
 mod limits;
 mod membership;

@@ -354,6 +354,8 @@ fn a_restart_keeps_a_key_that_is_newer_than_its_credits() {
 #[test]
 fn a_restart_keeps_the_newest_checkpoint_of_an_issuer() {
     let (mut lost, mut backups) = (Network::new(build_plan(24)), Vec::new());
+    // The first block changes the rules, and with them the report.
+    lost.advance_time(MINUTE);
     let [first, second] = [1, 2].map(|byte| IssuerCheckpoint([byte; _]));
     for (previous, checkpoint) in [(None, first), (Some(first), second)] {
         let saved_credits = lost.certify_credits();

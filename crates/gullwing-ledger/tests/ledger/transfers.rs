@@ -81,11 +81,11 @@ fn a_restart_from_any_backup_keeps_each_transfer_and_pays_none_again() {
 }
 
 #[test]
-fn a_restart_pays_a_transfer_from_a_lost_grant_out_of_the_treasury() {
+fn a_restart_keeps_a_lost_grant_and_the_transfer_that_it_paid() {
     let (mut network, [payer, recipient]) = (Network::new(build_plan(24)), [90, 0].map(Party::Operator));
     let mut lost = network.clone();
     lost.approve_decision(Decision::Grant { account: payer.derive_account(), amount: 100 });
     lost.apply_action(payer, build_transfer(recipient, 70, 1)).unwrap();
     network.restart_after_loss(&lost);
-    assert_eq!([payer, recipient].map(|party| network.sum_balances([party])), [0, 70]);
+    assert_eq!([payer, recipient].map(|party| network.sum_balances([party])), [30, 70]);
 }

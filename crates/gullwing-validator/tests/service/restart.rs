@@ -149,7 +149,7 @@ async fn check_restarts(seed: u64) {
         committee.grant_unit(quorum, 2 * restart_index + 1).await;
         let restarted = committee.fetch_summary().await;
         assert!(restarted.height > lost.timestamp.0 && restarted.directory_version > lost.timestamp.0, "seed={seed}");
-        assert!(!has_backup || restarted.treasury == lost.treasury, "seed={seed}: the backup's grants are lost");
+        assert_eq!(restarted.treasury, lost.treasury - 1, "seed={seed}: a grant is lost or repeated");
         if keeps_lost_blocks {
             committee.start_validators(absent);
         }

@@ -341,7 +341,7 @@ fn restart_from_backup(epoch_seconds: &str, assert_deliveries: fn(&TestCommittee
     }
     committee.network.restart_nodes(&committee.ids);
 
-    assert_eq!(committee.read_balance(), 10);
+    assert_eq!(committee.read_balance(), 15);
     committee.assert_supply_is_conserved();
     committee.wait_for_directory(&committee.network.list_ids(Role::Relay), 1000 + lost_version);
     assert_deliveries(&committee, &alice, &bob);
