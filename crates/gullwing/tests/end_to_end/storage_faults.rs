@@ -159,28 +159,39 @@ fn a_relay_whose_files_cannot_grow_refuses_puts_and_still_serves_and_erases() {
     wait_until("the fragments are erased", || count_distinct_fragments(&network, &[]) == 0);
 }
 
-/// Returns every relay's files, log, metrics and status.
-fn seize_relays(network: &TestNetwork) -> Vec<Vec<u8>> {
-    let mut contents = Vec::new();
+/// Returns every relay's files, log, metrics and status, by path or URL. The operators' keys are overwritten: in a
+/// directory, one that ends in `7f` forms the bytes of 127.0.0.1 together with the fields after it.
+fn seize_relays(network: &TestNetwork) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut contents = BTreeMap::new();
     for relay in network.list_ids(Role::Relay).into_iter().map(|id| network.get_node(id)) {
         let files = read_files(&relay.node.data_directory);
         assert!(!files[&relay.node.data_directory.join(LOG_FILE_NAME)].is_empty());
-        contents.extend(files.into_values());
-        contents.extend(
-            ["/metrics", "/status"]
-                .map(|path| fetch_text(&relay.metrics_url.replace("/metrics", path)).unwrap().into()),
-        );
+        contents.extend(files);
+        for url in ["/metrics", "/status"].map(|path| relay.metrics_url.replace("/metrics", path)) {
+            contents.insert(PathBuf::from(&url), fetch_text(&url).unwrap().into());
+        }
+    }
+    for key in network.genesis.directory.relays.iter().map(|relay| relay.operator.0) {
+        for content in contents.values_mut() {
+            while let Some(offset) = find_offset(content, &key) {
+                content[offset..][..key.len()].fill(u8::MAX);
+            }
+        }
     }
     contents
 }
 
-/// Returns whether `secret` occurs as bytes, in hexadecimal, or as Rust formats a byte array.
-fn contains_secret(contents: &[Vec<u8>], secret: &[u8]) -> bool {
+fn find_offset(content: &[u8], pattern: &[u8]) -> Option<usize> {
+    content.windows(pattern.len()).position(|window| window == pattern)
+}
+
+/// Returns a file and an offset at which `secret` occurs as bytes, in hexadecimal, or as Rust formats a byte array.
+fn find_secret<'a>(contents: &'a BTreeMap<PathBuf, Vec<u8>>, secret: &[u8]) -> Option<(&'a Path, usize)> {
     let encodings =
         [secret.to_vec(), hex::encode(secret).into(), format!("{secret:?}").trim_matches(['[', ']']).into()];
-    encodings
-        .iter()
-        .any(|encoding| contents.iter().any(|content| content.windows(encoding.len()).any(|window| window == encoding)))
+    encodings.iter().find_map(|encoding| {
+        contents.iter().find_map(|(path, content)| Some((path.as_path(), find_offset(content, encoding)?)))
+    })
 }
 
 #[test]
@@ -199,17 +210,18 @@ fn relays_keep_no_client_address_no_plaintext_and_nothing_of_a_delivered_message
     let relay_address = connection.peer_addr().unwrap().ip();
 
     let before_delivery = seize_relays(&network);
-    assert!(stored_secrets.iter().all(|secret| contains_secret(&before_delivery, secret)));
-    assert!(contains_secret(&before_delivery, relay_address.to_string().as_bytes()));
+    for secret in stored_secrets.iter().copied().chain([relay_address.to_string().as_bytes()]) {
+        assert!(find_secret(&before_delivery, secret).is_some(), "no relay has {secret:?} before the delivery");
+    }
     assert_eq!(bob.receive_texts(), [TEXT]);
     wait_until("the fragments are erased", || count_distinct_fragments(&network, &[]) == 0);
     let after_delivery = seize_relays(&network);
-    assert!(!stored_secrets.iter().any(|secret| contains_secret(&after_delivery, secret)));
+    for secret in stored_secrets {
+        assert_eq!(find_secret(&after_delivery, secret), None, "a relay has {secret:?} of the delivered message");
+    }
     for secret in [TEXT.as_bytes(), client_address.to_string().as_bytes(), &client_address.octets()] {
-        assert!(
-            !contains_secret(&before_delivery, secret) && !contains_secret(&after_delivery, secret),
-            "found {secret:?}"
-        );
+        assert_eq!(find_secret(&before_delivery, secret), None, "a relay has {secret:?} before the delivery");
+        assert_eq!(find_secret(&after_delivery, secret), None, "a relay has {secret:?} after the delivery");
     }
 }
 
