@@ -17,6 +17,7 @@ mod absence;
 mod acknowledgement;
 mod address;
 mod backlog_locks;
+mod closure;
 mod deferral;
 mod departures;
 mod failures;

@@ -3,6 +3,7 @@
 //! A placement depends only on the relays' entries. For times after a directory's timestamp it assumes that
 //! every relay keeps its current state.
 
+mod absence;
 mod draw;
 mod timeline;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 
+pub use self::absence::{Listing, UnrepairedPeriod};
 use self::draw::EpochDraw;
 use crate::hash::compute_hash;
 use crate::mailbox::MailboxAddress;

@@ -245,29 +245,47 @@ impl Response {
     }
 }
 
+/// What a relay's listing of a mailbox proves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StoreState {
+    /// The relay may accept further puts for the epoch.
+    Open,
+    /// It has durably stopped accepting them.
+    Final,
+    /// It may have lost fragments of the group, whose repair is not confirmed.
+    Lost,
+}
+
 /// Two values in 16 bits, so that [`Response::FetchEnd`] fits the shortest layer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GroupStatus(u16);
 
 impl GroupStatus {
-    const MAX_STEP_COUNT: u64 = (u16::MAX >> 1) as u64;
+    const STATES: [StoreState; 3] = [StoreState::Open, StoreState::Final, StoreState::Lost];
+    const STATE_COUNT: u16 = Self::STATES.len() as u16;
+    const MAX_STEP_COUNT: u64 = (u16::MAX / Self::STATE_COUNT - 1) as u64;
 
-    /// Rounds `repair_time` down, by at most 22 s with the default calendar.
-    pub fn new(is_final: bool, repair_time: Timestamp, calendar: Calendar, epoch: Epoch) -> Self {
+    /// Rounds `repair_time` down, by at most 32 s with the default calendar.
+    pub fn new(state: StoreState, repair_time: Timestamp, calendar: Calendar, epoch: Epoch) -> Self {
         let (start_ms, step_ms) = Self::compute_scale(calendar, epoch);
         let step_count = (repair_time.0.saturating_sub(start_ms) / step_ms).min(Self::MAX_STEP_COUNT);
-        Self((step_count as u16) << 1 | u16::from(is_final))
+        Self(step_count as u16 * Self::STATE_COUNT + state as u16)
     }
 
-    /// Returns whether the relay had durably stopped accepting puts for the epoch.
+    /// Returns what the listing proves.
+    pub fn get_store_state(self) -> StoreState {
+        Self::STATES[usize::from(self.0 % Self::STATE_COUNT)]
+    }
+
+    /// Returns whether the relay had durably stopped accepting puts for the epoch, and reports no loss.
     pub fn is_final(self) -> bool {
-        self.0 & 1 == 1
+        self.get_store_state() == StoreState::Final
     }
 
     /// Returns the directory time up to which the relay knows the departures of the group's members to be repaired.
     pub fn get_repair_time(self, calendar: Calendar, epoch: Epoch) -> Timestamp {
         let (start_ms, step_ms) = Self::compute_scale(calendar, epoch);
-        Timestamp(start_ms.saturating_add(u64::from(self.0 >> 1) * step_ms))
+        Timestamp(start_ms.saturating_add(u64::from(self.0 / Self::STATE_COUNT) * step_ms))
     }
 
     fn compute_scale(calendar: Calendar, epoch: Epoch) -> (u64, u64) {

@@ -12,7 +12,7 @@ use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
     CONFIG_FILE_NAME, FileError, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, check_files_absent, create_file,
     create_key_file, create_node_directory, create_node_identity, lock_node_directory, read_genesis, read_identity,
-    read_key_file, read_secret_file, read_toml, replace_file,
+    read_key_file, read_secret_file, read_toml, remove_file, replace_file,
 };
 use gullwing_runtime::volume::check_volume;
 use gullwing_transport::host::Host;
@@ -28,12 +28,16 @@ use crate::config::RelayConfig;
 use crate::error::RelayError;
 use crate::membership::{DIRECTORY_FILE_NAME, encode_directory_cache, load_directory};
 use crate::node::{RelayInputs, run_node};
+use crate::store::{StoreError, mark_first_store};
 
 /// The key of the account that pays the relay's bond and receives its credit.
 const OPERATOR_KEY_FILE_NAME: &str = "operator.key";
 /// An empty file whose existence orders the relay to retire. Only the directory's owner can create it, and the
 /// order survives a restart.
 const RETIREMENT_FILE_NAME: &str = "retire";
+/// An empty file that exists from `relay init` until the first start. It is outside the state directory, over which a
+/// volume may be mounted in between.
+const FIRST_START_FILE_NAME: &str = "first-start";
 const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the ledger or a genesis file needs to know about a relay.
@@ -65,6 +69,7 @@ pub fn init_relay(
     if !has_operator_key {
         check_files_absent(data_directory, &[OPERATOR_KEY_FILE_NAME])?;
         create_node_identity(data_directory)?;
+        replace_file(&data_directory.join(FIRST_START_FILE_NAME), b"")?;
         match operator_key_file {
             Some(path) => create_file(&operator_key_path, &read_secret_file(path)?)?,
             None => _ = create_key_file(&operator_key_path)?,
@@ -139,6 +144,12 @@ pub async fn open_relay_without_monitoring(data_directory: &Path, host: Host) ->
         config,
     };
     inputs.bootstrap_directory = import_bootstrap_directory(data_directory, &inputs).await?;
+    let first_start_path = data_directory.join(FIRST_START_FILE_NAME);
+    if first_start_path.exists() {
+        mark_first_store(&*inputs.disk).map_err(StoreError::Io)?;
+        inputs.disk.sync_directory().await.map_err(StoreError::Io)?;
+        remove_file(&first_start_path)?;
+    }
     Ok(inputs)
 }
 
@@ -186,7 +197,11 @@ async fn watch_retirement_file(path: PathBuf, retirement: CancellationToken) {
 
 #[cfg(test)]
 mod tests {
+    use gullwing_protocol::directory::PlacementGroup;
+    use gullwing_protocol::time::Epoch;
+
     use super::*;
+    use crate::store::{GroupId, Replica as _, SlotStore, StoreLimits};
     use crate::test_fixture::build_test_genesis;
 
     #[test]
@@ -196,6 +211,22 @@ mod tests {
         std::fs::remove_file(directory.path().join("identity.key")).unwrap();
         assert!(request_retirement(directory.path()).is_err());
         assert!(!directory.path().join(RETIREMENT_FILE_NAME).exists());
+    }
+
+    #[tokio::test]
+    async fn only_the_first_store_of_a_relay_has_no_loss() {
+        let (directory, genesis) = (tempfile::tempdir().unwrap(), build_test_genesis());
+        init_relay(directory.path(), &NodeAddresses::from_address("127.0.0.1:7400"), None).unwrap();
+        std::fs::write(directory.path().join(NETWORK_FILE_NAME), genesis.to_toml()).unwrap();
+        let group = GroupId { epoch: Epoch(0), group: PlacementGroup(0) };
+        for is_replaced in [false, false, true] {
+            if is_replaced {
+                std::fs::remove_dir_all(directory.path().join(STATE_DIRECTORY_NAME)).unwrap();
+            }
+            let disk = open_relay_without_monitoring(directory.path(), Host::default()).await.unwrap().disk;
+            let store = SlotStore::open(disk, &genesis.parameters, StoreLimits { capacity_bytes: 1 << 20 }).await;
+            assert_eq!(store.unwrap().find_unrepaired_loss(group).is_some(), is_replaced);
+        }
     }
 
     /// While the only blocking thread is occupied, a synchronization can finish only on the caller's thread.

@@ -4,6 +4,7 @@
 //! digests, fetches the tombstones that this relay lacks, finds the envelopes that lack an index, and rebuilds those that
 //! are this relay's to rebuild. A relay only ever changes its own store, so there is no coordinator to trust.
 
+mod abandoned_seals;
 mod audit;
 mod catch_up;
 mod gaps;
@@ -20,6 +21,7 @@ mod probe;
 mod repair;
 mod repair_time;
 mod reservations;
+mod rollback;
 mod round;
 mod rpc;
 mod scheduler;
@@ -87,6 +89,7 @@ pub async fn run_replication(mut context: ReplicationContext) {
         () = scheduler.run_rounds(context.directory) => {}
         () = node.rpc.send_packets(context.outbound, || node.build_header()) => {}
         () = hints::exchange_hints(&node) => {}
+        () = rollback::raise_versions(&node) => {}
         () = maintenance::maintain_store(&node) => {}
     }
     let commit_error = node.store.commit().await.err().map(|error| error.to_string());

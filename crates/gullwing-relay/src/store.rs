@@ -12,6 +12,7 @@ mod free_slots;
 mod index_file;
 mod inspection;
 mod inventory;
+mod losses;
 mod metadata;
 mod quarantine;
 mod receipt_count;
@@ -44,6 +45,7 @@ use serde::{Deserialize, Serialize};
 pub use self::decorator::StoreDecorator;
 pub use self::inspection::{list_stored_manifests, list_stored_receipts, list_stored_tokens};
 pub use self::inventory::{Digest, EnvelopeKey, EnvelopeTag, GroupId, Inventory, KeyRange, TokenPrefix};
+pub use self::losses::mark_first_store;
 pub use self::replica::{Grant, HeldFragment, InventoryEntry, MAX_GRANT_COUNT, Replica};
 pub use self::slot_store::SlotStore;
 
@@ -163,6 +165,8 @@ pub struct Page {
     pub next_start: Option<TokenId>,
     /// Whether the store has durably stopped accepting puts for the epoch, and has no known loss in it.
     pub is_final: bool,
+    /// Whether the store may lack a fragment of the mailbox's group, whose repair is not confirmed.
+    pub has_unrepaired_loss: bool,
     /// Whether the mailbox has a fragment that the disk cannot read now.
     pub has_unreadable_fragments: bool,
 }

@@ -127,6 +127,9 @@ mod tests {
         let (disk, limits) =
             (Arc::new(SystemDisk::open(directory.path()).unwrap()), StoreLimits { capacity_bytes: u64::MAX });
         let store = SlotStore::open(disk, &parameters, limits).await.unwrap();
-        assert!(store.is_epoch_intact(epoch) && store.get_statistics().fragment_count == 1);
+        assert!(
+            store.find_unrepaired_loss(store.list_groups().pop_first().unwrap()).is_none()
+                && store.get_statistics().fragment_count == 1
+        );
     }
 }

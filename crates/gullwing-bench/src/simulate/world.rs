@@ -163,6 +163,15 @@ pub fn create_disk() -> MemoryDisk {
     disk
 }
 
+/// Returns the disk with which `machine` is initialized.
+fn create_first_disk(machine: Machine) -> MemoryDisk {
+    let disk = create_disk();
+    if matches!(machine, Machine::Relay(_)) {
+        gullwing_relay::store::mark_first_store(&disk).expect("a new disk has no fault");
+    }
+    disk
+}
+
 impl World {
     /// Creates a world whose machines are all off.
     pub fn new(plan: &WorldPlan) -> anyhow::Result<Self> {
@@ -196,7 +205,9 @@ impl World {
         };
         Ok(Self {
             hosts: keys.list_machines().map(|machine| (machine, create_host())).collect(),
-            disks: Arc::new(Mutex::new(keys.list_machines().map(|machine| (machine, create_disk())).collect())),
+            disks: Arc::new(Mutex::new(
+                keys.list_machines().map(|machine| (machine, create_first_disk(machine))).collect(),
+            )),
             ledger: LedgerClient::new(
                 Arc::clone(&genesis),
                 Arc::clone(&observer_network),
@@ -299,7 +310,7 @@ impl World {
             (self.ledger.clone(), Transaction::sign(vote, &self.keys.validator, self.ledger.network_id()));
         self.keys.relays[index as usize] = keys;
         self.get_host(Machine::Relay(index)).retirement = CancellationToken::new();
-        self.disks.lock().insert(Machine::Relay(index), create_disk());
+        self.disks.lock().insert(Machine::Relay(index), create_first_disk(Machine::Relay(index)));
         self.spawn_task(Machine::Observer, async move {
             while ledger.submit_transaction(&transaction).await.is_err() {
                 tokio::time::sleep(GRANT_RETRY_DELAY).await;

@@ -1,6 +1,7 @@
 //! Polls for messages that repair has moved, or whose holders are not listed as active.
 
 mod churn;
+mod closure;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -10,7 +10,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
 use gullwing_protocol::request::{
-    FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, MailboxAuthorization, Refusal, Request, Response,
+    FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, MailboxAuthorization, Refusal, Request, Response, StoreState,
 };
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
@@ -77,6 +77,8 @@ pub struct StorageState {
     pub hint_time: Option<Timestamp>,
     /// The repair time that every relay reports, whatever it stores.
     pub repair_time: Option<Timestamp>,
+    /// The relays that report an unrepaired loss.
+    pub lost_stores: BTreeSet<RelayIndex>,
 }
 
 fn compute_token_id(fragment: &Fragment) -> TokenId {
@@ -227,7 +229,11 @@ impl Nodes {
         }
         let hint_age = self.storage.hint_time.map(|hint_time| time.saturating_duration_since(hint_time));
         let hint_age_s = hint_age.and_then(|age| age.as_secs().try_into().ok()).unwrap_or(u16::MAX);
-        let is_final = time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch);
+        let state = match time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch) {
+            _ if self.storage.lost_stores.contains(&relay) => StoreState::Lost,
+            true => StoreState::Final,
+            false => StoreState::Open,
+        };
         let coding = self.directory.parameters().coding;
         self.storage.served_count += page.len();
         self.storage.proof_count += if matches!(form, FragmentForm::Proof(_)) { page.len() } else { 0 };
@@ -242,7 +248,7 @@ impl Nodes {
             return page.into_iter().chain([Response::Refused(Refusal::CatchingUp)]).collect();
         }
         let calendar = self.directory.parameters().calendar;
-        let status = GroupStatus::new(is_final, self.compute_repair_time(&mailbox.address), calendar, mailbox.epoch);
+        let status = GroupStatus::new(state, self.compute_repair_time(&mailbox.address), calendar, mailbox.epoch);
         if matches!(form, FragmentForm::Proof(_)) && (1..=MAX_PROOF_PAGE_LENGTH).contains(&page.len()) {
             let proofs = page.into_iter().filter_map(|response| match response {
                 Response::Fragment(proof) => Some(proof),

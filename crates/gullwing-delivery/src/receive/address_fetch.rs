@@ -492,7 +492,7 @@ impl<'a> AddressFetch<'a> {
     fn has_enough_responses(&self) -> bool {
         match self.plan.scope {
             Scope::Top(relay_count) => {
-                self.count_sources(FetchSource::is_finished) + self.count_omitted_sources()
+                self.count_sources(FetchSource::has_complete_listing) + self.count_omitted_sources()
                     >= self.limit_top_count(relay_count)
             }
             Scope::All => self.count_unlisted_candidates() < self.plan.coding().required_count.into(),
@@ -524,14 +524,14 @@ impl<'a> AddressFetch<'a> {
 
     /// Examines the inactive members that have not listed their fragments.
     fn find_departures(&self) -> Departures {
-        self.find_departures_except(FetchSource::is_finished)
+        self.find_departures_except(FetchSource::has_complete_listing)
     }
 
     fn find_departures_except(&self, predicate: impl Fn(&FetchSource) -> bool) -> Departures {
         let sources = self.sources.iter().filter(|source| !source.is_candidate && predicate(source));
         let directory = &self.plan.directory;
         let silent_sources = self.sources.iter().filter(|source| {
-            !(source.state == SourceState::Unqueried || source.is_deferred() || source.is_finished())
+            !(source.state == SourceState::Unqueried || source.is_deferred() || source.has_complete_listing())
                 && directory.get_relay(source.relay).is_some_and(|entry| has_just_returned(directory, entry))
         });
         let repair_time = self.find_repair_time();
@@ -563,12 +563,13 @@ impl<'a> AddressFetch<'a> {
 
     /// Returns whether inactive members may hide a message, whatever the deferred ones answer.
     pub(super) fn has_departed_holders(&self) -> bool {
-        self.find_departures_except(|source| source.is_finished() || source.is_deferred()).may_hide_messages
+        self.find_departures_except(|source| source.has_complete_listing() || source.is_deferred()).may_hide_messages
     }
 
     fn count_unlisted_candidates(&self) -> usize {
         self.find_departures().unconfirmed_count
-            + self.count_sources(|source| source.is_candidate && !source.is_finished() && !source.is_deferred())
+            + self
+                .count_sources(|source| source.is_candidate && !source.has_complete_listing() && !source.is_deferred())
     }
 
     fn count_sources(&self, predicate: impl Fn(&FetchSource) -> bool) -> usize {

@@ -1,16 +1,11 @@
 //! Which inactive members of a placement a poll must count as unread.
 //!
-//! **The invariant of a complete poll.** Fewer than k of an address's possible holders are unread. A possible holder is
-//! an active member, or an inactive one whose departure the others have not confirmed as repaired. A saved envelope has
-//! n holders, of which at most n - k withhold it, so such a poll has seen it.
-//!
-//! **Its bound.** No client can see an envelope of which no holder is left. The directory shows departures, but not a
-//! holder that lies or has lost its data. A poll can be complete without an envelope that has lost more than n - k
-//! holders before a repair: two of them in that way, or one in that way and n - k by departures within
-//! [`REPAIR_DURATION`].
+//! **The invariant of a complete poll.** Fewer than k of an address's members are [absent](UnrepairedPeriod::is_absent).
+//! A saved envelope has n holders, of which at most n - k withhold it, so such a poll has seen it. "Complete polls" in
+//! `docs/replication.md` states what it still cannot know.
 
 use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
-use gullwing_protocol::placement::{Placement, REPAIR_DURATION};
+use gullwing_protocol::placement::{Listing, Placement, REPAIR_DURATION, UnrepairedPeriod};
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 
@@ -36,15 +31,18 @@ pub(super) fn find_departures(
     repair_time: Timestamp,
 ) -> Departures {
     let members = placement.members.iter().filter(|&&relay| !is_listed(relay));
-    let times = members.filter_map(|&relay| directory.get_relay(relay)?.get_departure_time());
-    let times = times.filter(|&time| time >= first_use);
-    let unconfirmed_count = times.clone().filter(|&time| time > repair_time).count();
+    let members = members.filter_map(|&relay| directory.get_relay(relay)).filter(|entry| !entry.is_active());
+    let count_absent_members = |repair_time| {
+        let period = UnrepairedPeriod { put_opening: first_use, repair_time };
+        members.clone().filter(|entry| period.is_absent(entry, Listing::Missing)).count()
+    };
+    let unconfirmed_count = count_absent_members(repair_time);
     let max_count = usize::from(directory.parameters().coding.required_count) - 1;
     Departures {
         unconfirmed_count: unconfirmed_count.min(max_count),
         may_hide_messages: unconfirmed_count > max_count
             || has_partitioned_holders(directory, placement, &is_listed, is_silent, first_use),
-        needs_repair_time: times.count() > 0,
+        needs_repair_time: count_absent_members(Timestamp(0)) > 0,
     }
 }
 
@@ -83,16 +81,6 @@ fn has_partitioned_holders<'a>(
         absent_count >= coding.required_count.into()
             && all_entries.clone().filter(was_partitioned).count() >= coding.fragment_count.into()
     })
-}
-
-/// Returns whether k members of `placement` that were inactive at `time` have returned since.
-pub(super) fn has_returned_holders(directory: &DirectoryView, placement: &Placement, time: Timestamp) -> bool {
-    let has_returned = |entry: &&RelayEntry| {
-        let change_count = entry.activity_changes.partition_point(|&change_time| change_time <= time);
-        change_count > 0 && change_count % 2 == 0 && change_count < entry.activity_changes.len()
-    };
-    let entries = placement.members.iter().filter_map(|&relay| directory.get_relay(relay));
-    entries.filter(has_returned).count() >= directory.parameters().coding.required_count.into()
 }
 
 /// Returns whether the relay of `entry` is active again, for too short a time for a repair.

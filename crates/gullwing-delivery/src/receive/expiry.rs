@@ -4,7 +4,9 @@ use gullwing_protocol::time::Epoch;
 use gullwing_runtime::store::{StoreError, Table};
 
 use super::receiver::Receiver;
-use super::{acknowledgement, cover, deferral, envelopes, failures, old_epochs, progress, replacement_holders};
+use super::{
+    acknowledgement, closure, cover, deferral, envelopes, failures, old_epochs, progress, replacement_holders,
+};
 
 /// The epoch before which all receive state and keys have been erased.
 const OLDEST_EPOCH: Table<(), Epoch> = Table::local("oldest_epoch");
@@ -22,6 +24,7 @@ impl Receiver<'_> {
         }
         self.store().erase(|transaction| {
             envelopes::delete_expired_records(transaction, oldest_epoch)?;
+            closure::CLOSURES.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             deferral::DEFERRALS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             failures::FAILURES.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;

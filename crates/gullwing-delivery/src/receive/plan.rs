@@ -1,5 +1,6 @@
 //! The decision of what to ask about one address.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,9 @@ use rand::RngExt as _;
 
 use super::acknowledgement::Acknowledgement;
 use super::address::AddressId;
+use super::closure::{CLOSURES, Closure};
 use super::deferral::{DEFERRALS, Deferral, defer_acknowledgements};
-use super::departures::{Departures, find_departures, has_returned_holders};
+use super::departures::{Departures, find_departures};
 use super::failures::{FAILURES, FailurePeriod};
 use super::old_epochs::is_paused;
 use super::progress::{FetchState, PROGRESS, Query, QueryResult};
@@ -103,6 +105,7 @@ pub(super) fn load_plans(
         }
         Ok::<_, StoreError>((plans, receiver.inbox.list_due_searches(transaction, now)?))
     })?;
+    select_relistings(&mut plans, calendar);
     let mut rng = receiver.router().fork_rng();
     for plan in &mut plans {
         let is_deferral_due =
@@ -116,6 +119,23 @@ pub(super) fn load_plans(
     Ok(plans)
 }
 
+/// Lets the oldest address whose relisting is due start it. Two would share their relays. One with a deferral continues.
+fn select_relistings(plans: &mut Vec<Plan>, calendar: Calendar) {
+    let may_start = |plan: &&Plan| {
+        plan.is_relisting
+            && plan
+                .closure
+                .as_ref()
+                .is_some_and(|closure| closure.may_start_relisting(calendar, plan.address.epoch, plan.now))
+    };
+    let first_plan = plans.iter().filter(may_start).min_by_key(|plan| (plan.deferral.is_none(), plan.address.epoch));
+    let first_address = first_plan.map(|plan| plan.address);
+    plans.retain_mut(|plan| {
+        plan.is_relisting &= Some(plan.address) == first_address || plan.deferral.is_some();
+        !plan.is_dormant()
+    });
+}
+
 /// The inputs of one fetch, all from one instant and one directory version.
 pub(crate) struct Plan {
     pub address: AddressId,
@@ -127,6 +147,10 @@ pub(crate) struct Plan {
     pub placement: Arc<Placement>,
     pub now: Timestamp,
     pub progress: FetchState,
+    /// Present if the address is closed, and unread members may have an envelope.
+    closure: Option<Closure>,
+    /// Whether it is closed and listed all the same. Departures then make no poll incomplete.
+    pub(super) is_relisting: bool,
     pub(super) departures: Departures,
     /// Present if the last fetch has failed.
     pub(super) failure_period: Option<FailurePeriod>,
@@ -279,6 +303,11 @@ impl Plan {
         self.failure_period.map_or(Priority::Background, |period| period.get_priority(self.now))
     }
 
+    /// Returns whether the address is closed, owes nothing and is not relisted.
+    fn is_dormant(&self) -> bool {
+        self.progress.is_closed && !self.is_relisting && self.acknowledgements.is_empty() && self.deferral.is_none()
+    }
+
     /// Returns whether there is nothing to send.
     pub(super) fn is_idle(&self) -> bool {
         self.scope == Scope::Top(0) && self.acknowledgements.is_empty()
@@ -329,7 +358,14 @@ impl Plan {
             .retain(|entry| is_relay_active(directory, entry.relay) || entry.retry == RetrySchedule::default());
         let deferral = DEFERRALS.get(transaction, &address)?;
         let is_settled = acknowledgements.is_empty() && deferral.is_none();
-        if progress.is_closed && is_settled && progress.final_listing_time.is_none() {
+        let closure = match progress.is_closed && progress.final_listing_time.is_some() {
+            true => Some(CLOSURES.get(transaction, &address)?.unwrap_or_default()),
+            false => None,
+        };
+        let is_reopened = closure.as_ref().is_some_and(|closure| closure.has_returned_holders(directory));
+        let closure = closure.filter(|_| !is_reopened);
+        let is_relisting = closure.as_ref().is_some_and(|closure| closure.is_relisting_due(now));
+        if progress.is_closed && is_settled && !is_reopened && !is_relisting {
             return Ok(None);
         }
         let Some(secrets) = receiver.inbox.get_secrets(transaction, address.mailbox_id)? else { return Ok(None) };
@@ -340,6 +376,8 @@ impl Plan {
         let placement = directory.get_placement(address.epoch, group);
         let mut plan = Self {
             placement,
+            closure,
+            is_relisting,
             departures: Departures::default(),
             failure_period: FAILURES.get(transaction, &address)?,
             is_paused: is_paused(transaction, directory.parameters().calendar, address, now)?,
@@ -362,11 +400,9 @@ impl Plan {
             progress,
             acknowledgements,
         };
-        if plan.is_final_listing_outdated() {
+        if is_reopened || (!plan.progress.is_closed && plan.is_final_listing_outdated()) {
             plan.progress.is_closed = false;
             plan.progress.clear_final_responses(plan.get_put_cutoff());
-        } else if plan.progress.is_closed && is_settled {
-            return Ok(None);
         }
         plan.departures = plan.find_departures(|_| false, |_| false, plan.progress.repair_time);
         Ok(Some(plan))
@@ -374,10 +410,7 @@ impl Plan {
 
     /// Returns whether the directory shows possible holders that the stored final responses do not account for.
     fn is_final_listing_outdated(&self) -> bool {
-        let FetchState { is_closed, final_relays, final_listing_time, .. } = &self.progress;
-        if *is_closed {
-            return final_listing_time.is_some_and(|time| has_returned_holders(&self.directory, &self.placement, time));
-        }
+        let FetchState { final_relays, final_listing_time, .. } = &self.progress;
         let has_newer_candidates =
             !self.may_have_unknown_holders() && *final_listing_time < Some(self.get_put_cutoff());
         // A member without a final response may have handed an unseen fragment over to a relay with one.
@@ -387,7 +420,9 @@ impl Plan {
 
     fn select_scope(&self, full_poll_interval: f64) -> Scope {
         let Coding { required_count, fragment_count } = self.coding();
-        if self.progress.is_closed || self.is_paused {
+        if self.is_relisting {
+            Scope::All
+        } else if self.progress.is_closed || self.is_paused {
             Scope::Top(0)
         } else if self.is_past_cutoff() {
             let is_open = self.is_explicit
@@ -504,20 +539,60 @@ impl Plan {
         receiver: &Receiver<'_>,
         mut progress: FetchState,
     ) -> Result<(), StoreError> {
+        let mut closure = None;
         if !progress.is_closed && !self.may_have_unknown_holders() && !self.needs_deferred_fetch() {
             if progress.is_exhausted(&self.placement, self.coding()) {
                 // A pending envelope stays so until it expires, because its sender may seal the message again.
                 progress = FetchState { is_closed: true, pending: progress.pending, ..FetchState::default() };
             } else if progress.pending.is_empty() && progress.final_listing_time >= Some(self.get_put_cutoff()) {
                 let final_listing_time = progress.final_listing_time;
+                closure = final_listing_time.map(|time| self.build_closure(receiver, &progress.final_relays, time));
                 progress = FetchState { is_closed: true, final_listing_time, ..FetchState::default() };
             }
         }
-        if progress != self.progress {
+        self.write_progress(receiver, progress, closure)
+    }
+
+    /// Schedules the next relisting, after one that has found nothing pending. `final_relays` is absent if it was incomplete.
+    pub(super) fn save_relisting(
+        &mut self,
+        receiver: &Receiver<'_>,
+        final_relays: Option<BTreeSet<RelayIndex>>,
+    ) -> Result<(), StoreError> {
+        let calendar = self.directory.parameters().calendar;
+        let postpone =
+            |closure: Closure| closure.postpone_relisting(calendar, self.now, &mut receiver.router().fork_rng());
+        let closure = match final_relays {
+            Some(relays) => Some(self.build_closure(receiver, &relays, self.directory.timestamp())),
+            None => self.closure.clone().map(postpone),
+        };
+        self.write_progress(receiver, self.progress.clone(), closure)
+    }
+
+    fn build_closure(
+        &self,
+        receiver: &Receiver<'_>,
+        final_relays: &BTreeSet<RelayIndex>,
+        listing_time: Timestamp,
+    ) -> Closure {
+        let unread_members =
+            self.placement.members.iter().copied().filter(|relay| !final_relays.contains(relay)).collect();
+        let rng = &mut receiver.router().fork_rng();
+        Closure::new(&self.directory, self.address.epoch, unread_members, (listing_time, self.now), rng)
+    }
+
+    fn write_progress(
+        &mut self,
+        receiver: &Receiver<'_>,
+        progress: FetchState,
+        closure: Option<Closure>,
+    ) -> Result<(), StoreError> {
+        if progress != self.progress || closure.is_some() {
             receiver.store().write(|transaction| {
                 if progress.is_closed && release_parts(transaction, self.address)? {
                     defer_acknowledgements(receiver, transaction, self.address)?;
                 }
+                closure.iter().try_for_each(|closure| CLOSURES.put(transaction, &self.address, closure))?;
                 PROGRESS.put(transaction, &self.address, &progress)
             })?;
             self.progress = progress;

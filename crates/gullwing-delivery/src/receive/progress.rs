@@ -44,7 +44,7 @@ impl PendingEnvelope {
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FetchState {
-    /// Whether the address is no longer fetched.
+    /// Whether polls no longer depend on the address. Its [closure](super::closure) decides whether it is listed again.
     pub is_closed: bool,
     /// The relays that gave a final response, all of whose fragments were then delivered or in `pending`.
     ///
@@ -70,7 +70,7 @@ pub(crate) struct FetchState {
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub repair_time: Option<Timestamp>,
     /// The timestamp of the directory of the last fetch that had enough final responses by itself. A closed address
-    /// keeps it if k members gave none, and opens again if k that were inactive at that time return.
+    /// keeps it if k members gave none.
     #[borsh(deserialize_with = "deserialize_trailing_field")]
     pub final_listing_time: Option<Timestamp>,
 }
@@ -85,7 +85,7 @@ pub(crate) struct Query {
 /// A result that a prompt repetition of the query would probably have too.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum QueryResult {
-    /// An active relay listed its fragments, in a fetch that asked all members. One that has lost its disk is never final.
+    /// An active relay listed its fragments, in a fetch that asked all members.
     Listed { is_final: bool },
     /// An inactive relay did not respond.
     Departed,

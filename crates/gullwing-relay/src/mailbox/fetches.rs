@@ -5,7 +5,7 @@ use std::time::Duration;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
-use gullwing_protocol::request::{FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, Refusal, Response};
+use gullwing_protocol::request::{FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, Refusal, Response, StoreState};
 
 use super::cover_pushes::CoverPush;
 use super::operation::PageBounds;
@@ -72,7 +72,12 @@ impl MailboxService {
             true => self.catch_up.hints().get_age_s(group, &mailbox.address, context.now),
             false => 0,
         };
-        let status = GroupStatus::new(page.is_final, repair_time, context.directory.parameters().calendar, group.epoch);
+        let state = match (page.has_unrepaired_loss, page.is_final) {
+            (true, _) => StoreState::Lost,
+            (false, true) => StoreState::Final,
+            (false, false) => StoreState::Open,
+        };
+        let status = GroupStatus::new(state, repair_time, context.directory.parameters().calendar, group.epoch);
         let summary = match entries.is_empty() {
             true => Response::FetchEnd { fragment_count, next_start, status, hint_age_s },
             false => Response::ProofPage { proofs: entries, next_start, status, hint_age_s },

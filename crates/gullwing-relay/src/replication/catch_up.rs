@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_protocol::directory::{DirectoryView, PlacementGroup, RelayEntry};
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::Epoch;
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use super::hint_table::HintTable;
 use super::node::Node;
-use super::round::RoundOutcome;
 use crate::store::GroupId;
 
 /// The least time after which slow peers no longer delay the catch-up.
@@ -20,8 +19,6 @@ const MIN_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(6);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of versions by which the directories of running relays may differ.
 const DIRECTORY_LAG: u32 = 2;
-/// For how long after a relay first became active, unreachable peers are taken to be starting for the first time too.
-const FOUNDING_PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 struct Progress {
@@ -64,20 +61,11 @@ pub(super) struct CatchUp<'a> {
     /// When the relay first found itself in its directory.
     listed_at: Option<Instant>,
     pending_groups: BTreeSet<GroupId>,
-    has_peer_fragments: bool,
-    has_unreachable_group: bool,
 }
 
 impl<'a> CatchUp<'a> {
     pub(crate) fn new(node: &'a Node, status: CatchUpStatus) -> Self {
-        Self {
-            node,
-            status,
-            listed_at: None,
-            pending_groups: BTreeSet::new(),
-            has_peer_fragments: false,
-            has_unreachable_group: false,
-        }
+        Self { node, status, listed_at: None, pending_groups: BTreeSet::new() }
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -92,10 +80,8 @@ impl<'a> CatchUp<'a> {
         self.pending_groups.insert(group);
     }
 
-    pub(crate) fn record_round(&mut self, group: GroupId, outcome: &RoundOutcome) {
+    pub(crate) fn record_round(&mut self, group: GroupId) {
         if self.pending_groups.remove(&group) {
-            self.has_peer_fragments |= outcome.has_peer_fragments;
-            self.has_unreachable_group |= !outcome.has_majority;
             self.status.0.write().finished_groups.insert(group);
         }
     }
@@ -105,7 +91,7 @@ impl<'a> CatchUp<'a> {
         let directory = self.node.get_directory();
         let entry = directory.find_relay(&self.node.id)?;
         if self.is_complete() {
-            self.initialize_intact_epoch(entry, &directory);
+            self.update_start_time(entry, &directory);
             return None;
         }
         let timeout = if !self.pending_groups.is_empty() {
@@ -119,16 +105,16 @@ impl<'a> CatchUp<'a> {
         if Instant::now() < deadline {
             return Some(deadline);
         }
-        self.has_unreachable_group |= !std::mem::take(&mut self.pending_groups).is_empty();
-        self.initialize_intact_epoch(entry, &directory);
+        self.pending_groups.clear();
+        self.update_start_time(entry, &directory);
         let mut progress = self.status.0.write();
         progress.is_complete = true;
         progress.finished_groups.clear();
         None
     }
 
-    /// Waits for a certified directory, because a clock that is behind would date the store too early.
-    fn initialize_intact_epoch(&self, entry: &RelayEntry, directory: &DirectoryView) {
+    /// Waits for a certified directory, because a clock that is behind would date the start too early.
+    fn update_start_time(&self, entry: &RelayEntry, directory: &DirectoryView) {
         if directory.version() > 0 {
             let start_time = self.node.estimate_start_time(directory);
             // An unlisted relay gets puts only from senders that are partitioned with it, while they have tokens.
@@ -136,21 +122,6 @@ impl<'a> CatchUp<'a> {
             let token_duration = parameters.calendar.epoch_duration() * (parameters.token_lifetime_epochs + 1);
             let last_put_time = entry.get_departure_time().map_or(start_time, |time| time + token_duration);
             self.node.replica().update_start_time(start_time.min(last_put_time));
-            self.node.replica().initialize_intact_epoch(self.find_first_intact_epoch(entry, start_time));
-        }
-    }
-
-    /// Returns the first epoch in which a store created at `start_time` cannot lack an acknowledged fragment.
-    fn find_first_intact_epoch(&self, entry: &RelayEntry, start_time: Timestamp) -> Epoch {
-        let parameters = &self.node.parameters;
-        let first_active_at = entry.activity_changes.first().copied().unwrap_or(Timestamp(u64::MAX));
-        let previous_activity = start_time.saturating_duration_since(first_active_at);
-        if !previous_activity.is_zero()
-            && (self.has_peer_fragments || (self.has_unreachable_group && previous_activity > FOUNDING_PERIOD))
-        {
-            parameters.calendar.get_epoch(start_time + parameters.calendar.grace()) + 1
-        } else {
-            Epoch(0)
         }
     }
 }

@@ -4,9 +4,11 @@
 //! mailboxes it has new fragments of. A fetch returns the age of the mailbox's newest hint, and a client that has made
 //! no full poll since then makes one. A subscriber also gets each new hint as a push.
 //!
+//! A fragment enters the queue of each of those relays at its commit, and leaves it when that relay accepts the hint.
+//!
 //! A restart loses the hints, so it counts as a hint for every mailbox until all active members have repeated theirs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,12 +20,10 @@ use super::group_view::{GroupView, Member};
 use super::hint_table::AddressTag;
 use super::node::Node;
 use super::wire::{Request, Response};
-use crate::store::{Digest, GroupId, Inventory, KeyRange};
+use crate::store::{EnvelopeKey, GroupId, KeyRange};
 
 /// With more new fragments, a hint covers the whole group, and no fragment is read for it.
 const MAX_HINTED_FRAGMENT_COUNT: usize = 128;
-/// Covers the rounding of a fragment's age.
-const AGE_MARGIN: Duration = Duration::from_secs(2);
 /// The time between hints while a relay gets fragments that a routine poll may miss entirely, as in and after an
 /// outage.
 const URGENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,49 +33,47 @@ const URGENT_PERIOD: Duration = Duration::from_secs(120);
 /// A group, and one of its first n relays.
 type Target = (GroupId, RelayIndex);
 
-/// The state of a group for which a peer has accepted all hints.
-#[derive(Clone, Copy)]
-struct Confirmation {
-    digest: Digest,
-    time: Instant,
-}
+/// For each target, the envelopes whose hints it has yet to accept. One more than [`MAX_HINTED_FRAGMENT_COUNT`] stand for
+/// the whole group.
+type HintQueues = BTreeMap<Target, Vec<EnvelopeKey>>;
 
 /// Sends hints until each is accepted, and removes those of expired epochs. Never returns.
 pub(super) async fn exchange_hints(node: &Node) {
-    let mut confirmations = BTreeMap::<Target, Confirmation>::new();
+    let mut queues = HintQueues::new();
     let (mut regular_time, mut urgent_until) = (Instant::now(), Instant::now());
     loop {
         let now = Instant::now();
         node.hints.remove_epochs_before(Epoch(*node.get_live_epochs().start()));
+        update_queues(node, &mut queues);
         // If none of the n-k+1 relays that a routine poll asks has a fragment, one holder has at least this rank.
-        let coding = node.get_directory().parameters().coding;
-        let urgent_rank = 2 * coding.fragment_count - coding.required_count;
-        let is_urgent = list_targets(node, urgent_rank).into_iter().any(|target @ (group, _)| {
-            confirmations.get(&target).is_none_or(|confirmation| confirmation.digest != compute_digest(node, group))
-        });
-        if is_urgent {
+        let coding = node.parameters.coding;
+        let urgent_targets = list_targets(node, 2 * coding.fragment_count - coding.required_count);
+        let mut due_queues: Vec<_> = queues.iter_mut().filter(|(_, keys)| !keys.is_empty()).collect();
+        if due_queues.iter().any(|(target, _)| urgent_targets.contains(target)) {
             urgent_until = now + URGENT_PERIOD;
         }
         if now >= regular_time {
             regular_time = now + Duration::from_secs(node.timers.min_repair_age_s.into());
-            confirmations = update_peers(node, coding.fragment_count, &confirmations).await;
         } else {
-            confirmations.extend(update_peers(node, urgent_rank, &confirmations).await);
+            due_queues.retain(|(target, _)| urgent_targets.contains(target));
         }
+        join_all(due_queues.into_iter().map(|(&target, keys)| send_hint(node, target, keys))).await;
         sleep_until(if now < urgent_until { regular_time.min(now + URGENT_INTERVAL) } else { regular_time }).await;
     }
 }
 
-async fn update_peers(
-    node: &Node,
-    min_rank: u8,
-    previous: &BTreeMap<Target, Confirmation>,
-) -> BTreeMap<Target, Confirmation> {
-    let updates = list_targets(node, min_rank).into_iter().map(|target @ (group, peer)| {
-        let confirmation = previous.get(&target).copied();
-        async move { Some((target, update_peer(node, group, peer, confirmation).await.or(confirmation)?)) }
-    });
-    join_all(updates).await.into_iter().flatten().collect()
+/// Adds the newly committed fragments to `queues`. The queue of a new target starts with every fragment of its group.
+fn update_queues(node: &Node, queues: &mut HintQueues) {
+    for (group, key) in node.replica().take_committed_keys() {
+        for (_, keys) in queues.range_mut((group, RelayIndex(0))..=(group, RelayIndex(u32::MAX))) {
+            keys.extend((keys.len() <= MAX_HINTED_FRAGMENT_COUNT).then_some(key));
+        }
+    }
+    let targets = list_targets(node, node.fragment_count());
+    queues.retain(|target, _| targets.contains(target));
+    for target @ (group, _) in targets {
+        queues.entry(target).or_insert_with(|| list_keys(node, group));
+    }
 }
 
 /// Asks the members that have not done so since this relay's start to repeat their hints.
@@ -104,17 +102,17 @@ pub(super) fn repeat_hints(node: &Node, requester: RelayIndex, group: GroupId) -
     let first_choices = node.list_first_choices(&placement);
     let is_displaced = !first_choices.contains(&directory.find_relay(&node.id)?.index);
     first_choices.contains(&requester).then(|| {
-        Response::Hints(if is_displaced { list_mailboxes(node, group, Duration::MAX) } else { Some(Vec::new()) })
+        Response::Hints(if is_displaced {
+            list_mailboxes(node, group, &list_keys(node, group))
+        } else {
+            Some(Vec::new())
+        })
     })
 }
 
-fn compute_digest(node: &Node, group: GroupId) -> Digest {
-    node.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL)
-}
-
 /// Returns the first n relays of each group in which this relay is not among the first `min_rank`.
-fn list_targets(node: &Node, min_rank: u8) -> Vec<Target> {
-    let (directory, mut targets) = (node.get_directory(), Vec::new());
+fn list_targets(node: &Node, min_rank: u8) -> BTreeSet<Target> {
+    let (directory, mut targets) = (node.get_directory(), BTreeSet::new());
     let Some(entry) = directory.find_relay(&node.id) else { return targets };
     for group in node.replica().list_groups() {
         let placement = directory.get_placement(group.epoch, group.group);
@@ -125,35 +123,30 @@ fn list_targets(node: &Node, min_rank: u8) -> Vec<Target> {
     targets
 }
 
-/// Tells `peer` of the fragments that were stored since `previous`. Returns `None` if that has to be repeated.
-async fn update_peer(
-    node: &Node,
-    group: GroupId,
-    peer: RelayIndex,
-    previous: Option<Confirmation>,
-) -> Option<Confirmation> {
-    let digest = compute_digest(node, group);
-    let confirmation = Confirmation { digest, time: Instant::now() };
-    if previous.is_some_and(|previous| previous.digest == digest) {
-        return Some(confirmation);
+/// Tells `peer` of the mailboxes of `keys`, and clears them unless that has to be repeated.
+async fn send_hint(node: &Node, (group, peer): Target, keys: &mut Vec<EnvelopeKey>) {
+    let mailboxes = list_mailboxes(node, group, keys);
+    if mailboxes.as_ref().is_some_and(Vec::is_empty)
+        || node.rpc.call_peer(peer, group, Request::AddHint(mailboxes)).await == Some(Response::Accepted)
+    {
+        *keys = Vec::new();
     }
-    let mailboxes =
-        list_mailboxes(node, group, previous.map_or(Duration::MAX, |previous| previous.time.elapsed() + AGE_MARGIN));
-    let is_accepted = mailboxes.as_ref().is_some_and(Vec::is_empty)
-        || node.rpc.call_peer(peer, group, Request::AddHint(mailboxes)).await == Some(Response::Accepted);
-    is_accepted.then_some(confirmation)
 }
 
-/// Returns the mailboxes of the fragments that were stored within `max_age`, or `None` for the whole group.
-fn list_mailboxes(node: &Node, group: GroupId, max_age: Duration) -> Option<Vec<AddressTag>> {
-    let mut entries = node.replica().list_fragments(group, KeyRange::ALL, usize::MAX);
-    entries.retain(|entry| u64::from(entry.age_s) <= max_age.as_secs());
-    if entries.len() > MAX_HINTED_FRAGMENT_COUNT {
+/// Returns the stored envelopes of `group`, or enough of them to stand for all.
+fn list_keys(node: &Node, group: GroupId) -> Vec<EnvelopeKey> {
+    let entries = node.replica().list_fragments(group, KeyRange::ALL, MAX_HINTED_FRAGMENT_COUNT + 1);
+    entries.into_iter().map(|entry| entry.key).collect()
+}
+
+/// Returns the mailboxes of those of `keys` that are still stored, or `None` for the whole group.
+fn list_mailboxes(node: &Node, group: GroupId, keys: &[EnvelopeKey]) -> Option<Vec<AddressTag>> {
+    if keys.len() > MAX_HINTED_FRAGMENT_COUNT {
         return None;
     }
     let mut tags = Vec::new();
-    for entry in entries {
-        let held = node.replica().read_held_fragment(group, entry.key).ok()?;
+    for &key in keys {
+        let held = node.replica().read_held_fragment(group, key).ok()?;
         tags.extend(held.map(|held| AddressTag::from(&held.fragment.manifest.private.address)));
     }
     tags.sort_unstable();

@@ -11,8 +11,8 @@ use gullwing_protocol::directory::RelayIndex;
 use itertools::Itertools as _;
 use parking_lot::Mutex;
 
+use super::abandoned_seals::PartialEnvelope;
 use super::group_view::GroupView;
-use super::repair_time::PartialEnvelopes;
 use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
 use crate::store::{Digest, EnvelopeKey, Inventory, InventoryEntry, KeyRange};
 
@@ -39,6 +39,8 @@ pub(super) struct Defect {
 pub(super) struct IndexScan {
     /// Fewest survivors first.
     pub defects: Vec<Defect>,
+    /// The first [`MAX_DEFECT_COUNT`] of the other envelopes that lack an index.
+    pub partial_envelopes: Vec<PartialEnvelope>,
     /// This relay's envelopes that lack an index, perhaps because they were deleted elsewhere.
     pub incomplete_keys: Vec<EnvelopeKey>,
     /// Those of them that would lack k indexes even if each member that gave no listing had one.
@@ -69,26 +71,12 @@ struct Search<'a> {
     /// the scan; the probe before each repair corrects that for an honest one.
     failed_positions: Mutex<BTreeSet<usize>>,
     scan: Mutex<IndexScan>,
-    partial_envelopes: Mutex<&'a mut PartialEnvelopes>,
 }
 
 /// Visits the ranges in descending order from `start_key`, and wraps around. So defects that cannot be repaired do not
 /// keep every scan from reaching the others.
-pub(super) async fn scan_indexes(
-    group_view: &GroupView<'_>,
-    is_exhaustive: bool,
-    start_key: u64,
-    partial_envelopes: &mut PartialEnvelopes,
-) -> IndexScan {
-    partial_envelopes.start_scan();
-    let partial_envelopes = Mutex::new(partial_envelopes);
-    let search = Search {
-        group_view,
-        is_exhaustive,
-        failed_positions: Mutex::default(),
-        scan: Mutex::default(),
-        partial_envelopes,
-    };
+pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool, start_key: u64) -> IndexScan {
+    let search = Search { group_view, is_exhaustive, failed_positions: Mutex::default(), scan: Mutex::default() };
     // Tombstones may have erased local fragments since the group view's summaries.
     let local_digest = group_view.node.replica().compute_digest(group_view.group, Inventory::Fragments, KeyRange::ALL);
     let digests =
@@ -292,16 +280,21 @@ impl Search<'_> {
                 }
             }
         }
-        let mut partial_envelopes = self.partial_envelopes.lock();
         if is_recoverable_with(0) {
-            partial_envelopes.record_recoverable_envelope(key);
-        } else {
-            let is_settled = holders.iter().any(|(position, _)| members[*position].is_local)
-                && holders.iter().all(|(_, entry)| has_repair_age(entry));
-            partial_envelopes.record_partial_envelope(key, count_indexes(holders.iter()), is_settled);
+            node.abandoned_seals.remove_seal(group, key);
         }
         let is_repairable =
             count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count();
+        let partial_envelopes = &mut self.scan.lock().partial_envelopes;
+        if !is_repairable && missing_count > 0 && partial_envelopes.len() < MAX_DEFECT_COUNT {
+            partial_envelopes.push(PartialEnvelope {
+                key,
+                index_count: count_indexes(holders.iter()),
+                holders: holders.iter().map(|(position, _)| members[*position].index).collect(),
+                is_settled: holders.iter().any(|(position, _)| members[*position].is_local)
+                    && holders.iter().all(|(_, entry)| has_repair_age(entry)),
+            });
+        }
         if is_repairable { missing_count } else { 0 }
     }
 }

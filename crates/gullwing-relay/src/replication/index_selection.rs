@@ -76,12 +76,14 @@ fn list_candidates<'a>(group_view: &'a GroupView<'_>, probe: &'a Probe) -> impl 
 
 /// Returns whether `member` has probably had `index` before, and lost it with its disk.
 ///
-/// No grant records a put. But senders assign the indexes in rank order, so the adjacent members' indexes imply it.
+/// No grant records a put. But senders assign the indexes in rank order, so the adjacent members' indexes imply it. At a
+/// member without a loss they would only imply the index of a neighbour whose response is missing.
 fn is_own_index(group_view: &GroupView<'_>, probe: &Probe, grants: &[Grant], member: &Member, index: u8) -> bool {
     if grants.iter().any(|grant| grant.index == index) {
         return grants.contains(&Grant::new(probe.key.prefix, &member.operator, index));
     }
-    !probe.is_index_served(index)
+    member.summary.has_unrepaired_loss
+        && !probe.is_index_served(index)
         && group_view.placement.members.iter().tuple_windows().any(|(&previous, &next)| {
             (next == member.index && probe.get_index(previous).is_some_and(|other| other + 1 == index))
                 || (previous == member.index && probe.get_index(next) == Some(index + 1))

@@ -18,16 +18,16 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::abandoned_seals::AbandonedSeals;
 use super::audit::Suspicions;
 use super::gaps::Gaps;
 use super::helper::HelperState;
 use super::hint_table::HintTable;
 use super::repair::RepairLimiter;
-use super::repair_time::find_unconfirmed_loss;
 use super::rpc::Rpc;
 use super::turns::Turns;
 use super::wire::{Header, Summary};
-use super::{ReplicationContext, ReplicationMetrics};
+use super::{CatchUpStatus, ReplicationContext, ReplicationMetrics};
 use crate::store::{EnvelopeKey, GroupId, Inventory, KeyRange, Replica, Store, StoreError};
 
 /// The most large groups whose defects, of up to 1.5 MB per group, are in memory at once.
@@ -74,7 +74,9 @@ pub(super) struct Node {
     pub metrics: ReplicationMetrics,
     pub retirement: CancellationToken,
     pub retirement_started_at: OnceLock<Instant>,
+    catch_up: CatchUpStatus,
     pub hints: HintTable,
+    pub abandoned_seals: AbandonedSeals,
     pub turns: Turns,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
@@ -113,6 +115,8 @@ impl Node {
             retirement: context.retirement.clone(),
             retirement_started_at: OnceLock::new(),
             hints: context.catch_up.hints().clone(),
+            catch_up: context.catch_up.clone(),
+            abandoned_seals: AbandonedSeals::default(),
             turns: Turns::default(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),
@@ -185,7 +189,12 @@ impl Node {
     }
 
     pub(crate) fn build_header(&self) -> Header {
-        Header { directory_version: self.directory.borrow().version(), is_retiring: self.retirement.is_cancelled() }
+        Header {
+            directory_version: self.directory.borrow().version(),
+            is_retiring: self.retirement.is_cancelled(),
+            store_version: self.replica().get_version(),
+            receiver_store_version: 0,
+        }
     }
 
     pub(crate) fn build_summary(&self, group: GroupId) -> Summary {
@@ -197,7 +206,9 @@ impl Node {
             suspects,
             gaps: gaps.list_reported(group),
             has_unreadable_fragments: self.replica().may_have_unreadable_fragments(group.epoch),
-            has_lost_store: find_unconfirmed_loss(self, &self.get_directory(), group).is_some(),
+            // Only the catch-up reveals a rollback.
+            has_unrepaired_loss: self.replica().find_unrepaired_loss(group).is_some()
+                || !self.catch_up.is_caught_up(group.epoch, group.group),
             repair_time: Some(self.replica().get_repair_time(group)).filter(|time| time.0 > 0),
             relies_on_turns: self.turns.relies_on_turns(group),
         }

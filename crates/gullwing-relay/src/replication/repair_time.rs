@@ -3,74 +3,37 @@
 //! **Invariant.** Every envelope that was saved before a group's *repair time* has been listed with n indexes since
 //! then. One of those listings may be false: no scan can tell a holder from a member that only claims to be one.
 //!
-//! A member is *absent* from a scan if it gave no listing, or has lost its store, unless the repair time covers that.
-//! With `a` absent members, a saved envelope still has n - a indexes. So a scan that finds no envelope with n - a to n - 1
+//! With `a` [absent](UnrepairedPeriod::is_absent) members, a saved envelope still has n - a indexes. So a scan that finds no envelope with n - a to n - 1
 //! indexes advances the time, provided that a < n: an envelope without any holder looks like none at all.
 //!
-//! Once a repair may have failed, a scan counts that false listing as one more absent member. Otherwise an envelope that
-//! loses one holder after another would pass for an abandoned seal. Doing so always would let real abandoned seals stop
-//! the confirmations of a group whenever two departures overlap.
+//! A scan counts that false listing as one more absent member. Otherwise an envelope that loses one holder after another
+//! would pass for an abandoned seal. A coding with n - k < 2 would then stop confirming after two overlapping departures,
+//! so it does that only once a repair may have failed.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use gullwing_protocol::directory::{DirectoryView, RelayIndex};
-use gullwing_protocol::placement::REPAIR_DURATION;
+use futures::future::join_all;
+use gullwing_protocol::directory::{DirectoryView, RelayEntry, RelayIndex};
+use gullwing_protocol::placement::{Listing, REPAIR_DURATION, UnrepairedPeriod};
 use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
+use super::abandoned_seals::are_abandoned;
 use super::group_view::{GroupView, Member};
-use super::index_scan::IndexScan;
+use super::index_scan::{IndexScan, MAX_DEFECT_COUNT};
 use super::node::Node;
 use super::probe::CORROBORATION_COUNT;
-use crate::store::{EnvelopeKey, GroupId};
+use super::wire::{Request, Response};
+use crate::store::GroupId;
 
-/// The most abandoned seals of a group that are remembered, at about 30 bytes each.
-const MAX_ABANDONED_COUNT: usize = 256;
 /// The most round intervals between two exhaustive scans that a partial envelope keeps from confirming.
 const MAX_RETRY_INTERVAL_COUNT: u32 = 16;
-
-/// The envelopes with fewer than k indexes. Each is an abandoned seal, or a saved envelope whose other holders are absent.
-#[derive(Default)]
-pub(super) struct PartialEnvelopes {
-    /// Those of the last confirming scan, which therefore were not saved, unless a later scan saw k indexes.
-    abandoned_keys: BTreeSet<EnvelopeKey>,
-    /// Those of the current scan that this relay holds, and whose puts have ended. Only a holder keeps scanning the group,
-    /// and so notices a sender's later attempt.
-    current_keys: BTreeSet<EnvelopeKey>,
-    /// The most indexes of one in the current scan that is not among `abandoned_keys`.
-    max_index_count: usize,
-}
-
-impl PartialEnvelopes {
-    pub(crate) fn start_scan(&mut self) {
-        (self.current_keys, self.max_index_count) = Default::default();
-    }
-
-    /// Records an envelope with fewer than k indexes. It `is_settled` if this relay has one, and no fragment is new.
-    pub(crate) fn record_partial_envelope(&mut self, key: EnvelopeKey, index_count: usize, is_settled: bool) {
-        if !self.abandoned_keys.contains(&key) {
-            self.max_index_count = self.max_index_count.max(index_count);
-        }
-        if is_settled && self.current_keys.len() < MAX_ABANDONED_COUNT {
-            self.current_keys.insert(key);
-        }
-    }
-
-    pub(crate) fn has_abandoned_seal(&self) -> bool {
-        !self.abandoned_keys.is_empty()
-    }
-
-    pub(crate) fn record_recoverable_envelope(&mut self, key: EnvelopeKey) {
-        self.abandoned_keys.remove(&key);
-    }
-}
 
 /// What a relay remembers of its attempts to advance one group's repair time.
 #[derive(Default)]
 pub(super) struct Confirmation {
-    pub partial_envelopes: PartialEnvelopes,
     /// The consecutive scans that a partial envelope has kept from confirming, and the time of the last.
     failures: Option<(u32, Instant)>,
 }
@@ -80,26 +43,46 @@ impl Confirmation {
     pub(crate) fn is_scan_due(&self, group_view: &GroupView<'_>) -> bool {
         let interval = group_view.node.timers.round_interval;
         self.failures.is_none_or(|(count, time)| time.elapsed() >= interval * (count - 1).min(MAX_RETRY_INTERVAL_COUNT))
-            && find_confirmable_time(group_view, 0).is_some()
+            && find_confirmable_time(group_view, &BTreeSet::new()).is_some()
     }
 
     /// Advances the repair time, if `scan` shows that every saved envelope has n indexes. The scan must be exhaustive: a
     /// holder that reaches too few others omits its fragment from its digest.
-    pub(crate) fn confirm_repairs(&mut self, group_view: &GroupView<'_>, scan: &IndexScan) {
-        if !scan.defects.is_empty() || scan.next_start_key.is_some() {
+    pub(crate) async fn confirm_repairs(&mut self, group_view: &GroupView<'_>, scan: &IndexScan) {
+        if !scan.defects.is_empty()
+            || scan.next_start_key.is_some()
+            || find_confirmable_time(group_view, &scan.failed_members).is_none()
+        {
             return;
         }
-        let Some((time, min_index_count)) = find_confirmable_time(group_view, scan.failed_members.len()) else {
+        let failed_members = &scan.failed_members | &list_recent_losses(group_view).await;
+        let Some((time, min_index_count)) = find_confirmable_time(group_view, &failed_members) else {
             return;
         };
-        let partial_envelopes = &mut self.partial_envelopes;
-        if partial_envelopes.max_index_count >= min_index_count {
+        let envelopes = scan.partial_envelopes.iter().filter(|envelope| envelope.index_count >= min_index_count);
+        if scan.partial_envelopes.len() == MAX_DEFECT_COUNT || !are_abandoned(group_view, envelopes).await {
             self.failures = Some((self.failures.map_or(1, |(count, _)| count.saturating_add(1)), Instant::now()));
             return;
         }
-        (partial_envelopes.abandoned_keys, self.failures) = (std::mem::take(&mut partial_envelopes.current_keys), None);
+        self.failures = None;
         group_view.node.replica().advance_repair_time(group_view.group, time);
     }
+}
+
+/// Remembers the envelopes of `scan` that have too few indexes for a saved one.
+pub(super) fn record_abandoned_seals(group_view: &GroupView<'_>, scan: &IndexScan) {
+    let min_index_count = compute_min_index_count(group_view, &scan.failed_members);
+    group_view.node.abandoned_seals.record_scan(group_view, &scan.partial_envelopes, min_index_count);
+}
+
+/// Returns the holders that may have lost a fragment between their summary and their listing.
+async fn list_recent_losses(group_view: &GroupView<'_>) -> BTreeSet<RelayIndex> {
+    let find_loss = async |member: &Member| match group_view.query_member(member, Request::GetSummary).await {
+        Some(Response::Summary(summary)) if !summary.has_unrepaired_loss => None,
+        _ => Some(member.index),
+    };
+    let holders = group_view.members.iter().filter(|member| member.summary.fragments.count > 0);
+    join_all(holders.map(find_loss)).await.into_iter().flatten().collect()
 }
 
 /// Returns the inactive members of `group` that have left since its epoch opened, each with the time.
@@ -121,23 +104,18 @@ pub(crate) fn extend_repair_time(directory: &DirectoryView, group: GroupId, repa
     first_time.map_or(directory.timestamp(), |time| Timestamp(time.0 - 1))
 }
 
-/// Returns a time at which this relay had lost a store of `group`, if it has, and the repair time precedes that. The store
-/// does not record the time of its creation, so it is the start of this process.
-pub(super) fn find_unconfirmed_loss(node: &Node, directory: &DirectoryView, group: GroupId) -> Option<Timestamp> {
-    if node.replica().is_epoch_intact(group.epoch) {
-        return None;
-    }
-    let first_active_at = *directory.find_relay(&node.id)?.activity_changes.first()?;
-    Some(node.estimate_start_time(directory))
-        .filter(|&time| time > first_active_at.max(node.replica().get_repair_time(group)))
+/// Dates the store's losses by the directory, which has just arrived.
+pub(super) fn date_losses(node: &Node) {
+    let time = node.get_directory().timestamp();
+    node.replica().date_losses(time, node.clock.now().saturating_duration_since(time));
 }
 
-/// Returns the last departure from `group`, or loss of this relay's store, that its repair time does not cover.
+/// Returns the last departure from `group`, or loss in this relay's store, that its repair time does not cover.
 fn find_unconfirmed_time(node: &Node, directory: &DirectoryView, group: GroupId) -> Option<Timestamp> {
     let departure_times = list_departures(directory, group).into_iter().map(|(_, time)| time);
     let last_time = departure_times.max().filter(|&time| time > node.replica().get_repair_time(group));
     // A later time would cover departures that `directory` lacks.
-    last_time.max(find_unconfirmed_loss(node, directory, group).filter(|&time| time <= directory.timestamp()))
+    last_time.max(node.replica().find_unrepaired_loss(group).filter(|&time| time <= directory.timestamp()))
 }
 
 /// Returns whether `group` needs rounds even if it is empty.
@@ -148,6 +126,18 @@ pub(super) fn needs_confirmation(node: &Node, directory: &DirectoryView, group: 
 /// Returns whether this relay's repair time of `group` covers a member that is still absent.
 pub(super) fn has_confirmed_departure(node: &Node, directory: &DirectoryView, group: GroupId) -> bool {
     list_departures(directory, group).iter().any(|&(_, time)| time <= node.replica().get_repair_time(group))
+}
+
+/// Returns whether the end of this relay's membership would conceal a loss in `group`, because the others have confirmed
+/// neither that nor its departure.
+pub(super) fn would_conceal_loss(node: &Node, directory: &DirectoryView, group: GroupId) -> bool {
+    let is_absent = |entry| get_unrepaired_period(node, group).is_absent(entry, Listing::Missing);
+    node.replica().find_unrepaired_loss(group).is_some() && directory.find_relay(&node.id).is_some_and(is_absent)
+}
+
+fn get_unrepaired_period(node: &Node, group: GroupId) -> UnrepairedPeriod {
+    let put_opening = node.parameters.calendar.get_put_opening(group.epoch);
+    UnrepairedPeriod { put_opening, repair_time: node.replica().get_repair_time(group) }
 }
 
 /// Returns the greatest repair time that enough operators among `members` report.
@@ -163,23 +153,38 @@ pub(super) fn inherit_repair_time(group_view: &GroupView<'_>) {
     group_view.node.replica().advance_repair_time(group_view.group, time);
 }
 
-/// Returns the time to confirm, and the fewest indexes that a saved envelope can have, unless that is zero. Of the absent
-/// members, `failed_count` gave a summary.
-fn find_confirmable_time(group_view: &GroupView<'_>, failed_count: usize) -> Option<(Timestamp, usize)> {
-    let GroupView { node, group, ref directory, ref members, .. } = *group_view;
-    let time = find_unconfirmed_time(node, directory, group)?;
-    let mut departures = list_departures(directory, group);
-    departures.retain(|&(relay, time)| {
-        time > node.replica().get_repair_time(group) && members.iter().all(|member| member.index != relay)
+/// Returns the time to confirm, and the fewest indexes that a saved envelope can have, unless that is zero.
+/// `failed_members` gave a summary, but no complete listing.
+fn find_confirmable_time(
+    group_view: &GroupView<'_>,
+    failed_members: &BTreeSet<RelayIndex>,
+) -> Option<(Timestamp, usize)> {
+    let time = find_unconfirmed_time(group_view.node, &group_view.directory, group_view.group)?;
+    Some((time, compute_min_index_count(group_view, failed_members))).filter(|&(_, count)| count > 0)
+}
+
+fn compute_min_index_count(group_view: &GroupView<'_>, failed_members: &BTreeSet<RelayIndex>) -> usize {
+    let GroupView { node, group, ref directory, ref placement, ref members, .. } = *group_view;
+    let period = get_unrepaired_period(node, group);
+    let get_listing = |entry: &RelayEntry| match members.iter().find(|member| member.index == entry.index) {
+        Some(member) if member.summary.has_unrepaired_loss => Listing::AfterLoss,
+        Some(member) if !failed_members.contains(&member.index) => Listing::Complete,
+        _ => Listing::Missing,
+    };
+    let entries = placement.members.iter().filter_map(|&member| directory.get_relay(member));
+    let absent_members = entries.filter(|entry| period.is_absent(entry, get_listing(entry)));
+    // A summary does not tell the time of a loss.
+    let is_overdue = absent_members.clone().any(|entry| {
+        get_listing(entry) == Listing::AfterLoss
+            || entry
+                .get_departure_time()
+                .is_some_and(|time| time + REPAIR_DURATION <= node.estimate_current_time(directory))
     });
-    let lost_count = members.iter().filter(|member| member.summary.has_lost_store).count();
-    // A summary does not tell when a store was lost.
-    let current_time = node.estimate_current_time(directory);
-    let is_overdue = lost_count > 0 || departures.iter().any(|&(_, time)| time + REPAIR_DURATION <= current_time);
     // More lying operators could report any repair time themselves.
-    let false_listing_count = if is_overdue { CORROBORATION_COUNT - 1 } else { 0 };
-    let absent_count = departures.len() + group_view.absent_count + failed_count + lost_count + false_listing_count;
-    Some((time, usize::from(node.fragment_count()).checked_sub(absent_count).filter(|&count| count > 0)?))
+    let fragment_count = usize::from(node.fragment_count());
+    let allows_false_listing = is_overdue || fragment_count >= node.required_count() + 2;
+    let false_listing_count = if allows_false_listing { CORROBORATION_COUNT - 1 } else { 0 };
+    fragment_count.saturating_sub(absent_members.count() + false_listing_count)
 }
 
 /// Returns the candidates that must inherit the repair time of a retiring relay, or `None` if enough members have it.

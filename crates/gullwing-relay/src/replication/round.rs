@@ -16,7 +16,9 @@ use super::index_scan::{IndexScan, MAX_DEFECT_COUNT, scan_indexes};
 use super::node::Node;
 use super::probe::probe_envelope;
 use super::repair::{DefectTimes, repair_defects};
-use super::repair_time::{Confirmation, inherit_repair_time, list_lagging_successors};
+use super::repair_time::{
+    Confirmation, inherit_repair_time, list_lagging_successors, record_abandoned_seals, would_conceal_loss,
+};
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::turns::{CheckedDigests, list_due_holders};
 use super::wire::{Gap, Request};
@@ -87,8 +89,6 @@ pub(super) struct RoundOutcome {
     pub silent_members: Vec<RelayIndex>,
     /// Whether a peer relies on turns, if the round has asked.
     pub has_relying_peer: Option<bool>,
-    pub has_majority: bool,
-    pub has_peer_fragments: bool,
 }
 
 pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHistory) -> RoundOutcome {
@@ -151,15 +151,13 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
         send_round_requests(&group_view, holders.into_iter().map(|holder| (holder, false)).collect()).await;
     }
     // Only a holder's scans notice that the sender has completed a seal.
-    let watches_seal = history.confirmation.partial_envelopes.has_abandoned_seal()
+    let watches_seal = node.abandoned_seals.has_seal(group)
         && group_view.directory.timestamp() < node.parameters.calendar.get_put_cutoff(group.epoch);
     RoundOutcome {
         is_finished,
         is_postponed,
         is_settled: is_settled && !watches_seal,
         has_relying_peer: Some(group_view.list_peers().any(|peer| peer.summary.relies_on_turns)),
-        has_majority: group_view.has_majority(),
-        has_peer_fragments: group_view.list_peers().any(|peer| peer.summary.fragments.count > 0),
         silent_members: group_view.undecided_members.clone(),
     }
 }
@@ -281,9 +279,8 @@ async fn restore_redundancy(
     let is_exhaustive = history.update_fragment_counts(group_view) || history.is_exhaustive || is_retiring;
     // While a defect remains, the listings would be in vain.
     let is_confirming = history.unfinished_round_count == 0 && history.confirmation.is_scan_due(group_view);
-    let (start_key, partial_envelopes) =
-        (history.scan_start_key.unwrap_or(u64::MAX), &mut history.confirmation.partial_envelopes);
-    let mut scan = scan_indexes(group_view, is_exhaustive || is_confirming, start_key, partial_envelopes).await;
+    let start_key = history.scan_start_key.unwrap_or(u64::MAX);
+    let mut scan = scan_indexes(group_view, is_exhaustive || is_confirming, start_key).await;
     history.scan_start_key = scan.next_start_key;
     history.has_sole_copy = scan.has_sole_copy;
     undecided_holder_count += history.record_scan_failures(node, &scan);
@@ -294,8 +291,9 @@ async fn restore_redundancy(
     }
     let erased_keys: BTreeSet<_> = scan.incomplete_keys.extract_if(.., |key| !node.has_fragment(group, *key)).collect();
     scan.defects.retain(|defect| !erased_keys.contains(&defect.key));
+    record_abandoned_seals(group_view, &scan);
     if is_exhaustive || is_confirming {
-        history.confirmation.confirm_repairs(group_view, &scan);
+        history.confirmation.confirm_repairs(group_view, &scan).await;
     }
     scan.defects.retain(|defect| defect.missing_count > undecided_holder_count);
 
@@ -315,6 +313,7 @@ async fn restore_redundancy(
         return group_view.has_majority()
             && node.is_recent_at_retirement(group_view.directory.timestamp())
             && !scan.has_sole_copy
+            && !would_conceal_loss(node, &group_view.directory, group)
             && may_abandon_envelopes
             && (is_replicated || is_overdue);
     }

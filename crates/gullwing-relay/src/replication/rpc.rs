@@ -48,7 +48,7 @@ impl Request {
 
     fn estimate_response_length(&self) -> u32 {
         match self {
-            Self::GetSummary | Self::StartRound { .. } | Self::ProbeEnvelope(_) => 100,
+            Self::GetSummary | Self::StartRound { .. } | Self::ProbeEnvelope(_) | Self::CheckAbandonedSeals(_) => 100,
             Self::SplitRange(..) => 250,
             Self::GetTerm(_) => 500,
             Self::GetManifest(_) | Self::ListHints => 850,
@@ -95,6 +95,8 @@ struct TimeoutSeries {
 struct Peer {
     status: PeerStatus,
     timeouts: Option<TimeoutSeries>,
+    /// The highest [`Header::store_version`] of its packets.
+    max_store_version: u32,
     window: Arc<Semaphore>,
     /// Terms have their own window: a helper answers only after its own probes, which would otherwise wait behind
     /// its own requests for terms.
@@ -104,7 +106,7 @@ struct Peer {
 impl Default for Peer {
     fn default() -> Self {
         let [window, term_window] = [(); 2].map(|()| Arc::new(Semaphore::new(WINDOW_LENGTH)));
-        Self { status: PeerStatus::default(), timeouts: None, window, term_window }
+        Self { status: PeerStatus::default(), timeouts: None, max_store_version: 0, window, term_window }
     }
 }
 
@@ -277,8 +279,10 @@ impl Rpc {
     }
 
     pub(crate) fn handle_header(&self, peer: RelayIndex, header: Header) {
-        self.state.lock().peers.entry(peer).or_default().status =
-            PeerStatus { header, last_seen_at: Some(Instant::now()), ..PeerStatus::default() };
+        let mut state = self.state.lock();
+        let peer = state.peers.entry(peer).or_default();
+        peer.status = PeerStatus { header, last_seen_at: Some(Instant::now()), ..PeerStatus::default() };
+        peer.max_store_version = peer.max_store_version.max(header.store_version);
     }
 
     pub(crate) fn handle_response(&self, peer: RelayIndex, id: u32, response: Response) {
@@ -314,7 +318,9 @@ impl Rpc {
             let outbox = std::mem::take(&mut self.state.lock().outbox);
             let header = build_header();
             for (peer, messages) in outbox {
-                for packet in encode_packets(header, &messages) {
+                let receiver_store_version =
+                    self.state.lock().peers.get(&peer).map_or(0, |peer| peer.max_store_version);
+                for packet in encode_packets(Header { receiver_store_version, ..header }, &messages) {
                     self.metrics.replication_sent_packets.inc();
                     outbound.send((peer, packet)).await.ok();
                 }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::catch_up::CatchUp;
 use super::node::Node;
-use super::repair_time::{has_confirmed_departure, needs_confirmation};
+use super::repair_time::{date_losses, has_confirmed_departure, needs_confirmation, would_conceal_loss};
 use super::round::{GroupHistory, RoundOutcome, run_round};
 use super::turns::compute_slot;
 use crate::membership::derive_stagger;
@@ -107,7 +107,10 @@ impl<'a> Scheduler<'a> {
             tokio::select! {
                 biased;
                 () = node.retirement.cancelled(), if self.hand_over_groups.is_none() => self.start_hand_over(),
-                Ok(()) = directory.changed() => update_time = update_time.or(Some(Instant::now() + self.get_update_delay())),
+                Ok(()) = directory.changed() => {
+                    date_losses(node);
+                    update_time = update_time.or(Some(Instant::now() + self.get_update_delay()));
+                }
                 Some((group, history, outcome)) = self.rounds.next() => self.finish_round(group, history, &outcome),
                 () = sleep_until(deadlines.into_iter().flatten().fold(next_tick.min(next_slot), Instant::min)) => {}
                 () = node.round_requested.notified() => self.schedule_requested_rounds(),
@@ -141,6 +144,7 @@ impl<'a> Scheduler<'a> {
         self.hand_over_groups.iter_mut().for_each(|groups| groups.retain(is_live));
         self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
         self.node.gaps.lock().remove_epochs_before(Epoch(*epochs.start()));
+        self.node.abandoned_seals.remove_epochs_before(Epoch(*epochs.start()));
         self.node.turns.remove_epochs_before(Epoch(*epochs.start()));
         let directory = self.node.get_directory();
         let stored_groups = if self.catch_up.is_complete() { self.list_stored_groups() } else { BTreeSet::new() };
@@ -260,7 +264,9 @@ impl<'a> Scheduler<'a> {
         let mut groups = self.list_stored_groups();
         let directory = self.node.get_directory();
         let member_groups = self.list_member_groups(&directory).into_iter();
-        groups.extend(member_groups.filter(|&group| has_confirmed_departure(self.node, &directory, group)));
+        groups.extend(member_groups.filter(|&group| {
+            has_confirmed_departure(self.node, &directory, group) || would_conceal_loss(self.node, &directory, group)
+        }));
         // A running round may still store a repaired fragment.
         groups.extend(self.groups.iter().filter(|(_, schedule)| schedule.is_running).map(|(group, _)| *group));
         groups.iter().for_each(|&group| self.schedule_round(group, Duration::ZERO));
@@ -327,7 +333,7 @@ impl<'a> Scheduler<'a> {
     }
 
     fn finish_round(&mut self, group: GroupId, mut history: GroupHistory, outcome: &RoundOutcome) {
-        self.catch_up.record_round(group, outcome);
+        self.catch_up.record_round(group);
         if !outcome.silent_members.is_empty() {
             self.handle_silent_members(&outcome.silent_members);
         }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::helper::{compute_term, read_granted_manifest};
 use super::hints::repeat_hints;
 use super::node::Node;
+use super::rollback::VersionReports;
 use super::rpc::TrafficClass;
 use super::wire::{MAX_LISTED_FRAGMENTS, MAX_LISTED_TOMBSTONES, Message, Request, Response, decode_packet};
 use crate::store::{GroupId, HeldFragment, StoreError, TokenPrefix};
@@ -31,6 +32,7 @@ struct Server<'a> {
     pending_terms: FuturesUnordered<BoxFuture<'a, ()>>,
     spent_budgets: HashMap<RelayIndex, u32>,
     budget_period_start: Instant,
+    version_reports: VersionReports,
     next_version_warning_time: Instant,
 }
 
@@ -41,6 +43,7 @@ pub(super) async fn serve_peers(node: &Node, mut inbound: mpsc::Receiver<(NodeId
         pending_terms: FuturesUnordered::new(),
         spent_budgets: HashMap::new(),
         budget_period_start: Instant::now(),
+        version_reports: VersionReports::default(),
         next_version_warning_time: Instant::now(),
     };
     loop {
@@ -66,6 +69,7 @@ impl Server<'_> {
             return;
         };
         self.node.rpc.handle_header(peer.index, header);
+        self.version_reports.record_report(self.node, peer.operator, header.receiver_store_version);
         if self.budget_period_start.elapsed() >= BUDGET_PERIOD {
             self.budget_period_start = Instant::now();
             self.spent_budgets.clear();
@@ -130,7 +134,7 @@ fn estimate_cost(request: &Request) -> u32 {
     match request {
         Request::ListHints => 200,
         Request::GetTerm(_) => 50,
-        Request::ListTombstones(_) | Request::FindTombstones(_) => 10,
+        Request::ListTombstones(_) | Request::FindTombstones(_) | Request::CheckAbandonedSeals(_) => 10,
         _ => 3,
     }
 }
@@ -167,7 +171,14 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             node.round_requested.notify_one();
             Response::Accepted
         }
-        Request::GetManifest(_) | Request::GetTerm(_) | Request::ListHints => Response::Refused,
+        Request::CheckAbandonedSeals(ref keys)
+            if keys.iter().all(|&key| node.abandoned_seals.contains_seal(group, key)) =>
+        {
+            Response::Accepted
+        }
+        Request::GetManifest(_) | Request::GetTerm(_) | Request::ListHints | Request::CheckAbandonedSeals(_) => {
+            Response::Refused
+        }
     })
 }
 

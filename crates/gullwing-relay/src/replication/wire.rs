@@ -14,7 +14,7 @@ use gullwing_transport::cell::MAX_CHUNK_LENGTH;
 use super::hint_table::AddressTag;
 use crate::store::{Digest, EnvelopeKey, Grant, GroupId, Inventory, InventoryEntry, KeyRange, TokenPrefix};
 
-const WIRE_VERSION: u8 = 4;
+const WIRE_VERSION: u8 = 5;
 /// The most entries in a [`Response::Fragments`].
 pub const MAX_LISTED_FRAGMENTS: usize = 94;
 /// The most entries in a [`Response::Tombstones`].
@@ -27,6 +27,10 @@ pub struct Header {
     pub directory_version: u64,
     /// Whether it is handing its fragments over.
     pub is_retiring: bool,
+    /// The version of its store.
+    pub store_version: u32,
+    /// The highest `store_version` that it has had from the receiver.
+    pub receiver_store_version: u32,
 }
 
 /// One entry of a packet.
@@ -82,6 +86,9 @@ pub enum Request {
     /// Asks for the hints that the sender, which is among the first n relays, may have lost in a restart. Answered by
     /// [`Response::Hints`].
     ListHints,
+    /// Answered by [`Response::Accepted`] if the relay holds each envelope, and has seen it with fewer indexes than a
+    /// saved one could have had.
+    CheckAbandonedSeals(Vec<EnvelopeKey>),
 }
 
 /// The request for one helper's masked term.
@@ -127,8 +134,8 @@ pub struct Summary {
     pub gaps: Vec<Gap>,
     /// Whether the relay may have further fragments, which its disk cannot read now.
     pub has_unreadable_fragments: bool,
-    /// Whether it may have lost a store with fragments of the group since `repair_time`.
-    pub has_lost_store: bool,
+    /// Whether it may have lost fragments of the group since `repair_time`.
+    pub has_unrepaired_loss: bool,
     /// The directory time up to which it knows the members' departures to be repaired.
     pub repair_time: Option<Timestamp>,
     /// Whether it skips its periodic rounds while the turns of the first n relays reach it.
@@ -151,7 +158,7 @@ fn read_short_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Resul
 pub enum Response {
     /// The requester is not a member in the relay's directory, or may not have what it asked for.
     Refused,
-    /// A round is scheduled.
+    /// The request has had its effect, or its statement holds.
     Accepted,
     /// The digests of the whole group.
     Summary(Summary),

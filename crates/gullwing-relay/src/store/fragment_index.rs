@@ -107,6 +107,8 @@ pub(super) struct FragmentIndex {
     groups: BTreeMap<GroupId, GroupIndex>,
     /// The slots of the fragments that await their first commit, oldest first.
     uncommitted_slots: Vec<(u32, GroupId)>,
+    /// The fragments that were committed since the last [`Self::take_committed_keys`]. Absent before its first call.
+    committed_keys: Option<Vec<(GroupId, EnvelopeKey)>>,
     /// Keyed, because senders choose the hashed values.
     hasher: RandomState,
     pub mailbox_hasher: MailboxHasher,
@@ -122,6 +124,7 @@ impl FragmentIndex {
             slots_by_token: HashTable::with_capacity(slot_count as usize),
             groups: BTreeMap::new(),
             uncommitted_slots: Vec::new(),
+            committed_keys: None,
             hasher: RandomState::new(),
             mailbox_hasher,
             fragment_count,
@@ -165,10 +168,16 @@ impl FragmentIndex {
         let mut tokens = Vec::new();
         for (slot, id) in self.uncommitted_slots.extract_if(.., |(slot, _)| is_durable(*slot)) {
             self.groups.entry(id).or_default().by_token.insert(&self.entries, slot);
-            tokens.push((id, self.entries[slot as usize].prefix));
+            let key = self.entries[slot as usize].get_envelope_key();
+            self.committed_keys.iter_mut().for_each(|keys| keys.push((id, key)));
+            tokens.push((id, key.prefix));
         }
         tokens.retain(|&(_, prefix)| self.list_token_slots(prefix).nth(1).is_some());
         tokens
+    }
+
+    pub(crate) fn take_committed_keys(&mut self) -> Vec<(GroupId, EnvelopeKey)> {
+        self.committed_keys.replace(Vec::new()).unwrap_or_default()
     }
 
     /// Sorts the committed slots of a token by envelope and `get_key`. The relay counts for the first of each envelope.

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Epoch;
 
+use super::losses::LossTimes;
+
 /// Each jump of the clock past the retention period adds a range. The least recently extended one is dropped.
 const MAX_CLOSED_RANGE_COUNT: usize = 64;
 
@@ -13,22 +15,17 @@ pub(super) struct Metadata {
     /// Inclusive ranges of the epochs that accept no more puts. A single high-water mark would let a clock that
     /// was once set years ahead close every epoch until then.
     closed_ranges: Vec<(Epoch, Epoch)>,
-    /// The first epoch for which this store has received all of the relay's puts. It is unknown for a new store
-    /// until the relay has asked its peers, because the store may replace a lost one.
+    /// Absent for a store that may replace a lost one, until `losses` has the time of that. Up to release 0.4.0 it was
+    /// then the first epoch that opened afterwards.
     pub first_intact_epoch: Option<Epoch>,
+    /// The slot's padding gives this and `losses` their defaults in the records of earlier releases.
+    pub version: u32,
+    pub losses: LossTimes,
 }
 
 impl Metadata {
     pub(crate) fn is_closed(&self, epoch: Epoch) -> bool {
         self.closed_ranges.iter().any(|&(first, last)| (first..=last).contains(&epoch))
-    }
-
-    pub(crate) fn is_final(&self, epoch: Epoch) -> bool {
-        self.is_closed(epoch) && self.is_intact(epoch)
-    }
-
-    pub(crate) fn is_intact(&self, epoch: Epoch) -> bool {
-        self.first_intact_epoch.is_some_and(|first| first <= epoch)
     }
 
     pub(crate) fn close_epochs(&mut self, mut first: Epoch, mut last: Epoch) {

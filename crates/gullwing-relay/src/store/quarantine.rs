@@ -9,23 +9,26 @@ use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::time::Epoch;
 
-use super::TokenPrefix;
 use super::fragment_keys::FragmentKeys;
+use super::losses::LossTimes;
 use super::retry_schedule::RetrySchedule;
 use super::slot_file::{Slot, SlotRecord};
 use super::state::State;
+use super::{GroupId, TokenPrefix};
 
 /// The mailbox tag of a slot's fragment, if the slot was indexed, and the slot's number.
 type SlotKey = (Option<u32>, u32);
 
 #[derive(Default)]
 pub(super) struct Quarantine {
-    /// The epoch and the token of each slot that was indexed. Any other slot stays until it has been read.
-    slots: BTreeMap<SlotKey, Option<(Epoch, TokenPrefix)>>,
+    /// The group and the token of each slot that was indexed. Any other slot stays until it has been read.
+    slots: BTreeMap<SlotKey, Option<(GroupId, TokenPrefix)>>,
     /// The numbers of those `slots` that were unreadable at the start, and so may have a fragment of any mailbox.
     unknown_slots: BTreeSet<u32>,
     /// The newest epoch that accepted puts at the start, once it is known. No unknown slot was written since.
     pub start_epoch: Option<Epoch>,
+    /// Those of the groups of `slots`, and that of `unknown_slots`.
+    pub losses: LossTimes,
     retries: RetrySchedule<SlotKey>,
 }
 
@@ -42,7 +45,7 @@ impl Quarantine {
 
     /// Returns whether an unreadable slot may have a fragment of `epoch`.
     pub(crate) fn may_contain_epoch(&self, epoch: Epoch) -> bool {
-        self.has_unknown_slots(epoch) || self.slots.values().flatten().any(|&(other, _)| other == epoch)
+        self.has_unknown_slots(epoch) || self.slots.values().flatten().any(|(group, _)| group.epoch == epoch)
     }
 
     fn has_unknown_slots(&self, epoch: Epoch) -> bool {
@@ -57,12 +60,14 @@ impl State {
         let (mailbox_tag, prefix) =
             (self.fragments.get_mailbox_tag(slot_number), self.fragments.get_prefix(slot_number));
         let group = self.fragments.remove(slot_number, None);
-        self.quarantine.slots.insert((Some(mailbox_tag), slot_number), group.map(|group| (group.epoch, prefix)));
+        self.quarantine.slots.insert((Some(mailbox_tag), slot_number), group.map(|group| (group, prefix)));
+        self.record_read_error(group);
     }
 
     /// Like [`Self::quarantine_slot`], for a slot that the start could not read.
     pub(crate) fn quarantine_unknown_slot(&mut self, slot_number: u32) {
         self.quarantine.unknown_slots.insert(slot_number);
+        self.record_read_error(None);
         self.quarantine_unindexed_slot(slot_number);
     }
 
@@ -84,14 +89,17 @@ impl State {
 
     /// Erases the unreadable fragments of a token whose deletion two peers report. It cannot be verified without them.
     pub(crate) fn erase_unreadable_token(&mut self, epoch: Epoch, prefix: TokenPrefix) {
-        let slots = self.quarantine.slots.extract_if(.., |_, slot| *slot == Some((epoch, prefix)));
+        let slots = self
+            .quarantine
+            .slots
+            .extract_if(.., |_, slot| slot.is_some_and(|(group, other)| (group.epoch, other) == (epoch, prefix)));
         slots.for_each(|((_, slot_number), _)| self.slots.erase_slot(slot_number));
     }
 
     /// Erases the unreadable fragments of the epochs before `oldest_epoch`.
     pub(crate) fn erase_expired_unreadable_slots(&mut self, oldest_epoch: Epoch) {
         for ((_, slot_number), _) in
-            self.quarantine.slots.extract_if(.., |_, slot| slot.is_some_and(|(epoch, _)| epoch < oldest_epoch))
+            self.quarantine.slots.extract_if(.., |_, slot| slot.is_some_and(|(group, _)| group.epoch < oldest_epoch))
         {
             self.slots.erase_slot(slot_number);
         }
@@ -100,24 +108,29 @@ impl State {
     /// Reads unreadable slots again if that is due, and restores the records of those that have recovered.
     pub(crate) fn retry_unreadable_slots(&mut self) {
         let mut retries = self.quarantine.retries;
-        retries.run_retries(retries.list_due_keys(self.quarantine.slots.keys()), |key @ (mailbox_tag, slot_number)| {
-            if self
-                .slots
-                .read_slot(slot_number)
-                .is_ok_and(|slot| self.restore_slot(slot_number, &slot, mailbox_tag.is_some()))
-            {
+        retries.run_retries(retries.list_due_keys(self.quarantine.slots.keys()), |key @ (_, slot_number)| {
+            if self.slots.read_slot(slot_number).is_ok_and(|slot| self.restore_slot(key, &slot)) {
                 self.quarantine.slots.remove(&key);
                 self.quarantine.unknown_slots.remove(&slot_number);
             }
         });
         self.quarantine.retries = retries;
+        let Quarantine { slots, unknown_slots, losses, .. } = &mut self.quarantine;
+        if !losses.is_empty() {
+            let groups: BTreeSet<_> = slots.values().flatten().map(|&(group, _)| group).collect();
+            losses.retain_groups(|group| group.map_or(!unknown_slots.is_empty(), |group| groups.contains(&group)));
+        }
     }
 
-    /// Returns whether the slot has left the quarantine. If it `was_indexed`, its issuer's share still includes it.
-    fn restore_slot(&mut self, slot_number: u32, slot: &Slot, was_indexed: bool) -> bool {
+    /// Returns whether the slot has left the quarantine. If it was indexed, its issuer's share still includes it.
+    fn restore_slot(&mut self, key @ (mailbox_tag, slot_number): SlotKey, slot: &Slot) -> bool {
+        let was_indexed = mailbox_tag.is_some();
         match slot.decode() {
             Some(SlotRecord::Fragment(fragment)) => return self.restore_fragment(slot_number, &fragment, was_indexed),
             Some(SlotRecord::Journal(record)) => self.replay_journal_record(slot_number, *record, true),
+            None if was_indexed || (self.quarantine.unknown_slots.contains(&slot_number) && !slot.is_empty()) => {
+                self.discard_damaged_slot(slot_number, self.quarantine.slots[&key].map(|(group, _)| group));
+            }
             _ => self.slots.erase_slot(slot_number),
         }
         true

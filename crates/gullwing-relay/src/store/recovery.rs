@@ -7,6 +7,7 @@ use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::receipt::ReceiptRecord;
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_runtime::disk::Disk;
+use tokio::time::Instant;
 
 use super::admission::{Admission, IssuerTag};
 use super::checkpoint::decode_journaled_receipt;
@@ -112,6 +113,8 @@ pub(super) async fn recover_state(
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,
+        damaged_slots: Vec::new(),
+        loss_detected_at: Instant::now(),
         quarantine: Default::default(),
         checkpoint_error: None,
         maintenance_error: None,
@@ -119,6 +122,10 @@ pub(super) async fn recover_state(
     state.load_logs(disk)?;
     state.load_slots()?;
     state.durable_metadata = state.metadata.clone();
+    // A torn slot counts too: nothing tells it from a damaged one, or shows its group.
+    if !state.damaged_slots.is_empty() {
+        state.record_loss(None);
+    }
     let mut damaged_logs = BTreeMap::new();
     for (slot_number, _) in std::mem::take(&mut state.journal_slots) {
         match state.slots.read_slot(slot_number).map(|slot| slot.decode()) {
@@ -263,9 +270,13 @@ impl State {
                     self.metadata = metadata;
                 }
             }
-            _ => {
+            (_, true) => {
                 self.damaged_record_count += 1;
                 self.slots.erase_slot(slot_number);
+            }
+            (_, false) => {
+                self.damaged_record_count += 1;
+                self.damaged_slots.push(slot_number);
             }
         }
     }

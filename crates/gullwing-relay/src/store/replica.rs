@@ -1,6 +1,7 @@
 //! What anti-entropy, repair and maintenance need from storage.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -82,6 +83,9 @@ pub trait Replica: Send + Sync {
     /// Returns the first `limit` envelopes of the tokens in `range`.
     fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry>;
 
+    /// Returns the envelopes of which a fragment has been committed since the last call. The first call returns none.
+    fn take_committed_keys(&self) -> Vec<(GroupId, EnvelopeKey)>;
+
     /// Returns whether the store has a fragment of the envelope, even an uncommitted one.
     fn has_fragment(&self, group: GroupId, key: EnvelopeKey) -> bool;
 
@@ -120,12 +124,24 @@ pub trait Replica: Send + Sync {
     /// Returns every tombstone of the tokens with `prefix`, the most credible first.
     fn find_tombstones(&self, group: GroupId, prefix: TokenPrefix) -> Result<Vec<Tombstone>, StoreError>;
 
-    /// Sets the first epoch whose responses can be final, unless it is already set. A new store gives no final response
-    /// before this call and the next [`Replica::run_maintenance`].
+    /// Declares that a new store lacks no fragment of `epoch` or a later one. It has no effect on any other store.
     fn initialize_intact_epoch(&self, epoch: Epoch);
 
-    /// Returns whether the store is known not to replace a lost one that had fragments of `epoch`.
-    fn is_epoch_intact(&self, epoch: Epoch) -> bool;
+    /// Returns the directory time of the store's last loss in `group`, unless the repair time covers it. That of an
+    /// undated loss is later than any directory's.
+    fn find_unrepaired_loss(&self, group: GroupId) -> Option<Timestamp>;
+
+    /// Dates the losses by the `time` of a directory that has `age`, unless one was detected after it.
+    fn date_losses(&self, time: Timestamp, age: Duration);
+
+    /// Returns the store's durable version, which only a rollback lowers.
+    fn get_version(&self) -> u32;
+
+    /// Increments the version. It is durable after the next [`Replica::run_maintenance`].
+    fn raise_version(&self);
+
+    /// Records a loss in every group, and returns true, if the store has not reached `version`, which it once had.
+    fn record_rollback(&self, version: u32) -> bool;
 
     /// Records that no slot that was unreadable at the store's opening has a fragment of an epoch that opened after
     /// `start_time`. The greatest value applies. Before the first call, such a slot may have one of any epoch.
@@ -185,6 +201,10 @@ impl Replica for SlotStore {
 
     fn list_fragments(&self, group: GroupId, range: KeyRange, limit: usize) -> Vec<InventoryEntry> {
         self.state.lock().fragments.list_range(group, range).take(limit).collect()
+    }
+
+    fn take_committed_keys(&self) -> Vec<(GroupId, EnvelopeKey)> {
+        self.state.lock().fragments.take_committed_keys()
     }
 
     fn has_fragment(&self, group: GroupId, key: EnvelopeKey) -> bool {
@@ -283,8 +303,31 @@ impl Replica for SlotStore {
         self.state.lock().metadata.first_intact_epoch.get_or_insert(epoch);
     }
 
-    fn is_epoch_intact(&self, epoch: Epoch) -> bool {
-        self.state.lock().metadata.is_intact(epoch)
+    fn find_unrepaired_loss(&self, group: GroupId) -> Option<Timestamp> {
+        self.state.lock().find_unrepaired_loss(group)
+    }
+
+    fn date_losses(&self, time: Timestamp, age: Duration) {
+        self.state.lock().date_losses(time, age);
+    }
+
+    fn get_version(&self) -> u32 {
+        self.state.lock().durable_metadata.version
+    }
+
+    fn raise_version(&self) {
+        let metadata = &mut self.state.lock().metadata;
+        metadata.version = metadata.version.saturating_add(1);
+    }
+
+    fn record_rollback(&self, version: u32) -> bool {
+        let mut state = self.state.lock();
+        let is_rolled_back = version > state.metadata.version;
+        if is_rolled_back {
+            state.metadata.version = version;
+            state.record_loss(None);
+        }
+        is_rolled_back
     }
 
     fn update_start_time(&self, start_time: Timestamp) {

@@ -69,6 +69,10 @@ impl Slot {
         Self([0; SLOT_LENGTH])
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0 == [0; SLOT_LENGTH]
+    }
+
     pub(crate) fn encode(record: &SlotRecord<&Fragment>) -> Result<Self, StoreError> {
         let mut slot = Self::new_empty();
         encode_record(record, &mut slot.0[..RECORD_LENGTH])?;

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::checkpoint::{decode_journaled_receipt, write_checkpoint};
 use super::index_file::IndexFile;
+use super::losses::FIRST_STORE_FILE_NAME;
 use super::receipt_count::remove_marker;
 use super::record_log::{LogName, remove_log};
 use super::recovery::recover_state;
@@ -51,6 +52,8 @@ pub struct SlotStore {
     /// The number of the last commit that succeeded. It is held during a commit.
     commit_lock: tokio::sync::Mutex<u64>,
     started_commit_count: AtomicU64,
+    /// Held while the metadata is written.
+    metadata_lock: tokio::sync::Mutex<()>,
     /// The time of the last checkpoint. It is held while a log is appended to or removed.
     checkpoint_lock: tokio::sync::Mutex<Instant>,
     /// Held while a log of reservations is appended to or removed.
@@ -61,7 +64,11 @@ impl SlotStore {
     /// Opens the store on `disk`, creating it if needed. Torn and damaged records are erased and counted. A file of
     /// a newer format version is an error, and then nothing is changed.
     pub async fn open(disk: Arc<dyn Disk>, parameters: &Parameters, limits: StoreLimits) -> Result<Self, StoreError> {
-        let state = recover_state(disk.as_ref(), parameters, limits).await?;
+        let mut state = recover_state(disk.as_ref(), parameters, limits).await?;
+        let is_first_store = disk.list_files()?.iter().any(|name| name == FIRST_STORE_FILE_NAME);
+        if is_first_store {
+            state.metadata.first_intact_epoch.get_or_insert(Epoch(0));
+        }
         if state.damaged_record_count > 0 {
             tracing::warn!(record_count = state.damaged_record_count, "skipped torn or damaged store records");
         }
@@ -70,11 +77,39 @@ impl SlotStore {
             state: Mutex::new(state),
             commit_lock: 0.into(),
             started_commit_count: 0.into(),
+            metadata_lock: ().into(),
             checkpoint_lock: Instant::now().into(),
             reservation_lock: ().into(),
         };
+        // The maintenance repeats a failed write of the metadata, and reports it.
+        if store.save_metadata().await.is_ok() && is_first_store {
+            store.disk.remove_file(FIRST_STORE_FILE_NAME)?;
+            store.disk.sync_directory().await?;
+        }
         store.commit().await?;
         Ok(store)
+    }
+
+    async fn commit_writes(&self) -> Result<(), StoreError> {
+        let earlier_commit_count = self.started_commit_count.load(Ordering::SeqCst);
+        let mut durable_commit_number = self.commit_lock.lock().await;
+        // Callers that wait together share one sync. On a slow disk, each would otherwise find new writes.
+        if *durable_commit_number > earlier_commit_count {
+            return Ok(());
+        }
+        let commit_number = self.started_commit_count.fetch_add(1, Ordering::SeqCst) + 1;
+        let mut failed_numbers = Vec::new();
+        if let Err(error) = self.write_and_sync(&mut failed_numbers).await {
+            // A record that stayed in a bad block would fail every later commit.
+            if failed_numbers.is_empty()
+                || !failed_numbers.iter().all(|number| self.state.lock().relocate_record(*number))
+            {
+                return Err(error);
+            }
+            self.write_and_sync(&mut Vec::new()).await?;
+        }
+        *durable_commit_number = commit_number;
+        Ok(())
     }
 
     /// Makes the pending writes durable. The caller holds `commit_lock`.
@@ -108,13 +143,32 @@ impl SlotStore {
 
     /// Closes the retained epochs whose put cutoff has passed, and makes the metadata durable if it has changed.
     pub(super) async fn update_metadata(&self, now: Timestamp) -> Result<(), StoreError> {
-        let metadata = {
+        {
             let mut state = self.state.lock();
             let calendar = state.parameters.calendar;
             let last_closed_epoch = calendar.get_epoch(now - calendar.grace()) - 1;
             if calendar.get_put_cutoff(last_closed_epoch) <= now {
                 state.metadata.close_epochs(last_closed_epoch - calendar.retention_epochs, last_closed_epoch);
             }
+            let oldest_epoch = calendar.get_oldest_retained_epoch(now);
+            state.metadata.losses.retain_groups(|group| group.is_none_or(|group| group.epoch >= oldest_epoch));
+        }
+        self.save_metadata().await
+    }
+
+    /// Writes the metadata, and then leaves the damaged slots whose loss it records to the next commit's erasure.
+    async fn save_metadata(&self) -> Result<(), StoreError> {
+        let _guard = self.metadata_lock.lock().await;
+        let damaged_count = self.state.lock().damaged_slots.len();
+        let result = self.write_metadata().await;
+        let state = &mut *self.state.lock();
+        state.damaged_slots.drain(..damaged_count).for_each(|slot_number| state.slots.erase_slot(slot_number));
+        result
+    }
+
+    async fn write_metadata(&self) -> Result<(), StoreError> {
+        let metadata = {
+            let mut state = self.state.lock();
             if state.metadata == state.durable_metadata {
                 return Ok(());
             }
@@ -129,7 +183,7 @@ impl SlotStore {
             state.slots.write_slot(slot_number, Slot::encode(&SlotRecord::Metadata(metadata.clone()))?);
             metadata
         };
-        self.commit().await?;
+        self.commit_writes().await?;
         self.state.lock().durable_metadata = metadata;
         Ok(())
     }
@@ -235,25 +289,11 @@ impl Store for SlotStore {
     }
 
     async fn commit(&self) -> Result<(), StoreError> {
-        let earlier_commit_count = self.started_commit_count.load(Ordering::SeqCst);
-        let mut durable_commit_number = self.commit_lock.lock().await;
-        // Callers that wait together share one sync. On a slow disk, each would otherwise find new writes.
-        if *durable_commit_number > earlier_commit_count {
-            return Ok(());
+        if !self.state.lock().damaged_slots.is_empty() {
+            // The maintenance repeats a failed write of the metadata.
+            self.save_metadata().await.ok();
         }
-        let commit_number = self.started_commit_count.fetch_add(1, Ordering::SeqCst) + 1;
-        let mut failed_numbers = Vec::new();
-        if let Err(error) = self.write_and_sync(&mut failed_numbers).await {
-            // A record that stayed in a bad block would fail every later commit.
-            if failed_numbers.is_empty()
-                || !failed_numbers.iter().all(|number| self.state.lock().relocate_record(*number))
-            {
-                return Err(error);
-            }
-            self.write_and_sync(&mut Vec::new()).await?;
-        }
-        *durable_commit_number = commit_number;
-        Ok(())
+        self.commit_writes().await
     }
 
     fn get_statistics(&self) -> StoreStatistics {

@@ -10,6 +10,7 @@ use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::TombstoneTarget;
+use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::erased_manifests::ErasedManifests;
@@ -85,6 +86,10 @@ pub(super) struct State {
     /// Decides which answers are final.
     pub durable_metadata: Metadata,
     pub damaged_record_count: u64,
+    /// The damaged slots that are erased once the metadata has recorded their loss.
+    pub damaged_slots: Vec<u32>,
+    /// When the store was opened, or has last detected a loss.
+    pub loss_detected_at: Instant,
     pub quarantine: Quarantine,
     /// The error of the last checkpoint, if it failed.
     pub checkpoint_error: Option<String>,
@@ -127,8 +132,8 @@ impl State {
             });
         }
         self.damaged_record_count += 1;
-        self.fragments.remove(slot_number, None);
-        self.slots.erase_slot(slot_number);
+        let group = self.fragments.remove(slot_number, None);
+        self.discard_damaged_slot(slot_number, group);
         None
     }
 
@@ -277,10 +282,12 @@ impl State {
         }
         let mailbox_tag = self.fragments.mailbox_hasher.compute_tag(address);
         let has_unreadable_fragments = self.quarantine.may_contain_mailbox(epoch, mailbox_tag);
+        let has_unrepaired_loss = self.find_unrepaired_loss(group).is_some();
         Page {
             next_start: fragments.get(page_length).map(|(token_id, _)| *token_id),
             fragments: fragments.into_iter().take(page_length).map(|(_, fragment)| fragment).collect(),
-            is_final: self.durable_metadata.is_final(epoch) && !has_unreadable_fragments,
+            is_final: self.durable_metadata.is_closed(epoch) && !has_unreadable_fragments && !has_unrepaired_loss,
+            has_unrepaired_loss,
             has_unreadable_fragments,
         }
     }

@@ -90,7 +90,9 @@ impl TestNetwork {
             relays: HashMap::new(),
             directory: tempfile::tempdir().unwrap(),
         };
-        genesis.directory.relays.iter().for_each(|relay| network.spawn_relay(relay, |_| {}));
+        for relay in &genesis.directory.relays {
+            network.spawn_relay(relay, |inputs| gullwing_relay::store::mark_first_store(&*inputs.disk).unwrap());
+        }
         for relay in &genesis.directory.relays {
             connect_relay(&network.target.network, relay).await;
         }

@@ -13,7 +13,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::NodeId;
 use gullwing_relay::replication::wire::{Header, Message, decode_packet, encode_packets};
 use gullwing_relay::replication::{CatchUpStatus, ReplicationContext, ReplicationMetrics, run_replication};
-use gullwing_relay::store::{Store, TombstoneSource};
+use gullwing_relay::store::{Store, TombstoneSource, mark_first_store};
 use gullwing_runtime::clock::Clock as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use gullwing_testnet::clock::WorldClock;
@@ -173,11 +173,9 @@ impl Cluster {
     async fn start_new_members(&mut self) {
         for rank in self.list_group_ranks(GROUP.group) {
             if !self.links.lock().inboxes.contains_key(&rank) {
-                self.start_relay(rank, MemoryDisk::default()).await;
-                if self.get_directory().version() > 0 {
-                    // It stands for a relay that has been running since the genesis, and has lost no disk.
-                    self.relays[&rank].store.replica().initialize_intact_epoch(EPOCH);
-                }
+                let disk = MemoryDisk::default();
+                mark_first_store(&disk).unwrap();
+                self.start_relay(rank, disk).await;
             }
         }
     }

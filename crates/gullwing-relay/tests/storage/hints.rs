@@ -125,3 +125,20 @@ async fn only_the_first_five_relays_may_list_the_displaced_mailboxes() {
     let expected_hints = Response::Hints(Some(vec![(&envelope.address).into()]));
     assert_eq!(*responses.lock(), BTreeMap::from([(4, expected_hints), (5, Response::Refused)]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fragment_is_hinted_however_long_its_commit_takes() {
+    for (rank, commit_duration_s) in itertools::iproduct!([5, 7], [0, 3, 13, 25, 300]) {
+        let (cluster, _) = Cluster::start_with_envelopes(1).await;
+        // An earlier fragment gives the holder its targets.
+        cluster.put_fragments(&seal_envelopes(2, 1), 0, rank).await;
+        sleep_seconds(200).await;
+        let envelopes = seal_envelopes(3, 1);
+        cluster.relays[&rank].disk.set_sync_latency(std::time::Duration::from_secs(commit_duration_s));
+        cluster.put_fragments(&envelopes, 0, rank).await;
+        sleep_seconds(11).await;
+        let ages_s = list_hint_ages_s(&cluster, &envelopes[0]);
+        let case = format!("rank={rank}, commit_duration_s={commit_duration_s}, ages_s={ages_s:?}");
+        assert!(ages_s.iter().all(|&age_s| u64::from(age_s) <= 11 + commit_duration_s), "{case}");
+    }
+}

@@ -332,8 +332,9 @@ async fn catch_up_is_bounded_when_peers_are_unreachable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wiped_relay_gives_no_final_response_for_an_epoch_that_it_may_have_lost() {
+async fn a_wiped_relay_gives_no_final_response_before_its_loss_is_repaired() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
+    crate::repair_times::block_repairs(&cluster, true);
     cluster.start_relay(0, MemoryDisk::default()).await;
     sleep_seconds(5).await;
     // A store is dated by the first certified directory.

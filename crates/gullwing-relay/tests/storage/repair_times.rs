@@ -15,7 +15,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use crate::cluster::*;
 use crate::fixture::*;
 
-fn block_repairs(cluster: &Cluster, is_blocked: bool) {
+pub fn block_repairs(cluster: &Cluster, is_blocked: bool) {
     cluster.set_filter(move |_, _, message| {
         !(is_blocked && matches!(message, Message::Request { request: Request::GetTerm(_), .. }))
     });
@@ -28,7 +28,7 @@ async fn unlist_relay(cluster: &mut Cluster, rank: usize) -> Timestamp {
     cluster.get_directory().timestamp()
 }
 
-fn count_confirmations(cluster: &Cluster, time: Timestamp) -> usize {
+pub fn count_confirmations(cluster: &Cluster, time: Timestamp) -> usize {
     cluster.relays.values().filter(|relay| relay.store.replica().get_repair_time(GROUP) >= time).count()
 }
 
@@ -155,7 +155,6 @@ async fn confirms_no_departure_after_an_unrepaired_loss_of_a_disk() {
 async fn a_lost_disk_stops_counting_once_its_fragments_are_repaired() {
     for envelope_count in [0, 1] {
         let (mut cluster, _envelopes) = Cluster::start_with_envelopes(envelope_count).await;
-        // The relays learn that they have lost their disks only from their peers' fragments.
         cluster.put_fragments(&seal_envelopes(2, 1), 0, 9).await;
         for rank in 0..6 {
             cluster.stop_relay(rank);
@@ -170,7 +169,7 @@ async fn a_lost_disk_stops_counting_once_its_fragments_are_repaired() {
 }
 
 /// Returns the time of the departures.
-async fn unlist_together(cluster: &mut Cluster, ranks: &[usize]) -> Timestamp {
+pub async fn unlist_together(cluster: &mut Cluster, ranks: &[usize]) -> Timestamp {
     ranks.iter().for_each(|&rank| drop(cluster.stop_relay(rank)));
     sleep_seconds(90).await;
     for &rank in ranks {
@@ -182,13 +181,14 @@ async fn unlist_together(cluster: &mut Cluster, ranks: &[usize]) -> Timestamp {
 
 #[tokio::test(start_paused = true)]
 async fn confirms_joint_departures_only_if_no_envelope_can_have_been_lost() {
-    let cases: [(&[usize], usize, bool); 7] = [
+    let cases: [(&[usize], usize, bool); 8] = [
         (&[0, 1, 5], 1, true),
-        (&[0, 1, 5, 6], 1, true),
+        (&[0, 1, 5, 6], 1, false),
         (&[0, 1, 2], 1, false),
         (&[0, 1, 2, 3], 1, false),
         (&[0, 1, 2, 3, 4], 1, false),
-        (&[0, 1, 2, 3], 0, true),
+        (&[0, 1, 2], 0, true),
+        (&[0, 1, 2, 3], 0, false),
         (&[0, 1, 2, 3, 4], 0, false),
     ];
     for (ranks, envelope_count, is_confirmed) in cases {

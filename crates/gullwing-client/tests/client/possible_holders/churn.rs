@@ -18,14 +18,14 @@ use crate::user::{User, create_conversation};
 const MINUTE: Duration = Duration::from_mins(1);
 
 /// Stops and unlists `relay` after `delay`.
-async fn remove_relay(network: &TestNetwork, relay: RelayIndex, delay: Duration) {
+pub async fn remove_relay(network: &TestNetwork, relay: RelayIndex, delay: Duration) {
     sleep(delay).await;
     network.lock().faults.silent_relays.insert(relay);
     network.publish_directory(&[relay]);
 }
 
 /// Returns whether a poll with the current directory fetches from [`FIRST_EPOCH`].
-async fn is_first_epoch_fetched(network: &TestNetwork, user: &User, mode: PollMode) -> bool {
+pub async fn is_first_epoch_fetched(network: &TestNetwork, user: &User, mode: PollMode) -> bool {
     user.import_directory(&network.publish_directory(&[]).encode_file()).unwrap();
     network.lock().nodes.storage.fetched_epochs.clear();
     user.run_poll(mode).await;

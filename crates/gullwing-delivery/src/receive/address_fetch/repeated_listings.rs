@@ -22,8 +22,9 @@ impl AddressFetch<'_> {
     /// that has just arrived.
     pub(super) fn resume_listed_sources(&mut self, hint_time: Option<Timestamp>) {
         let coding = self.plan.coding();
-        let is_failed =
-            |source: &FetchSource| source.is_deferred() || (source.started_at.is_some() && !source.is_usable());
+        let is_failed = |source: &FetchSource| {
+            source.is_deferred() || (source.started_at.is_some() && !source.may_complete_listing())
+        };
         let usable_count = self.count_sources(|source| source.is_first_choice && !is_failed(source));
         let lacks_hints = usable_count <= (coding.fragment_count - coding.required_count).into();
         for source in self.sources.iter_mut().filter(|source| source.is_postponed) {

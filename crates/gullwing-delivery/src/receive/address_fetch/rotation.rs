@@ -64,7 +64,7 @@ impl AddressFetch<'_> {
             if !is_finished {
                 return history.clear_listings();
             }
-            for source in self.sources.iter().filter(|source| source.is_first_choice && source.is_finished()) {
+            for source in self.sources.iter().filter(|source| source.is_first_choice && source.has_complete_listing()) {
                 history.record_listing(source.relay, self.plan.now);
             }
         });

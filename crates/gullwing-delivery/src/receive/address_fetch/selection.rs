@@ -33,7 +33,7 @@ impl AddressFetch<'_> {
                 let replaced_count =
                     self.plan.failure_period.map_or(0, |_| coding.fragment_count - coding.required_count);
                 let overloaded_count = self.count_sources(|source| source.state == SourceState::Overloaded);
-                let asked_count = self.count_sources(FetchSource::is_usable)
+                let asked_count = self.count_sources(FetchSource::may_complete_listing)
                     + self.count_omitted_sources()
                     + overloaded_count.saturating_sub(replaced_count.into());
                 let missing_count = self.limit_top_count(relay_count).saturating_sub(asked_count);
@@ -52,7 +52,7 @@ impl AddressFetch<'_> {
         self.resume_listed_sources(hint_time);
         let coding = self.plan.coding();
         let has_substitute = self.sources.iter().any(|source| !source.is_first_choice && source.has_responded);
-        let usable_count = self.count_sources(|source| source.is_first_choice && source.is_usable());
+        let usable_count = self.count_sources(|source| source.is_first_choice && source.may_complete_listing());
         self.has_new_hint || (has_substitute && usable_count <= (coding.fragment_count - coding.required_count).into())
     }
 
@@ -71,7 +71,7 @@ impl AddressFetch<'_> {
         self.query_sources(usize::MAX, |source| is_due(source) && source.overlap.is_none());
         for overlap in [Overlap::Middle, Overlap::Storage, Overlap::Guard] {
             let unlisted_count = self.plan.departures.unconfirmed_count
-                + self.count_sources(|source| source.is_candidate && !source.is_usable());
+                + self.count_sources(|source| source.is_candidate && !source.may_complete_listing());
             let excess_count = (unlisted_count + 1).saturating_sub(self.plan.coding().required_count.into());
             self.query_sources(excess_count, |source| is_due(source) && source.overlap == Some(overlap));
         }
@@ -86,7 +86,7 @@ impl AddressFetch<'_> {
             usize::from(self.plan.coding().required_count) - 1 - self.find_departures().unconfirmed_count;
         let candidates = self.sources.iter().filter(|source| source.is_candidate);
         let is_unlisted =
-            |source: &&FetchSource| !(source.is_deferred() || source.is_postponed || source.is_finished());
+            |source: &&FetchSource| !(source.is_deferred() || source.is_postponed || source.has_complete_listing());
         let lacks_final_response = |source: &&FetchSource| {
             let last_result = self.plan.progress.last_queries.get(&source.relay).map(|query| query.result);
             let was_final = source.is_postponed && last_result == Some(QueryResult::Listed { is_final: true });

@@ -6,8 +6,9 @@ use std::time::Duration;
 use gullwing_protocol::compact::{PossessionProof, ProofNonce, TokenPrefix};
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::placement::Listing;
 use gullwing_protocol::request::{
-    FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response,
+    FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response, StoreState,
 };
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_routing::{EventKind, Exchange, Overlap, RequestId};
@@ -151,6 +152,8 @@ pub(crate) struct FetchSource {
     /// Whether every page was final and every fragment valid. A put can land behind the cursor until a page is
     /// final, and a fragment that was corrupted in one response may be intact in the next.
     is_final: bool,
+    /// Whether a page has reported an unrepaired loss. Its fragments are used, but its listing proves no absence.
+    has_loss: bool,
     /// The issuer keys of its fragments that the plan's directory lacks. Such a fragment may be of a saved envelope,
     /// so its listing does not count as finished.
     pub unknown_key_ids: BTreeSet<IssuerKeyId>,
@@ -194,6 +197,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         invalid_page_count: 0,
         has_refused_range: false,
         is_final: true,
+        has_loss: false,
         unknown_key_ids: BTreeSet::new(),
     };
     plan.list_relays().into_iter().enumerate().map(build_source).collect()
@@ -344,6 +348,7 @@ impl FetchSource {
                 self.group_status.get_or_insert(status);
                 self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
                 self.is_final &= status.is_final();
+                self.has_loss |= status.get_store_state() == StoreState::Lost;
                 self.page_count += 1;
                 let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
                     self.end_range(index);
@@ -410,6 +415,23 @@ impl FetchSource {
 
     pub(crate) fn is_finished(&self) -> bool {
         self.state == SourceState::Asked && !self.has_work() && self.unknown_key_ids.is_empty()
+    }
+
+    pub(crate) fn get_listing(&self) -> Listing {
+        match (self.is_finished(), self.has_loss) {
+            (false, _) => Listing::Missing,
+            (true, true) => Listing::AfterLoss,
+            (true, false) => Listing::Complete,
+        }
+    }
+
+    pub(crate) fn has_complete_listing(&self) -> bool {
+        self.get_listing() == Listing::Complete
+    }
+
+    /// Returns whether its listing is complete or is expected to be.
+    pub(crate) fn may_complete_listing(&self) -> bool {
+        self.is_usable() && !self.has_loss
     }
 
     pub(crate) fn has_final_response(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use gullwing_protocol::cover::CoverRequest;
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_runtime::store::StoreError;
 use tokio::time::Instant;
 
@@ -44,6 +45,15 @@ impl AddressFetch<'_> {
         }
         let mut progress = plan.progress.clone();
         progress.pending = self.assembler.list_pending_envelopes();
+        if plan.is_relisting {
+            if progress.pending.is_empty() && !self.assembler.has_overflowed() {
+                return self.save_relisting();
+            }
+            // The address is open until the envelope is delivered or cannot reach k fragments.
+            progress = FetchState { pending: progress.pending, ..FetchState::default() };
+            (self.plan.is_relisting, self.plan.progress) = (false, FetchState::default());
+        }
+        let plan = &self.plan;
         let may_hide_messages = |time| plan.find_departures(|_| false, |_| false, Some(time)).may_hide_messages;
         progress.repair_time = self.find_repair_time().filter(|&time| may_hide_messages(time));
         let is_truncated = self.assembler.has_overflowed() || progress.pending.len() > MAX_STORED_PENDING_COUNT;
@@ -67,7 +77,7 @@ impl AddressFetch<'_> {
             progress.last_full_poll = Some(if is_listing_final { plan.now } else { start_time });
             progress.last_queries.retain(|_, query| query.result == QueryResult::Departed);
             progress.listed_relays =
-                self.sources.iter().filter(|source| source.is_finished()).map(|source| source.relay).collect();
+                self.sources.iter().filter(|source| source.has_complete_listing()).map(|source| source.relay).collect();
         }
         if progress.pending != plan.progress.pending || progress.pending.len() == MAX_STORED_PENDING_COUNT {
             self.record_pending_envelopes(&mut progress.pending)?;
@@ -75,6 +85,19 @@ impl AddressFetch<'_> {
         progress.pending.truncate(MAX_STORED_PENDING_COUNT);
         self.plan.is_exhaustive = false;
         self.plan.save_progress(self.receiver, progress)
+    }
+
+    /// Leaves the relisting due if the device may be offline, or deferred relays may hide an envelope.
+    fn save_relisting(&mut self) -> Result<(), StoreError> {
+        if !self.has_response() || self.plan.needs_deferred_fetch() {
+            return Ok(());
+        }
+        let final_relays = self.has_enough_responses().then(|| self.list_final_relays());
+        self.plan.save_relisting(self.receiver, final_relays)
+    }
+
+    fn list_final_relays(&self) -> BTreeSet<RelayIndex> {
+        self.sources.iter().filter(|source| source.has_final_response()).map(|source| source.relay).collect()
     }
 
     /// Updates the `final_relays` of `progress`. Returns whether every saved envelope has an honest holder among them.
@@ -86,8 +109,7 @@ impl AddressFetch<'_> {
         if is_truncated || !plan.is_past_cutoff() {
             return false;
         }
-        let sources = self.sources.iter().filter(|source| source.has_final_response());
-        let relays: BTreeSet<_> = sources.map(|source| source.relay).collect();
+        let relays = self.list_final_relays();
         if plan.is_listed() {
             // A relay that was not asked again may have rebuilt a fragment of a pending envelope.
             if plan.is_exhaustive || progress.pending.is_empty() {
