@@ -10,6 +10,7 @@ pub mod durability;
 mod evaluation;
 mod execution;
 mod fault;
+mod holder_losses;
 pub mod keys;
 mod logging;
 mod recorder;

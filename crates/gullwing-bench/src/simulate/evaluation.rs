@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::execution::Execution;
 use super::fault::Fault;
+use super::holder_losses::{FIRST_HOLDER_LOSS_SEED, check_reported_losses};
 use super::scenario::{LOAD_S, OPERATION_TIMEOUT, Scenario};
 use super::scenario_extensions::RECOVERY_S;
 use super::settlement::settle_credit;
@@ -89,6 +90,9 @@ pub(super) fn run_scenario(
             Time::from_seconds(LOAD_S + RECOVERY_S),
             &execution.world.disks,
         )?);
+        if seed >= FIRST_HOLDER_LOSS_SEED {
+            violations.extend(check_reported_losses(&execution.recorder.lock().history));
+        }
         violations.append(&mut execution.recorder.lock().violations);
         let tally = settle_credit(&mut execution, &mut violations).await?;
         violations

@@ -21,6 +21,7 @@ use rand::{Rng as _, RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::fault::{DiskState, FaultKind, FaultSchedule, FaultTap, RelayFaults};
+use super::holder_losses::damage_fragments;
 use super::logging::log_packet;
 use super::recorder::{Recorder, RecordingStore};
 use super::scenario::{ABSENT_DEVICE, DRAIN_S, LOAD_S, OPERATION_TIMEOUT, Operation, REPAIR_DEADLINE_S, Scenario};
@@ -304,6 +305,8 @@ impl Execution {
         self.update_clock(machine, time);
         self.world.get_disk(machine).set_capacity(is_full.then_some(0));
         self.world.get_disk(machine).set_sync_latency(sync_latency);
+        let has_read_errors = self.schedule.list_faults(machine, time).any(|fault| fault.kind == FaultKind::ReadErrors);
+        self.world.get_disk(machine).set_reads_failing(has_read_errors);
         if is_off && self.stopped_machines.insert(machine) {
             self.world.crash_machine(machine);
         } else if !is_off && self.stopped_machines.remove(&machine) {
@@ -317,6 +320,7 @@ impl Execution {
         match (self.schedule.faults[fault_index].kind, machine) {
             (FaultKind::Rollback, _) => self.take_backup(machine, fault_index),
             (FaultKind::Retirement, Machine::Relay(index)) => self.world.retire_relay(index),
+            (FaultKind::DamagedSlots, _) => damage_fragments(&disk)?,
             (FaultKind::SyncFailure, _) => disk.fail_next_syncs(1),
             (FaultKind::PowerLoss(DiskState::Damaged), _) => damage_files(&disk, &mut self.rng)?,
             (FaultKind::PowerLoss(DiskState::Old | DiskState::Empty), _) => {

@@ -62,6 +62,10 @@ pub(super) enum FaultKind {
     FullDisk,
     /// The next synchronization fails and discards its writes.
     SyncFailure,
+    /// Every read of the disk fails.
+    ReadErrors,
+    /// At the start, every stored fragment is damaged. The targets keep running.
+    DamagedSlots,
     /// At the end, the targets restart with the storage that was durable at the start.
     Rollback,
     /// The targets hand their fragments over and leave for good, so it excuses no loss.
@@ -108,7 +112,8 @@ impl Fault {
         let kind = match self.kind {
             FaultKind::PowerLoss(DiskState::Intact) => EventKind::Crash,
             FaultKind::PowerLoss(DiskState::Replaced) => EventKind::Destroy,
-            FaultKind::PowerLoss(_) => EventKind::Wipe,
+            FaultKind::PowerLoss(_) | FaultKind::DamagedSlots => EventKind::Wipe,
+            FaultKind::ReadErrors => EventKind::CorruptReads,
             FaultKind::Pause => EventKind::Pause,
             FaultKind::Partition { .. } => EventKind::Partition,
             FaultKind::ClockSkew { .. } => EventKind::ClockSkew,

@@ -160,6 +160,8 @@ impl Scenario {
             FaultKind::PowerLoss(DiskState::Intact) => (choose_item(&[1, 4, relay_count], rng), false),
             FaultKind::PowerLoss(_)
             | FaultKind::Rollback
+            | FaultKind::ReadErrors
+            | FaultKind::DamagedSlots
             | FaultKind::Retirement
             | FaultKind::Dishonesty(_)
             | FaultKind::ByzantineReplication(_) => (3, true),

@@ -14,6 +14,7 @@ use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
 
 use super::fault::{DiskState, Fault, FaultKind, Targets};
+use super::holder_losses::FIRST_HOLDER_LOSS_SEED;
 use super::scenario::{DRAIN_S, LOAD_S, ORIGIN, Operation, Scenario, choose_item, draw_range};
 use super::world::World;
 use crate::node::byzantine_responses::ByzantineStrategy;
@@ -21,7 +22,7 @@ use crate::random::{ScheduleRng, Stream, derive_rng, draw_uniform};
 use crate::time::Time;
 
 /// An epoch that outlasts the load and the drain, so that no rollover makes a client ask every relay.
-const LONG_EPOCH_MS: u64 = 480_000;
+pub(super) const LONG_EPOCH_MS: u64 = 480_000;
 /// With it no periodic full poll is due in a run, so only a hint reveals a message outside the first n relays.
 const DEFAULT_EPOCH_MS: u64 = 86_400_000;
 /// From this long after the last fault, a routine poll or a subscription must find every saved message.
@@ -36,6 +37,9 @@ impl Scenario {
     /// Adds each extension with a probability of a quarter. One seed in 16 also has default epochs and an unnoticed
     /// outage.
     pub(super) fn add_extensions(&mut self) -> anyhow::Result<()> {
+        if self.plan.seed >= FIRST_HOLDER_LOSS_SEED {
+            return self.add_holder_losses();
+        }
         let rng = &mut derive_rng(self.plan.seed, Stream::Messages, 1);
         let has_default_epochs = derive_rng(self.plan.seed, Stream::Messages, 2).random_ratio(1, 16);
         if rng.random_ratio(1, 4) || has_default_epochs {
@@ -143,7 +147,7 @@ impl Scenario {
         }
     }
 
-    fn add_fault(&mut self, kind: FaultKind, interval: Range<Time>, targets: Targets) {
+    pub(super) fn add_fault(&mut self, kind: FaultKind, interval: Range<Time>, targets: Targets) {
         let interval = interval.start..interval.end.min(Time::from_seconds(LOAD_S));
         if !interval.is_empty() {
             self.faults.push(Fault { kind, interval, targets });
@@ -163,7 +167,7 @@ impl Scenario {
     }
 
     /// Returns the list that the founding directory gives `recipient` at `time`.
-    fn list_preferred_relays(&self, world: &World, time: Time, recipient: u32) -> Vec<Targets> {
+    pub(super) fn list_preferred_relays(&self, world: &World, time: Time, recipient: u32) -> Vec<Targets> {
         let (parameters, directory) = (&self.plan.parameters, DirectoryView::from_genesis(&world.genesis));
         let epoch = parameters.calendar.get_epoch(ORIGIN + (time - Time::ZERO));
         let address = world.get_link(recipient).mailbox().derive_address(world.ledger.network_id(), epoch);

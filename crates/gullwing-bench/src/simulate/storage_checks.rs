@@ -46,6 +46,8 @@ pub(super) fn check_acknowledgements(recorder: &Recorder, schedule: &FaultSchedu
             schedule.faults.iter().filter(|fault| fault.interval.start <= now && fault.targets.contains(machine));
         faults.any(|fault| match fault.kind {
             FaultKind::PowerLoss(state) => state != DiskState::Intact,
+            FaultKind::DamagedSlots => true,
+            FaultKind::ReadErrors => fault.interval.contains(&now),
             FaultKind::Rollback => fault.interval.end <= now,
             kind => kind == FaultKind::Dishonesty(EventKind::DiscardWrites),
         })
@@ -128,8 +130,13 @@ pub(super) fn check_repairs(
             && count_indexes(honest_holders.filter(|(machine, _)| !is_retired(machine))) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
+    // A running relay finds a damaged slot only when a fetch or an audit reads it.
+    let has_latent_damage = |envelope: &SavedEnvelope| {
+        let mut faults = schedule.faults.iter().filter(|fault| fault.kind == FaultKind::DamagedSlots);
+        faults.any(|fault| envelope.relays.iter().any(|relay| fault.targets.relays.contains(&relay.index)))
+    };
     Ok(list_unread_envelopes(history)
-        .filter(|(_, envelope)| is_due(&envelope.id))
+        .filter(|(_, envelope)| is_due(&envelope.id) && !has_latent_damage(envelope))
         .filter_map(describe_envelope)
         .collect())
 }

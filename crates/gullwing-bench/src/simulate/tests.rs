@@ -34,6 +34,13 @@ fn seeds_with_retirements_and_operators_of_several_relays_keep_every_promise() {
 }
 
 #[test]
+fn seeds_in_which_all_holders_fail_together_keep_every_promise() {
+    let first_seed = holder_losses::FIRST_HOLDER_LOSS_SEED;
+    let report = run_seeds(&SimulateOptions { first_seed, seed_count: 24, seed: None, thread_count: None });
+    assert_eq!(report.failed_seeds, BTreeMap::new());
+}
+
+#[test]
 fn regression_seeds_have_no_violation() {
     for seed in REGRESSION_SEEDS {
         assert_eq!(supervise_seed(seed).violations, Vec::<String>::new(), "seed {seed}");
