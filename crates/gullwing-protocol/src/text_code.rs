@@ -2,11 +2,14 @@
 
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Fe32, Fe32IterExt as _, Hrp};
+use unicode_normalization::UnicodeNormalization as _;
 
 const CHECKSUM_LENGTH: usize = 6;
 /// The longest code whose errors Bech32m detects.
 const MAX_CODE_LENGTH: usize = 1023;
 const MAX_TEXT_LENGTH: usize = 16 << 10;
+/// A prefix that fewer characters of Bech32m follow is a mention or an abbreviation, and no damaged code.
+const MIN_DAMAGED_CODE_LENGTH: usize = 48;
 
 /// Text that does not contain exactly one intact code.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -75,15 +78,24 @@ impl TextCode {
             .expect("every payload is below Bech32m's length limit")
     }
 
-    /// Finds the code in `text`, ignoring case, surrounding words and all but ASCII letters and digits.
+    /// Finds the code in `text`, ignoring case, surrounding words and all but ASCII letters and digits. Ligatures and
+    /// the multiplication sign, which word processors substitute, count as their letters.
     pub(crate) fn decode_payload(&self, text: &str) -> Result<(TextForm, Vec<u8>), TextCodeError> {
         if text.len() > MAX_TEXT_LENGTH {
             return Err(TextCodeError::TooLong { length: text.len() });
         }
-        let text = text.replace(|character: char| !character.is_ascii_alphanumeric(), "").to_ascii_lowercase();
+        let characters = text.nfkc().map(|character| if character == '×' { 'x' } else { character });
+        let text = String::from_iter(characters.filter(char::is_ascii_alphanumeric)).to_ascii_lowercase();
         let marker = format!("{}1", self.prefix);
-        let mut payloads = text.match_indices(&marker).map(|(offset, _)| self.decode_leading_code(&text[offset..]));
-        let payload = payloads.next().ok_or(TextCodeError::MissingPrefix { prefix: self.prefix })??;
+        let offsets = Vec::from_iter(text.match_indices(&marker).map(|(offset, _)| offset));
+        let first_offset = *offsets.first().ok_or(TextCodeError::MissingPrefix { prefix: self.prefix })?;
+        let decode_candidate = |&offset: &usize| {
+            let digits = text[offset + marker.len()..].chars().map_while(|character| Fe32::from_char(character).ok());
+            let is_long = digits.take(MIN_DAMAGED_CODE_LENGTH).count() == MIN_DAMAGED_CODE_LENGTH;
+            is_long.then(|| self.decode_leading_code(&text[offset..]))
+        };
+        let mut payloads = offsets.iter().filter_map(decode_candidate);
+        let payload = payloads.next().unwrap_or_else(|| self.decode_leading_code(&text[first_offset..]))?;
         if payloads.all(|other| other.as_ref() == Ok(&payload)) { Ok(payload) } else { Err(TextCodeError::Ambiguous) }
     }
 

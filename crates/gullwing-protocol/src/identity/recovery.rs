@@ -6,6 +6,8 @@ use std::str::FromStr;
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
+use unicode_normalization::UnicodeNormalization as _;
+use unicode_normalization::char::is_combining_mark;
 use zeroize::Zeroizing;
 
 use super::certificate::{CERTIFICATE_LABEL, CertificateBody, CertificateForm, Origin, compute_identity_id};
@@ -110,9 +112,11 @@ impl RecoveryCode {
 impl FromStr for RecoveryCode {
     type Err = RecoveryCodeError;
 
-    /// Ignores case, and all but letters, so that a numbered or wrapped list is accepted.
+    /// Ignores case, accents, soft hyphens and all but letters, so that a numbered or wrapped list is accepted.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let text = Zeroizing::new(text.to_lowercase());
+        let characters = text.nfkd().flat_map(char::to_lowercase);
+        let mut text = Zeroizing::new(String::with_capacity(text.len()));
+        text.extend(characters.filter(|&character| character != '\u{ad}' && !is_combining_mark(character)));
         let words =
             Vec::from_iter(text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()));
         if words.len() != WORD_COUNT {

@@ -3,12 +3,14 @@ use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT as BASE_POINT, EIGHT_T
 use gullwing_protocol::contact_link::{ContactLink, LinkError};
 use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::hash::encode_value;
-use gullwing_protocol::identity::Route;
+use gullwing_protocol::identity::{RecoveryCode, Route};
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::text_code::TextCodeError;
 use gullwing_protocol::voucher::{Voucher, VoucherError};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 
 use crate::fixture::{NETWORK_ID, RELAY_ID, create_rng};
 use crate::identity::list_credentials;
@@ -66,6 +68,29 @@ proptest! {
     fn parses_any_displayed_voucher(bytes: [u8; 32]) {
         let voucher: Voucher = borsh::from_slice(&bytes).unwrap();
         prop_assert_eq!(format!(" {voucher}\n").to_uppercase().parse(), Ok(voucher));
+    }
+}
+
+#[test]
+fn parses_codes_as_word_processors_and_senders_change_them() {
+    let widen = |character: char| char::from_u32(u32::from(character) + 0xfee0).filter(|_| character != ' ');
+    for seed_byte in 0..32 {
+        let link = build_link([seed_byte; 32], true);
+        let text = link.encode(&NETWORK_ID);
+        for text in [
+            text.replace("ff", "\u{fb00}").replace("fl", "\u{fb02}").replace('x', "×"),
+            format!("It starts with gwlink1, as in {}… Here it is: {text} (not gwlink1…)", &text[..30]),
+        ] {
+            assert_eq!(parse_link(&text), Ok(link), "{text}");
+        }
+        let code = RecoveryCode::generate(&mut StdRng::seed_from_u64(seed_byte.into())).encode();
+        for text in [
+            code.replace("fi", "\u{fb01}").replace('a', "a\u{ad}"),
+            code.to_uppercase().replace('I', "İ"),
+            code.chars().map(|character| widen(character).unwrap_or(character)).collect(),
+        ] {
+            assert_eq!(text.parse::<RecoveryCode>().unwrap().encode(), code, "{text}");
+        }
     }
 }
 
