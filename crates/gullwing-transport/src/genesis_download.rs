@@ -1,5 +1,6 @@
 //! Downloads the genesis of a network of which only the id is known.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use crate::link::Network;
 
 /// Covers the directory of 3,000 relays at 64 kbit/s.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(90);
+/// The timeout of each source's connection, by round. The first skips a dead source, and the second covers a slow proxy.
+const CONNECT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 
 /// Returns the genesis of `network_id`, and a later certified directory if its source has one. Each of `sources` sees
 /// the caller's address, so the next one is asked only after a failure.
@@ -22,9 +25,11 @@ pub async fn download_genesis(
     sources: &[Mirror],
 ) -> io::Result<(Genesis, Option<Arc<DirectoryView>>)> {
     let mut last_error = io::Error::other("sources is empty");
-    for Mirror { id, address } in sources {
+    let mut attempts = VecDeque::from_iter(sources.iter().map(|source| (source, 0)));
+    while let Some((source @ Mirror { id, address }, round)) = attempts.pop_front() {
         let entry = ValidatorEntry { id: *id, address: address.clone(), consensus_address: String::new() };
-        let connection = ValidatorConnection::new(entry, Arc::clone(&network));
+        let connection =
+            ValidatorConnection::new(entry, Arc::clone(&network)).with_connect_timeout(CONNECT_TIMEOUTS[round]);
         let error = match connection.send_request(&Request::GetGenesis, DOWNLOAD_TIMEOUT).await {
             Ok(Response::Genesis(genesis)) if genesis.compute_network_id() == *network_id => {
                 genesis.validate().map_err(io::Error::other)?;
@@ -34,6 +39,9 @@ pub async fn download_genesis(
             Ok(_) => io::Error::other("it serves another network"),
             Err(error) => error,
         };
+        if error.kind() == io::ErrorKind::TimedOut && round + 1 < CONNECT_TIMEOUTS.len() {
+            attempts.push_back((source, round + 1));
+        }
         last_error = io::Error::new(error.kind(), format!("{address:?}: {error}"));
     }
     Err(last_error)

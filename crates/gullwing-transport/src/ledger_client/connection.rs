@@ -33,6 +33,7 @@ const MIN_UPLOAD_RATE: u64 = 32 << 10;
 pub struct ValidatorConnection {
     entry: ValidatorEntry,
     network: Arc<dyn Network>,
+    connect_timeout: Duration,
     /// Locked while connecting, so that concurrent requests share one link.
     session: tokio::sync::Mutex<Option<Arc<Session>>>,
     failed_at: Mutex<Option<Instant>>,
@@ -41,7 +42,18 @@ pub struct ValidatorConnection {
 impl ValidatorConnection {
     /// Returns a connection without a link.
     pub fn new(entry: ValidatorEntry, network: Arc<dyn Network>) -> Self {
-        Self { entry, network, session: tokio::sync::Mutex::default(), failed_at: Mutex::default() }
+        Self {
+            entry,
+            network,
+            session: tokio::sync::Mutex::default(),
+            failed_at: Mutex::default(),
+            connect_timeout: CONNECT_TIMEOUT,
+        }
+    }
+
+    /// Replaces the timeout of a new link, whose default suits a node without a proxy.
+    pub fn with_connect_timeout(self, connect_timeout: Duration) -> Self {
+        Self { connect_timeout, ..self }
     }
 
     pub(super) fn entry(&self) -> &ValidatorEntry {
@@ -72,7 +84,7 @@ impl ValidatorConnection {
             if !self.is_connected() {
                 tokio::time::timeout(LOOKUP_TIMEOUT, self.network.prefetch_address(&self.entry.address)).await??;
             }
-            let session = tokio::time::timeout(CONNECT_TIMEOUT, self.open_session()).await??;
+            let session = tokio::time::timeout(self.connect_timeout, self.open_session()).await??;
             session.send_request(request, timeout).await
         }
         .await;
