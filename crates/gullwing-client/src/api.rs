@@ -19,4 +19,5 @@ pub(crate) mod send;
 pub(crate) mod setup;
 pub(crate) mod status;
 mod timers;
+mod tip_lines;
 mod tokens;

@@ -29,6 +29,15 @@ struct InvitationRecord {
     expires_at: Timestamp,
 }
 
+/// Returns whether an invitation for `name` is valid.
+pub(crate) fn has_invitation(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    name: &str,
+) -> Result<bool, StoreError> {
+    Ok(INVITATIONS.list_values(transaction)?.iter().any(|other| other.name == name && router.now() <= other.expires_at))
+}
+
 /// Stores an invitation for `name`, and deletes an earlier one for it and the expired ones.
 pub(crate) fn insert_invitation(
     router: &Router,

@@ -252,6 +252,11 @@ impl TokenWallet {
         retry_during_overload(&self.router, || self.fetch_allowance(voucher, true)).await.map(drop)
     }
 
+    /// Returns whether `voucher` is stored.
+    pub fn has_voucher(&self, voucher: &Voucher) -> Result<bool, StoreError> {
+        self.store.read(|transaction| VOUCHERS.contains(transaction, voucher))
+    }
+
     /// Stores `voucher` unless its issuer reports that it is unusable.
     pub async fn check_and_add_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
         let _redemption_guard = self.shared.redemption_lock.lock().await;

@@ -1,6 +1,7 @@
 //! The HTTP endpoint with `/health`, `/metrics` and `/status`.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,13 +71,19 @@ pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) 
         .route("/health", get(get_health))
         .route("/metrics", get(get_metrics))
         .route("/status", get(get_status));
-    let service = TowerToHyperService::new(router.with_state(monitor));
+    match serve_http(listener, router.with_state(monitor), Some(CONNECTION_TIMEOUT)).await {}
+}
+
+/// Serves `router` with a bounded number of connections. One that is upgraded, as to a WebSocket, no longer counts. With
+/// a `connection_timeout`, each has one request.
+pub async fn serve_http(listener: TcpListener, router: Router, connection_timeout: Option<Duration>) -> Infallible {
+    let service = TowerToHyperService::new(router);
     let (mut tasks, mut connections) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => TokioIo::new(stream),
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a monitoring connection");
+                tracing::warn!(%error, "cannot accept an HTTP connection");
                 sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
@@ -87,8 +94,11 @@ pub async fn serve_monitoring(listener: TcpListener, monitor: Arc<dyn Monitor>) 
             connections.pop_front().inspect(|connection| connection.abort());
             tasks.join_next().await;
         }
-        let connection = http1::Builder::new().keep_alive(false).serve_connection(stream, service.clone());
-        connections.push_back(tasks.spawn(timeout(CONNECTION_TIMEOUT, connection)));
+        let connection = http1::Builder::new()
+            .keep_alive(connection_timeout.is_none())
+            .serve_connection(stream, service.clone())
+            .with_upgrades();
+        connections.push_back(tasks.spawn(timeout(connection_timeout.unwrap_or(Duration::MAX), connection)));
     }
 }
 

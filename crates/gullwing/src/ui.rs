@@ -18,6 +18,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use gullwing_client::{Client, ClientOptions};
 use gullwing_runtime::files::{DirectoryLock, lock_directory};
+use gullwing_runtime::monitoring::serve_http;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -57,13 +58,16 @@ impl AppServer {
 
     /// Serves until the shutdown.
     pub(crate) async fn serve(self) -> anyhow::Result<()> {
-        let router = http::build_router(self.app.clone(), self.launch_code, self.listener.local_addr()?);
-        let result = tokio::select! {
-            result = axum::serve(self.listener, router) => result,
+        let launch_code = Arc::new(self.launch_code);
+        let router = http::build_router(self.app.clone(), launch_code.clone(), self.listener.local_addr()?);
+        tokio::select! {
+            never = serve_http(self.listener, router, None) => match never {},
+            never = launch_code.retry_failed_writes() => match never {},
             never = self.app.lock_while_unattended() => match never {},
-            () = self.app.shutdown.cancelled() => Ok(()),
-        };
+            () = self.app.shutdown.cancelled() => {}
+        }
         self.app.lock();
-        Ok(result?)
+        launch_code.remove_files();
+        Ok(())
     }
 }

@@ -50,6 +50,19 @@ impl Client {
         Ok(invitation)
     }
 
+    /// Returns whether [`Client::create_invitation`] for `name` would cancel an invitation, or take the suggested name
+    /// from the stranger who has used one.
+    pub fn has_invitation(&self, name: &str) -> Result<bool, ClientError> {
+        let name = clean_name(name);
+        self.store().read(|transaction| {
+            let mut has_invitation = invitations::has_invitation(self.router(), transaction, &name)?;
+            for id in suggestions::list_candidates(transaction, &name)? {
+                has_invitation |= suggestions::is_invited(transaction, id)?;
+            }
+            Ok(has_invitation)
+        })
+    }
+
     /// Like [`Client::create`], on the network of `invitation`, whose genesis and directory it first downloads through the
     /// proxy of `options`. Call [`Client::join`] next.
     pub async fn create_from_invitation(

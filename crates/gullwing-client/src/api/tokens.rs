@@ -20,6 +20,16 @@ impl Client {
         self.prefetch_tokens(1).await
     }
 
+    /// Fails unless the issuer confirms that `voucher` can pay. It stores nothing.
+    pub async fn check_voucher(&self, voucher: &Voucher) -> Result<(), ClientError> {
+        Ok(self.wallet().check_voucher(*voucher).await.map(drop)?)
+    }
+
+    /// Returns whether `voucher` pays for this user's messages. Anyone could spend it if it were in a published link.
+    pub fn has_voucher(&self, voucher: &Voucher) -> Result<bool, ClientError> {
+        Ok(self.wallet().has_voucher(voucher)?)
+    }
+
     /// Stores tokens that were obtained elsewhere.
     pub fn import_tokens(&self, tokens: Vec<SpendableToken>) -> Result<(), ClientError> {
         Ok(self.wallet().import_tokens(&tokens)?)

@@ -219,15 +219,20 @@ fn read_format_version(connection: &Connection) -> rusqlite::Result<u32> {
 
 impl Store for SqliteStore {
     fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        // The open files and SQLite's cache outlast a wipe.
+        self.check_existence()?;
         Ok(self.start_transaction(mode)?)
     }
 
     fn run_write(&self, operation: &mut WriteOperation<'_>) -> Result<(), StoreError> {
+        self.check_existence()?;
         self.writer.run_transaction(|connection| {
             let (connection, cache) = (Access::Borrowed(connection), RecordCache::default());
             let mut transaction = SqliteTransaction { connection, cipher: &self.cipher, cache };
             if operation(&mut transaction) { transaction.flush_cache().map(|()| true) } else { Ok(false) }
-        })
+        })?;
+        // A commit to a deleted file is not durable, so no relay may be told to delete what it has stored.
+        self.check_existence()
     }
 
     fn check_existence(&self) -> Result<(), StoreError> {

@@ -208,11 +208,10 @@ describe("input", { concurrency: 4 }, () => {
     const page = await openUnlockedApp(t, alice.directory);
     await page.findRow("Bob").click();
     await page.keyboard.type("short-lived");
-    await page.evaluate(async () => {
-      const { refreshStore, findConversation } = await import("/store.js");
-      while (!findConversation("Bob").draft) await refreshStore();
-      while (findConversation("Bob").draft) await refreshStore();
-    });
+    await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), "short-lived"));
+    // The draft expires, and the open field stores it again.
+    await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), null));
+    await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), "short-lived"));
     assert.equal(await findField(page, "Bob").inputValue(), "short-lived");
     await page.keyboard.press("Escape");
     await waitUntil(async () => assert.doesNotMatch(await page.content(), /short-lived/));

@@ -167,6 +167,17 @@ describe("lockout", { concurrency: true }, () => {
     });
   });
 
+  test("joins through a proxy that needs 6 s for each connection", async (t) => {
+    const [inviter, proxy, page] = await Promise.all([createUser(), startProxy(t, true, 6000), openApp(t)]);
+    await page.getByRole("button", { name: "Join with an invitation" }).click();
+    await page.getByLabel("Invitation", { exact: true }).fill(await createInvitation(inviter, "Bob"));
+    await page.getByLabel("Who invited you?").fill("Gusta");
+    await selectProxy(page, proxy.address);
+    await page.clickButton("Continue");
+    await page.completeSetup();
+    await page.findRow("Gusta").waitFor(RECOVERY_TIMEOUT);
+  });
+
   test("an open safety number follows a change of keys, and verifies no number unseen", async (t) => {
     const { alice, bob } = await createContacts();
     const page = await openUnlockedApp(t, alice.directory);

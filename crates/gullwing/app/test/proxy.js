@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import net from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 
 /** Returns the next `length` bytes of `socket`. */
 async function readBytes(socket, length) {
@@ -34,12 +35,12 @@ async function serveClient(socket) {
  * While the proxy is offline, it accepts connections and answers none. While it is paused, it answers them later.
  * @param {import("node:test").TestContext} test
  */
-export async function startProxy(test, isOnline) {
+export async function startProxy(test, isOnline, connectionDelayMs = 0) {
   const sockets = new Set();
   let pause;
   const server = net.createServer(async (socket) => {
     sockets.add(socket.on("error", () => {}));
-    await pause?.promise;
+    await Promise.all([pause?.promise, sleep(connectionDelayMs)]);
     if (isOnline) serveClient(socket).catch(() => socket.destroy());
   });
   const setPaused = (isPaused) => {

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import http from "node:http";
+import net from "node:net";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { openApp, openPage, startApp, waitUntil } from "./browser.js";
-import { createDirectory, createUser, runCommand, startProgram } from "./programs.js";
+import { createDirectory, createUser, PASSPHRASE, runCommand, startProgram } from "./programs.js";
 
 const UPGRADE_HEADERS = {
   connection: "upgrade",
@@ -134,4 +135,45 @@ test("removes only its own files from the data directory, and a wipe removes tho
   await (await startApp(t, directory)).program.kill();
   await runCommand(directory, ["wipe", "--yes"]);
   assert.ok(!fs.existsSync(directory));
+});
+
+test("idle connections do not keep the page from loading", async (t) => {
+  const { url } = await startApp(t, createDirectory());
+  const sockets = Array.from({ length: 300 }, () => net.connect(new URL(url).port, "127.0.0.1"));
+  t.after(() => sockets.forEach((socket) => socket.destroy()));
+  for (const socket of sockets) socket.on("error", () => {}).resume();
+  await waitUntil(() => assert.ok(sockets.filter((socket) => !socket.destroyed).length <= 64));
+  await (await openPage(t, url)).waitForText("Welcome to Gullwing");
+});
+
+test("a wipe ends the session of a restored identity, which has received nothing, and erases the proxy", async (t) => {
+  const [user, sender, directory] = [await createUser(), await createUser(), createDirectory()];
+  await user.run("backup", `${sender.directory}/backup`);
+  const program = startProgram(["--data-dir", directory, "--tcp-only", "ui", "--no-open"]);
+  t.after(program.stop);
+  const page = await openPage(t, JSON.parse(await program.readLine()).url);
+  await page.waitForText("Welcome to Gullwing");
+  const base64 = fs.readFileSync(`${sender.directory}/backup`, "base64");
+  await page.callMethod("app.restore", { base64, passphrase: PASSPHRASE });
+  await page.reload();
+  await page.waitForText("What happened to your old device?");
+  assert.equal((await page.callMethod("status")).is_connected, null);
+  await runCommand(directory, ["wipe", "--yes"]);
+  await page.waitForText("Welcome to Gullwing");
+  assert.ok(!fs.existsSync(`${directory}/app/options`));
+});
+
+test("an unreadable store can be erased, and a launch file is written once that is possible", async (t) => {
+  const { directory } = await createUser();
+  const { url } = await startApp(t, directory);
+  fs.writeFileSync(`${directory}/client.db`, Buffer.alloc(8192));
+  fs.rmSync(`${directory}/app/url`);
+  fs.mkdirSync(`${directory}/app/url`);
+  const page = await openPage(t, url);
+  await page.clickButton("Erase everything");
+  await page.clickButton("Erase now");
+  await page.waitForText("Welcome to Gullwing");
+  fs.rmdirSync(`${directory}/app/url`);
+  const newUrl = await waitUntil(() => fs.readFileSync(`${directory}/app/url`, "utf8"));
+  await (await openPage(t, newUrl)).waitForText("Welcome to Gullwing");
 });

@@ -34,7 +34,7 @@ pub(super) async fn run_app(context: &Context, arguments: UiArguments) -> anyhow
     if files.has_server() {
         let options = &context.client_options;
         ensure!(
-            *options == ClientOptions::default() || files.has_options(options)?,
+            *options == ClientOptions::default() || files.has_options(options),
             "the app is running without this --socks5 or --tcp-only: quit it first"
         );
         return show_page(&files, arguments.no_open, None, &shutdown).await;

@@ -10,6 +10,7 @@ use gullwing_client::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::oneshot;
 
 use super::groups::call_group_method;
 use super::json_rpc::{Parameters, RpcError};
@@ -260,7 +261,7 @@ pub(crate) async fn call_method(
             let timeout = parse_timeout(timeout)?;
             convert_reports(match (file, text.is_some() || base64.is_some()) {
                 (Some(file), false) => {
-                    client.send_file(&name, &file.load_file(path_access)?, &options, timeout).await?
+                    client.send_file(&name, &file.load_file(path_access).await?, &options, timeout).await?
                 }
                 (Some(_), true) => return Err(RpcError::from_parameter_error("file excludes text and base64")),
                 (None, _) => client.send_message(&name, &parse_body(text, base64)?, &options, timeout).await?,
@@ -434,9 +435,9 @@ struct FileParameter {
 }
 
 impl FileParameter {
-    fn load_file(self, path_access: PathAccess) -> Result<OutgoingFile, RpcError> {
+    async fn load_file(self, path_access: PathAccess) -> Result<OutgoingFile, RpcError> {
         let file = match (self.path, self.base64, &self.name) {
-            (Some(path), None, _) => OutgoingFile::read(check_path(&path, path_access)?)?,
+            (Some(path), None, _) => read_file(check_path(&path, path_access)?.to_owned()).await?,
             (None, base64 @ Some(_), Some(name)) => {
                 OutgoingFile { name: name.clone(), media_type: None, content: parse_body(None, base64)? }
             }
@@ -444,6 +445,14 @@ impl FileParameter {
         };
         Ok(OutgoingFile { name: self.name.unwrap_or(file.name), media_type: self.media_type, ..file })
     }
+}
+
+/// A FIFO or a stalled mount can block the read forever. A thread of the runtime would then delay its shutdown.
+async fn read_file(path: PathBuf) -> Result<OutgoingFile, RpcError> {
+    let (sender, receiver) = oneshot::channel();
+    let thread = std::thread::Builder::new().spawn(move || sender.send(OutgoingFile::read(&path)).is_ok());
+    thread.map_err(|error| RpcError::InvalidParameters(format!("path: cannot start a thread to read it: {error}")))?;
+    Ok(receiver.await.expect("the thread sends a result")?)
 }
 
 /// The caller does not know the daemon's working directory.

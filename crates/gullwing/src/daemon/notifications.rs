@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gullwing_client::store::StoreError;
 use gullwing_client::{Client, ClientError, Event};
 use gullwing_protocol::genesis::NetworkId;
 use serde_json::{Value, json};
@@ -89,7 +90,14 @@ impl Subscription {
     }
 
     fn read_log(&mut self) -> Result<Vec<Value>, ClientError> {
-        let page = self.client.read_event_log(Some(self.cursor), PAGE_LENGTH)?;
+        let page = match self.client.read_event_log(Some(self.cursor), PAGE_LENGTH) {
+            // A wipe ends the process, after this connection has carried its response.
+            Err(ClientError::Store(StoreError::NotFound(_))) => {
+                self.read_time = Instant::now() + LOG_CHECK_INTERVAL;
+                return Ok(Vec::new());
+            }
+            result => result?,
+        };
         let is_last_page = page.cursor - self.cursor < u64::from(PAGE_LENGTH);
         self.set_cursor(page.cursor);
         if is_last_page {

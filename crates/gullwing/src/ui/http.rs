@@ -39,12 +39,12 @@ const RESPONSE_HEADERS: [(&str, &str); 7] = [
 struct Server {
     app: Arc<App>,
     host: String,
-    launch_code: LaunchCode,
+    launch_code: Arc<LaunchCode>,
     /// A cookie would also go to the other ports of this host.
     session_token: Secret,
 }
 
-pub(super) fn build_router(app: Arc<App>, launch_code: LaunchCode, address: SocketAddr) -> Router {
+pub(super) fn build_router(app: Arc<App>, launch_code: Arc<LaunchCode>, address: SocketAddr) -> Router {
     let server = Arc::new(Server { app, host: address.to_string(), launch_code, session_token: Secret::generate() });
     Router::new()
         .route("/session", post(create_session).layer(DefaultBodyLimit::max(MAX_LAUNCH_CODE_LENGTH)))

@@ -1,9 +1,12 @@
 //! The single-use code with which a browser gets the session token, and the private files that pass it to the browser.
 //! A command line would show it to other users.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine as _};
 use gullwing_client::ClientOptions;
@@ -13,6 +16,7 @@ use gullwing_runtime::files::{
 use subtle::ConstantTimeEq as _;
 
 const DIRECTORY_NAME: &str = "app";
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// 256 random bits as text.
 pub(super) struct Secret(String);
@@ -47,6 +51,7 @@ impl LaunchFiles {
     pub(crate) fn remove_stale_files(data_directory: &Path) -> Option<PathBuf> {
         let files = Self { directory: data_directory.join(DIRECTORY_NAME) };
         if files.has_server() {
+            Self::remove_options(data_directory);
             return Some(files.directory);
         }
         files.remove_files();
@@ -68,9 +73,13 @@ impl LaunchFiles {
     }
 
     /// Returns whether the running server was started with `options`.
-    pub(crate) fn has_options(&self, options: &ClientOptions) -> Result<bool, FileError> {
-        let path = self.get_options_path();
-        Ok(std::fs::read_to_string(&path).with_path(&path)? == format!("{options:?}"))
+    pub(crate) fn has_options(&self, options: &ClientOptions) -> bool {
+        std::fs::read_to_string(self.get_options_path()).is_ok_and(|text| text == format!("{options:?}"))
+    }
+
+    /// Removes the file with the proxy's address after a wipe of `data_directory`, although a server may be running.
+    pub(super) fn remove_options(data_directory: &Path) {
+        _ = std::fs::remove_file(Self { directory: data_directory.join(DIRECTORY_NAME) }.get_options_path());
     }
 
     pub(crate) fn read_url(&self) -> Result<String, FileError> {
@@ -102,6 +111,8 @@ pub(super) struct LaunchCode {
     code: Mutex<Secret>,
     files: LaunchFiles,
     address: SocketAddr,
+    /// Whether the files lack `code`, for example because the disk is full.
+    has_stale_files: AtomicBool,
     _lock: DirectoryLock,
 }
 
@@ -109,7 +120,8 @@ impl LaunchCode {
     pub(super) fn publish(files: LaunchFiles, address: SocketAddr, options: &ClientOptions) -> Result<Self, FileError> {
         let lock = lock_directory(&files.directory)?;
         replace_file(&files.get_options_path(), format!("{options:?}").as_bytes())?;
-        let launch_code = Self { code: Secret::generate().into(), files, address, _lock: lock };
+        let launch_code =
+            Self { code: Secret::generate().into(), files, address, has_stale_files: false.into(), _lock: lock };
         launch_code.write_files(&launch_code.code.lock().expect("the mutex is new"))?;
         Ok(launch_code)
     }
@@ -121,20 +133,35 @@ impl LaunchCode {
         if is_valid {
             *code = Secret::generate();
             if let Err(error) = self.write_files(&code) {
-                tracing::warn!(%error, "no further window can be opened");
+                tracing::warn!(%error, "no further window can be opened until the launch files can be written");
             }
         }
         is_valid
     }
 
+    pub(super) async fn retry_failed_writes(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(WRITE_RETRY_DELAY).await;
+            if self.has_stale_files.load(Ordering::Relaxed) {
+                _ = self.write_files(&self.code.lock().expect("no holder of the mutex panics"));
+            }
+        }
+    }
+
+    /// Files that remain do not count without the lock.
+    pub(super) fn remove_files(&self) {
+        self.files.remove_files();
+    }
+
     fn write_files(&self, code: &Secret) -> Result<(), FileError> {
-        self.files.write_url(&format!("http://{}/#{}", self.address, code.as_str()))
+        let result = self.files.write_url(&format!("http://{}/#{}", self.address, code.as_str()));
+        self.has_stale_files.store(result.is_err(), Ordering::Relaxed);
+        result
     }
 }
 
 impl Drop for LaunchCode {
     fn drop(&mut self) {
-        // Files that remain do not count without the lock.
-        self.files.remove_files();
+        self.remove_files();
     }
 }

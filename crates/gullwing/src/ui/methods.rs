@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gullwing_client::{
     Client, ClientError, ContactLink, Event, IncomingFile, Invitation, Message, MessageId, NetworkId, OutgoingFile,
-    RecoveryCode, SendOptions, UnfinishedSetup, Warning, clean_name,
+    RecoveryCode, SendOptions, UnfinishedSetup, Voucher, Warning, clean_name,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -65,6 +65,13 @@ enum Call {
     /// Fails if `recover` would refuse the code, so that the page blocks nobody first.
     #[serde(rename = "recovery.check")]
     CheckRecovery { recovery_code: String, links: Vec<String> },
+    /// Stores nothing, so the page offers to cancel it. With `is_for_link`, it returns false for one of the user's own.
+    #[serde(rename = "voucher.check")]
+    CheckVoucher { code: Voucher, is_for_link: bool },
+    #[serde(rename = "tip_line.create")]
+    CreateTipLine { name: String, voucher: Option<Voucher> },
+    #[serde(rename = "invitation.exists")]
+    HasInvitation { name: String },
     #[serde(rename = "setup.show")]
     ShowSetup {},
     #[serde(rename = "setup.finish")]
@@ -127,6 +134,12 @@ pub(super) async fn call_session_method(
             let links: Vec<_> = links.collect::<Result<_, _>>().map_err(RpcError::from_parameter_error)?;
             client.check_recovery_code(&code, &links)?.into()
         }
+        Call::CheckVoucher { code, is_for_link: true } if client.has_voucher(&code)? => false.into(),
+        Call::CheckVoucher { code, .. } => client.check_voucher(&code).await.map(|()| true)?.into(),
+        Call::CreateTipLine { name, voucher } => {
+            json!({"link": client.create_published_mailbox(&name, voucher).await?.encode(network_id)})
+        }
+        Call::HasInvitation { name } => client.has_invitation(&name)?.into(),
         Call::ShowSetup {} => client.get_unfinished_setup()?.map(build_setup_record).into(),
         Call::FinishSetup {} => client.set_unfinished_setup(None)?.into(),
         Call::Daemon => call_method(client, data_directory, PathAccess::Denied, method, parameters).await?,

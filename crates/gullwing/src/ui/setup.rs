@@ -13,6 +13,7 @@ use gullwing_runtime::config::check_address;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::launch::LaunchFiles;
 use super::qr_code::{decode_qr_code, encode_qr_code};
 use super::session::{App, LockState};
 use crate::daemon::{Parameters, RpcError};
@@ -197,6 +198,7 @@ pub(super) async fn call_setup_method(
         Call::Wipe {} => {
             // The lock comes last, so that the pages learn that the identity is absent.
             let result = Client::wipe(directory);
+            LaunchFiles::remove_options(directory);
             app.lock();
             result?;
         }

@@ -3,11 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
+use gullwing_client::{ErrorKind, Event, PollMode};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::json;
 
 use crate::daemon::start_daemon;
-use crate::harness::{TestNetwork, assert_error, wait_until};
+use crate::harness::{TestNetwork, WAIT_TIMEOUT, assert_error, wait_until};
 
 #[test]
 fn a_message_is_printed_and_then_disappears_at_both_ends() {
@@ -64,4 +65,29 @@ fn a_daemon_outlives_its_store_until_it_has_answered_its_own_wipe() {
     // A FIFO cannot be synchronized.
     assert!(response["error"]["message"].as_str().unwrap().contains("client.db-wal"), "{response}");
     wait_until("the daemon has stopped", || daemon.has_exited());
+}
+
+#[test]
+fn an_open_client_returns_neither_an_expired_message_nor_a_wiped_one() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    alice.send_text("bob", "kept");
+    alice.run_command(&["timer", "set", "bob", "1"]);
+    alice.send_text("bob", "secret");
+    bob.use_library(async |client| {
+        let cursor = client.open_event_log().unwrap();
+        client.poll(PollMode::Full, WAIT_TIMEOUT).await.unwrap();
+        let list_bodies = || {
+            let events = client.read_event_log(Some(cursor), 100).unwrap().events.into_iter();
+            Vec::from_iter(events.filter_map(|(_, event)| match event {
+                Event::Delivered(delivery) if !delivery.message.body.is_empty() => Some(delivery.message.body),
+                _ => None,
+            }))
+        };
+        wait_until("the log lacks the expired message", || list_bodies() == [b"kept"]);
+        assert!(!client.list_history(None).unwrap().is_empty());
+        bob.run_command(&["wipe", "--yes"]);
+        assert_eq!(client.list_history(None).unwrap_err().kind(), ErrorKind::NotFound);
+        assert_eq!(client.enqueue_message("alice", b"lost").unwrap_err().kind(), ErrorKind::NotFound);
+    });
 }

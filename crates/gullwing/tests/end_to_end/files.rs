@@ -80,3 +80,28 @@ fn a_voucher_that_cannot_cover_a_file_is_not_spent_on_it() {
     assert_error(&first.get_output(&["send", "second", "--file", path.to_str().unwrap()]), "needs 393 tokens");
     assert!(first.run_command(&["history"]).is_empty());
 }
+
+#[test]
+fn a_blocked_read_delays_no_other_call_and_a_repeated_send_outlasts_a_rename() {
+    use std::io::Write as _;
+
+    let network = TestNetwork::start(&[]);
+    let (alice, _bob) = network.create_contacts();
+    let ((mut daemon, mut connection), path) = (start_daemon(&alice), network.path().join("fifo"));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let mut stream = std::os::unix::net::UnixStream::connect(alice.data_directory.join("daemon.sock")).unwrap();
+    let parameters = json!({"name": "bob", "file": {"path": path}});
+    writeln!(stream, "{}", json!({"jsonrpc": "2.0", "id": 1, "method": "send", "params": parameters})).unwrap();
+    // This returns once the daemon has opened the other end.
+    let _writer = std::fs::File::options().write(true).open(&path).unwrap();
+    writeln!(stream, "{}", json!({"jsonrpc": "2.0", "id": 2, "method": "status"})).unwrap();
+    stream.set_read_timeout(Some(crate::harness::WAIT_TIMEOUT)).unwrap();
+    let mut responses = serde_json::Deserializer::from_reader(&stream).into_iter::<serde_json::Value>();
+    assert!(responses.any(|response| response.unwrap()["id"] == 2));
+
+    let request = json!({"name": "bob", "idempotency_key": "key", "file": {"name": "a.txt", "base64": "AAAA"}});
+    let report = connection.call_method("send", request.clone());
+    connection.call_method("contact.rename", json!({"name": "bob", "new_name": "robert"}));
+    assert_eq!(connection.call_method("send", request)["id"], report["id"]);
+    assert_eq!(daemon.terminate(), Some(0));
+}

@@ -82,6 +82,8 @@ export function openDialog() {
     removeEventListener("keydown", blockEscape, true);
     dialog.remove();
     if (document.activeElement === document.body) restoreFocus(opener);
+    const otherDialog = [...document.querySelectorAll("dialog[open]")].at(-1);
+    if (document.activeElement === document.body) otherDialog?.querySelector("h2")?.focus();
     dispatchEvent(new Event("dialogclose"));
   });
   const close = () => dialog.close();

@@ -97,6 +97,7 @@ export const ENGLISH = {
   "voucher.hint": "A code from your sponsor. It provides the tokens that pay for the messages you send.",
   "voucher.invalid": "That is not a valid voucher. Check that you have copied all of it.",
   "voucher.refused": "This voucher is used up, revoked or for another network. Ask for a new one.",
+  "voucher.isOwn": "This voucher pays for your own messages, and strangers could use it up. Ask for a separate one.",
   "voucher.progress": "Fetching tokens…",
   "voucher.add": "Add voucher",
   "voucher.submit": "Add",
@@ -146,6 +147,7 @@ export const ENGLISH = {
     "This recovers your identity, but not your contacts, messages or tip lines. If you have a backup, restore it instead.",
   "recovery.voucherHint": "Locking out a device costs tokens, so you need a voucher unless the invitation has one.",
   "recovery.invitationHint": "The one that you joined with, or a new one from any contact. It only names your network.",
+  "recovery.networkLabel": "Or the network file",
   "recovery.noNetwork": "Paste an invitation, or choose the network file below.",
   "recovery.resumeText": "The recovery was interrupted. Enter the code of the lost device again.",
   "recovery.unconfirmedTitle": "Any device with this code is locked out",
@@ -397,6 +399,8 @@ export const ENGLISH = {
   "invitation.open": "Invite someone",
   "invitation.text": "An invitation is all that one person needs to join your network and write to you.",
   "invitation.voucherHint": "It pays for their messages. Without one, they need a voucher of their own.",
+  "invitation.exists":
+    "You have already invited this name. A new invitation cancels that one, and anyone who has joined with it loses the name. Choose another name, or create it again to go ahead.",
   "invitation.create": "Create invitation",
   "invitation.linkTitle": "Invitation for {name}",
   "invitation.linkText":

@@ -39,7 +39,8 @@ export async function saveAttachment(id, file) {
 /** @param {FileInfo} file */
 export function describeFile({ name, media_type }) {
   if (IMAGE_TYPES.includes(media_type)) return translate("file.photo");
-  return AUDIO_TYPES.includes(media_type) ? translate("file.voiceNote") : removeDirectionControls(name);
+  const isVoiceNote = AUDIO_TYPES.includes(media_type) && /^voice-note\.\w+$/.test(name);
+  return isVoiceNote ? translate("file.voiceNote") : removeDirectionControls(name);
 }
 
 /**

@@ -13,6 +13,7 @@ import {
   applyChange,
   applyDeletion,
   findConversation,
+  followStore,
   getDisplayName,
   navigate,
   needsAttention,
@@ -102,11 +103,8 @@ export function openGroupCreationDialog() {
   });
 }
 
-/**
- * @param {Group} group
- * @param {() => void} onChange
- */
-function openAdditionDialog({ name, members: memberNames }, onChange) {
+/** @param {Group} group */
+function openAdditionDialog({ name, members: memberNames }) {
   const members = createMemberField(memberNames);
   openFormDialog({
     title: translate("group.add"),
@@ -116,7 +114,7 @@ function openAdditionDialog({ name, members: memberNames }, onChange) {
       const contacts = members.readValue();
       showProgress(translate("group.inviting"));
       const changes = contacts.map((contact) => applySharedChange("group.add", { name, contact }));
-      await Promise.all(changes).catch(explainRefusedMember).finally(onChange);
+      await Promise.all(changes).catch(explainRefusedMember);
     },
   });
 }
@@ -124,9 +122,16 @@ function openAdditionDialog({ name, members: memberNames }, onChange) {
 /** @param {string} name */
 export function openMembersDialog(name) {
   const dialog = openDialog();
+  let shownState = "";
   const showMembers = () => {
     const group = findConversation(name)?.group;
     if (!group) return dialog.close();
+    const state = JSON.stringify([
+      group,
+      group.members.map((member) => describeMember(group, findConversation(member))),
+    ]);
+    if (state === shownState) return;
+    shownState = state;
     const canEdit = group.administrator === null && group.state === "member";
     const createRow = (/** @type {string} */ contact) => {
       const [conversation, displayName] = [findConversation(contact), getDisplayName(contact)];
@@ -140,7 +145,7 @@ export function openMembersDialog(name) {
           text: translate("group.removeText"),
           submitLabel: translate("group.remove"),
           isDangerous: true,
-          submit: () => applySharedChange("group.remove", { name, contact }).then(showMembers),
+          submit: () => applySharedChange("group.remove", { name, contact }),
         });
       const menu = createMenuButton("more", translate("group.memberMenu", { name: displayName }), () => [
         { label: translate("group.openMember"), icon: "message", run: openConversation },
@@ -159,7 +164,7 @@ export function openMembersDialog(name) {
       createButton({
         label: translate("group.add"),
         icon: "userAdd",
-        run: () => openAdditionDialog(group, showMembers),
+        run: () => openAdditionDialog(group),
       });
     const content = [createElement("ul", { class: "member-list" }, group.members.map(createRow)), addButton];
     dialog.showStep({
@@ -168,6 +173,7 @@ export function openMembersDialog(name) {
       content,
     });
   };
+  followStore(dialog, showMembers);
   showMembers();
 }
 

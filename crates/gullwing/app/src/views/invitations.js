@@ -6,21 +6,31 @@ import { createForm } from "../controls/forms.js";
 import { createLinkCard } from "../controls/identity.js";
 import { openDialog, showScreen } from "../controls/surfaces.js";
 import { createElement } from "../dom.js";
-import { explainErrors } from "../errors.js";
+import { explainErrors, InputError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { callMethod, ErrorCode } from "../rpc.js";
+import { applyChange } from "../store.js";
 import { createNameField } from "./contacts.js";
 import { createVoucherField } from "./secrets.js";
 import { openVoucherDialog } from "./tokens.js";
 
+/** @import {FormOptions} from "../controls/forms.js" */
+
 export function openInvitationDialog() {
   const [dialog, name] = [openDialog(), createNameField()];
   const voucher = createVoucherField({ isOptional: true, hint: translate("invitation.voucherHint") });
-  const submit = async (/** @type {(label: string) => void} */ showProgress) => {
-    const parameters = { single_use: true, name: name.input.value, voucher: await voucher.readValue() };
+  /** The name whose earlier invitation the user has been told of. */
+  let warnedName = "";
+  /** @type {FormOptions["submit"]} */
+  const submit = async (showProgress, runCancellable) => {
+    if (warnedName !== name.input.value && (await callMethod("invitation.exists", { name: name.input.value }))) {
+      warnedName = name.input.value;
+      throw new InputError(translate("invitation.exists"), name.input);
+    }
     showProgress(translate("tipLines.progress"));
-    const explainRefusal = explainErrors(voucher.input, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
-    const { link } = await callMethod("invite", parameters).catch(name.explainError).catch(explainRefusal);
+    const code = await runCancellable(voucher.checkValue(false));
+    const parameters = { single_use: true, name: name.input.value, voucher: code };
+    const { link } = await applyChange("invite", parameters).catch(name.explainError).catch(voucher.explainRefusal);
     const title = translate("invitation.linkTitle", { name: parameters.name.trim() });
     dialog.showStep({ title, text: translate("invitation.linkText"), content: [await createLinkCard(link)] });
   };

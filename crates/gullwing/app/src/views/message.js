@@ -6,7 +6,18 @@ import { selectColor } from "../controls/identity.js";
 import { openDialog, openFormDialog } from "../controls/surfaces.js";
 import { createElement, createIcon, generateId, setChildren } from "../dom.js";
 import { formatDateTime, formatTime, translate } from "../i18n.js";
-import { applyChange, applyDeletion, getDisplayName, refreshStore, store } from "../store.js";
+import { waitForRelease } from "../input.js";
+import { callMethod, ErrorCode, hasErrorCode } from "../rpc.js";
+import {
+  applyChange,
+  applyDeletion,
+  coalesceCalls,
+  followStore,
+  getConversationName,
+  getDisplayName,
+  refreshStore,
+  store,
+} from "../store.js";
 import { describeFile, getAttachment, saveAttachment } from "./attachment.js";
 import { formatNames } from "./groups.js";
 import { createNoticeLine, describeNotice } from "./notices.js";
@@ -34,7 +45,11 @@ const SEND_STATES = {
 /** A longer text is folded. */
 const MAX_SHOWN_LENGTH = 1500;
 const MAX_SHOWN_LINE_COUNT = 30;
+/** Covers the messages that arrive between two calls. */
+const RELOAD_LENGTH = 50;
 const LONG_WORD_PART = /(\S{200})/u;
+/** @type {Set<string>} */
+const expandedIds = new Set();
 const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
 
 /**
@@ -166,21 +181,26 @@ function splitLongWords(text) {
 }
 
 /** @param {Message} message */
-function createText({ text }) {
+function createText({ id, text }) {
   if (!text)
     return createElement(
       "p",
       { class: "bubble-text placeholder" },
       translate(text === "" ? "message.empty" : "message.unsupported"),
     );
-  const start = text.slice(0, MAX_SHOWN_LENGTH).split("\n", MAX_SHOWN_LINE_COUNT).join("\n");
+  const start = expandedIds.has(id)
+    ? text
+    : text.slice(0, MAX_SHOWN_LENGTH).split("\n", MAX_SHOWN_LINE_COUNT).join("\n");
   const element = createElement(
     "p",
     { class: FEW_EMOJI.test(text) ? "bubble-text emoji" : "bubble-text", dir: "auto" },
     splitLongWords(start),
   );
   if (start !== text) {
-    const onclick = () => setChildren(element, splitLongWords(text));
+    const onclick = () => {
+      expandedIds.add(id);
+      setChildren(element, splitLongWords(text));
+    };
     element.append("… ", createElement("button", { class: "text-button", onclick }, translate("message.readMore")));
   }
   return element;
@@ -255,9 +275,52 @@ function findPendingReason(id) {
   return store.status?.outbox.find((entry) => entry.id === id)?.reason ?? undefined;
 }
 
-/** @param {Message} message */
+/**
+ * Returns the current state of `message`, unless it has been erased.
+ * @param {Message} message
+ * @returns {Promise<Message | undefined>}
+ */
+async function reloadMessage(message) {
+  const contact = getConversationName(message);
+  try {
+    const [next] = await callMethod("history", { contact, after: message.id, limit: 1 });
+    /** @type {Message[]} */
+    const messages = await callMethod("history", { contact, before: next?.id, limit: RELOAD_LENGTH });
+    return messages.find(({ id }) => id === message.id);
+  } catch (error) {
+    if (!hasErrorCode(error, ErrorCode.NOT_FOUND)) throw error;
+    return undefined;
+  }
+}
+
+/**
+ * The dialog follows the message, and closes when that is erased.
+ * @param {Message} message
+ */
 function openDetailsDialog(message) {
-  const [dialog, state] = [openDialog(), getSendState(message)];
+  const dialog = openDialog();
+  let shownState = "";
+  const showMessage = (/** @type {Message} */ current) => {
+    const state = JSON.stringify([current, store.status?.outbox.map(({ reason }) => reason)]);
+    if (state !== shownState) showDetails(dialog, current);
+    shownState = state;
+  };
+  const refreshMessage = async () => {
+    const current = await reloadMessage(message);
+    await waitForRelease();
+    if (current) showMessage(current);
+    else dialog.close();
+  };
+  followStore(dialog, coalesceCalls(refreshMessage));
+  showMessage(message);
+}
+
+/**
+ * @param {ReturnType<typeof openDialog>} dialog
+ * @param {Message} message
+ */
+function showDetails(dialog, message) {
+  const state = getSendState(message);
   const parameters = { name: getDisplayName(message.from ?? message.to ?? "") };
   const createRecipient = (/** @type {NonNullable<Message["recipients"]>[0]} */ copy) => {
     const reason = findPendingReason(copy.id);

@@ -5,7 +5,7 @@ import { announce, createEmptyState, createErrorNotice, createProgress } from ".
 import { createElement, createIcon } from "../dom.js";
 import { translate } from "../i18n.js";
 import { callMethod } from "../rpc.js";
-import { coalesceCalls, scheduleExpiry, storeEvents } from "../store.js";
+import { coalesceCalls, scheduleExpiry, store, storeEvents } from "../store.js";
 
 /** @import {Child, ListItem} from "../dom.js" */
 /** @import {Message} from "../types.js" */
@@ -56,6 +56,13 @@ export function createSearch(onChange) {
     restartSearch();
   });
   storeEvents.addEventListener("deletion", () => getText() && loadMessages());
+  // A search can read the whole history, so it is repeated only when a conversation has a new last message.
+  let lastIds = "";
+  storeEvents.addEventListener("change", () => {
+    const previousIds = lastIds;
+    lastIds = store.conversations.map(({ last_message }) => last_message?.id).join();
+    if (lastIds !== previousIds && getText()) void loadMessages();
+  });
 
   /**
    * Returns the item below the results.

@@ -3,9 +3,9 @@
 import { createNotice } from "../controls/feedback.js";
 import { createFieldset, createForm, createOption, createPassphraseField, createTextField } from "../controls/forms.js";
 import { createElement, generateId } from "../dom.js";
-import { explainInvalidValue, InputError } from "../errors.js";
+import { explainErrors, explainInvalidValue, InputError } from "../errors.js";
 import { translate } from "../i18n.js";
-import { callMethod } from "../rpc.js";
+import { callMethod, ErrorCode } from "../rpc.js";
 import { store } from "../store.js";
 
 /** @import {ShowStep} from "../controls/surfaces.js" */
@@ -105,7 +105,18 @@ export function createVoucherField({ isOptional, hint = translate("voucher.hint"
     await callMethod("app.check", { voucher }).catch(explainInvalidValue(input, "voucher.invalid"));
     return voucher;
   };
-  return { element, input, readValue };
+  const explainRefusal = explainErrors(input, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
+  /**
+   * Like `readValue`, and asks the issuer. It changes nothing.
+   * @param {boolean} isForLink Whether strangers will be able to spend it.
+   */
+  const checkValue = async (isForLink) => {
+    const code = await readValue();
+    if (code && !(await callMethod("voucher.check", { code, is_for_link: isForLink }).catch(explainRefusal)))
+      throw new InputError(translate("voucher.isOwn"), input);
+    return code;
+  };
+  return { element, input, readValue, checkValue, explainRefusal };
 }
 
 export function createRecoveryCodeField() {

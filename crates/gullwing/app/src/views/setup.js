@@ -53,7 +53,7 @@ export function showWelcome() {
 
 /** @param {{isOptional?: boolean}} [options] */
 function createNetworkField({ isOptional } = {}) {
-  const { element, input } = createFileField(translate("network.label"), {
+  const { element, input } = createFileField(translate(isOptional ? "recovery.networkLabel" : "network.label"), {
     isOptional,
     hint: translate("network.hint"),
     isMultiple: true,

@@ -67,6 +67,8 @@ function showShell() {
     shell.classList.toggle("has-view", route.kind !== "none");
     sidebar.update();
     if (shown?.route === route) return shown.view.update();
+    // The browser's Back then closes the view instead of leaving the app. The entry has no name.
+    if (route.kind !== "none" && !history.state) history.pushState(true, "");
     const isFirstView = !shown;
     shown = { route, view: createView(route) };
     setChildren(pane, shown.view.element);
@@ -81,6 +83,7 @@ function showShell() {
   const keepFocus = () =>
     document.activeElement === document.body && (shown?.route.kind === "none" ? sidebar : shown?.view)?.focus();
   addEventListener("dialogclose", keepFocus);
+  addEventListener("popstate", () => navigate({ kind: "none" }));
   followIdentity(shell);
   // Closing the window stops the program, and with it a message that has not left yet.
   addEventListener("beforeunload", (event) => {

@@ -58,15 +58,6 @@ async function openLinkDialog(name) {
   openDialog().showStep({ title: name, text: translate("tipLines.linkText"), content });
 }
 
-/**
- * @param {string} name
- * @param {ReturnType<typeof createVoucherField>} voucher
- */
-async function publishMailbox(name, voucher) {
-  const explainRefusal = explainErrors(voucher.input, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
-  await applyChange("mailbox.publish", { name, voucher: await voucher.readValue() }).catch(explainRefusal);
-}
-
 function openCreationDialog() {
   const name = createTextField(translate("tipLines.name"), { hint: translate("contact.nameHint") });
   const voucher = createVoucherField({ isOptional: true, hint: translate("tipLines.voucherHint") });
@@ -74,24 +65,16 @@ function openCreationDialog() {
     [ErrorCode.ALREADY_EXISTS]: "tipLines.duplicate",
     [ErrorCode.INVALID_VALUE]: "contact.invalidName",
   });
-  /** The mailbox of an attempt whose publication has failed. */
-  let createdName = "";
   const dialog = openFormDialog({
     title: translate("tipLines.create"),
     content: [name.element, voucher.element],
     submitLabel: translate("tipLines.submit"),
-    submit: async (showProgress) => {
-      await voucher.readValue();
+    submit: async (showProgress, runCancellable) => {
       showProgress(translate("tipLines.progress"));
-      if (!createdName) {
-        // Published first without the voucher, the mailbox is listed and can be closed even if that is refused.
-        await callMethod("mailbox.create", { name: name.input.value }).catch(explainName);
-        [createdName, name.input.readOnly] = [name.input.value, true];
-        await applyChange("mailbox.publish", { name: createdName });
-      }
-      await publishMailbox(createdName, voucher);
+      const parameters = { name: name.input.value, voucher: await runCancellable(voucher.checkValue(true)) };
+      await applyChange("tip_line.create", parameters).catch(explainName).catch(voucher.explainRefusal);
       dialog.close();
-      await openLinkDialog(createdName);
+      await openLinkDialog(parameters.name);
     },
   });
 }
@@ -104,9 +87,10 @@ function openVoucherDialog(name) {
     text: translate("tipLines.replaceVoucherText"),
     content: [voucher.element],
     submitLabel: translate("common.save"),
-    submit: async (showProgress) => {
+    submit: async (showProgress, runCancellable) => {
       showProgress(translate("tipLines.progress"));
-      await publishMailbox(name, voucher);
+      const code = await runCancellable(voucher.checkValue(true));
+      await applyChange("mailbox.publish", { name, voucher: code }).catch(voucher.explainRefusal);
       dialog.close();
       await openLinkDialog(name);
     },

@@ -2,9 +2,7 @@
 
 import { showToast } from "../controls/feedback.js";
 import { openFormDialog } from "../controls/surfaces.js";
-import { explainErrors } from "../errors.js";
 import { translate } from "../i18n.js";
-import { ErrorCode } from "../rpc.js";
 import { applyChange } from "../store.js";
 import { createVoucherField } from "./secrets.js";
 
@@ -14,11 +12,10 @@ export function openVoucherDialog() {
     title: translate("voucher.add"),
     content: [voucher.element],
     submitLabel: translate("voucher.submit"),
-    submit: async (showProgress) => {
-      const code = await voucher.readValue();
+    submit: async (showProgress, runCancellable) => {
       showProgress(translate("voucher.progress"));
-      const explainRefusal = explainErrors(voucher.input, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
-      const { available_count } = await applyChange("voucher.add", { code }).catch(explainRefusal);
+      const code = await runCancellable(voucher.checkValue(false));
+      const { available_count } = await applyChange("voucher.add", { code }).catch(voucher.explainRefusal);
       showToast(translate("voucher.added", { count: available_count }));
     },
   });
