@@ -26,6 +26,8 @@ use crate::mempool::PendingOutcome;
 use crate::service::Service;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the lookups that a relay with a private address causes.
+const MAX_SAMPLED_RELAY_COUNT: usize = 64;
 const MAX_CONCURRENT_PROBES: usize = 256;
 /// Keeps an attestation within the transaction length limit. The next one has the rest.
 const MAX_CHANGE_COUNT: usize = 16_384;
@@ -99,8 +101,9 @@ impl Service {
         let Some(resolver) = &self.inputs.probes.resolver else { return Ok(address.to_owned()) };
         let candidates = resolver.resolve_candidates(address).await.map_err(|_| RelayFault::NoPublicAddress)?;
         let (candidate, view) = (select_candidate(&candidates)?, Arc::clone(&self.certified_directory.borrow()));
-        let relays = view.directory().relays.iter().filter(|relay| relay.is_active());
-        let relay_addresses = Vec::from_iter(relays.map(|relay| relay.node.address.as_str()));
+        let directories = [view.directory(), &self.inputs.genesis.directory];
+        let relays = directories.map(|directory| &directory.relays).into_iter().find(|relays| !relays.is_empty());
+        let relay_addresses = Vec::from_iter(relays.into_iter().flatten().map(|relay| relay.node.address.as_str()));
         let validator_addresses = Vec::from_iter(view.validators().iter().map(|validator| validator.address.as_str()));
         match is_private(candidate) && !is_local_network(&relay_addresses, &validator_addresses, &**resolver).await {
             true => Err(RelayFault::NoPublicAddress),
@@ -119,16 +122,19 @@ fn is_private(address: &str) -> bool {
     address.parse::<SocketAddr>().is_ok_and(|address| AddressPrefix::from_ip(address.ip()).is_none())
 }
 
-/// Returns whether more than half of the listed relays have a private IP address, or the names of all validators
-/// resolve to such addresses. One relay must not suffice, because its operator can change its address.
+/// Returns whether more than half of the directory's relays, active or not, or all validators have only private
+/// addresses. One relay must not suffice, because its operator can change its address.
 async fn is_local_network(relay_addresses: &[&str], validator_addresses: &[&str], resolver: &dyn Sockets) -> bool {
-    if 2 * relay_addresses.iter().filter(|address| is_private(address)).count() > relay_addresses.len() {
-        return true;
-    }
-    let lookups = validator_addresses.iter().map(|address| resolver.resolve_candidates(address));
-    let results = futures::future::join_all(lookups).await;
-    // A name that does not resolve may be a public one.
-    results.iter().all(|result| result.as_ref().is_ok_and(|candidates| candidates.iter().all(|ip| is_private(ip))))
+    let step = relay_addresses.len().div_ceil(MAX_SAMPLED_RELAY_COUNT).max(1);
+    let sample = Vec::from_iter(relay_addresses.iter().copied().step_by(step));
+    2 * count_private_hosts(&sample, resolver).await > sample.len()
+        || count_private_hosts(validator_addresses, resolver).await == validator_addresses.len()
+}
+
+/// A name that does not resolve may be a public one.
+async fn count_private_hosts(addresses: &[&str], resolver: &dyn Sockets) -> usize {
+    let results = futures::future::join_all(addresses.iter().map(|address| resolver.resolve_candidates(address))).await;
+    results.iter().flatten().filter(|candidates| candidates.iter().all(|candidate| is_private(candidate))).count()
 }
 
 /// Every relay and client can reach IPv4, at worst through NAT64, but many cannot reach IPv6. A local network may
@@ -149,6 +155,7 @@ mod tests {
     impl Sockets for TestResolver {
         async fn resolve_candidates(&self, address: &str) -> std::io::Result<Vec<String>> {
             match address {
+                _ if address.parse::<SocketAddr>().is_ok() => Ok(vec![address.to_owned()]),
                 "local.test:1" => Ok(vec!["127.0.1.1:1".to_owned()]),
                 "public.test:1" => Ok(vec!["[2001:db8::1]:1".to_owned()]),
                 _ => Err(std::io::ErrorKind::NotFound.into()),
@@ -163,6 +170,7 @@ mod tests {
             (&["10.0.0.1:1", "10.0.0.2:1", "a.test:1"], ["public.test:1"; 2], true),
             (&["10.0.0.1:1", "a.test:1"], ["public.test:1"; 2], false),
             (&["10.0.0.1:1", "a.test:1", "[2001:db8::2]:1"], ["public.test:1"; 2], false),
+            (&["local.test:1", "local.test:1", "public.test:1"], ["public.test:1"; 2], true),
             (&[], ["public.test:1"; 2], false),
             (&["a.test:1"], ["local.test:1"; 2], true),
             (&["a.test:1"], ["local.test:1", "absent.test:1"], false),
