@@ -13,7 +13,7 @@ pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, F
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
 use crate::model::peer_state::PeerState;
 use crate::store::{StoreError, Table, Transaction};
-use crate::{ClientError, files, groups, names};
+use crate::{ClientError, files, groups, identities, names};
 
 pub(crate) const STRANGER_PREFIX: &str = "stranger-";
 
@@ -137,9 +137,15 @@ pub(crate) fn create_stranger(
     }
 }
 
-/// Stores `contact`, and updates the indexes and the watched revocations if their keys have changed.
+/// Stores `contact`, and updates the issued routes, the indexes and the watched revocations if their keys have changed.
 pub(crate) fn save_contact(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
     let previous = get_contact(transaction, contact.id)?;
+    let get_route = |other: &Conversation| ((other.identity_id, other.mailbox_id), other.revision);
+    for route @ (end, revision) in contact.conversations.iter().map(get_route) {
+        if previous.iter().flat_map(|previous| &previous.conversations).all(|other| get_route(other) != route) {
+            identities::record_route(transaction, end, revision)?;
+        }
+    }
     if previous.as_ref().is_some_and(|previous| !previous.has_same_routes(contact)) {
         groups::request_synchronization(transaction, Epoch(0))?;
     }
@@ -298,12 +304,25 @@ pub(crate) fn update_replaced_blocks(
     contact.replaced_senders.iter().try_for_each(|sender| set_sender_blocked(transaction, *sender, contact.is_blocked))
 }
 
-/// Returns whether the contact of `sender` is blocked, or was blocked when it was removed.
+/// Returns whether the contact of `sender` is blocked, was blocked when it was removed, or is a stranger that a blocked
+/// contact has stood for.
 pub(crate) fn is_sender_blocked(transaction: &mut dyn Transaction, sender: SenderKey) -> Result<bool, StoreError> {
     match find_by_sender(transaction, sender)? {
-        Some(contact) => Ok(contact.is_blocked),
+        Some(contact) => is_contact_blocked(transaction, &contact),
         None => BLOCKED_SENDERS.contains(transaction, &sender),
     }
+}
+
+/// Like [`is_sender_blocked`], for a sender whose `contact` exists.
+pub(crate) fn is_contact_blocked(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<bool, StoreError> {
+    let mut is_blocked = contact.is_blocked;
+    for sender in contact.list_senders().filter(|_| contact.is_stranger) {
+        is_blocked |= BLOCKED_SENDERS.contains(transaction, &sender)?;
+    }
+    Ok(is_blocked)
 }
 
 /// Moves an earlier release's block of the mailbox of `route` to the identity that the mailbox has.

@@ -11,7 +11,10 @@ use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{MessageId, StreamId};
 use gullwing_protocol::time::Epoch;
 
-pub(crate) use self::received::{ReceivedLog, ignore_detached_messages, list_due_searches};
+pub(crate) use self::received::{
+    FIRST_RECOVERY_GENERATION, ReceivedLog, ignore_detached_messages, is_disowned, list_due_searches,
+    record_blocked_streams,
+};
 pub(crate) use self::sent::{Position, SentLog};
 pub(crate) use self::sent_message::{
     Confirmation, Save, SentMessage, erase_expired_seeds, list_expired_requests, list_sent_ids,

@@ -339,6 +339,25 @@ pub(crate) fn reassign_history(
     Ok(())
 }
 
+/// Sets [`Origin::is_forgeable`] in the received messages of the contact `id` that `is_selected` selects.
+pub(crate) fn mark_forgeable_messages(
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+    is_selected: impl Fn(&mut dyn Transaction, MessageId, &HistoryRecord) -> Result<bool, StoreError>,
+) -> Result<(), StoreError> {
+    for partition in list_contact_partitions(id) {
+        for key in ENTRIES.list(transaction, &Some(partition))?.iter().map(Entry::get_key) {
+            if let Some(mut record) = get_record(transaction, key)?
+                && is_selected(transaction, key.1, &record)?
+            {
+                record.origin.iter_mut().for_each(|origin| origin.is_forgeable = true);
+                RECORDS.put(transaction, &key, &record)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Gives new positions to the received messages `ids`, which are in the order of their numbers in a forked stream.
 pub(crate) fn order_by_time(transaction: &mut dyn Transaction, ids: &[MessageId]) -> Result<(), StoreError> {
     let mut records = Vec::new();

@@ -17,7 +17,7 @@ use crate::fragment::{
     Fragment, Manifest, PrivateManifest, PublicManifest, VerifiedFragment, compute_fragment_hash, sign_manifest,
 };
 use crate::hash::compute_hash;
-use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, SignedRoute};
+use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, RouteProof, SignedRoute};
 use crate::key_chain::{AdvertisedKey, KeyChain};
 use crate::mailbox::{EpochKey, MailboxAddress, MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
@@ -53,6 +53,8 @@ pub struct SealInput<'a> {
     pub advertised_key: Option<AdvertisedKey>,
     /// The identity that the sender means to write to.
     pub recipient_id: IdentityId,
+    /// The proof of that identity's route to `recipient`.
+    pub route_proof: Option<RouteProof>,
     /// The destination mailbox.
     pub recipient: &'a MailboxKeys,
     /// The newest key that `recipient` advertised. Its link's key is used unless this is valid in `epoch`.
@@ -120,6 +122,8 @@ pub struct EnvelopeContent {
     /// The identity that the sender meant to write to. Anyone can sign a route to any mailbox, so this need not be an
     /// identity of the recipient.
     pub recipient_id: IdentityId,
+    /// The unverified proof of that identity's route to the receiving mailbox. Formats 1 to 4 have none.
+    pub route_proof: Option<RouteProof>,
     /// The mailboxes from which the sender of an envelope of format 1 to 3 has moved, the latest first.
     pub former_senders: Vec<MailboxKeys>,
     /// The key for replies, which belongs to the mailbox of the route with `route_revision`.

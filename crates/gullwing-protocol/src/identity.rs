@@ -11,9 +11,11 @@ mod device;
 mod recovery;
 mod revocation;
 mod route;
+mod vouched_stream;
 
 pub use self::certificate::{Certificate, DeviceKey, Endorsement, IdentityId};
 pub use self::device::{Credentials, DeviceSecret};
 pub use self::recovery::{IdentitySeed, RecoveryCode, RecoveryCodeError, RecoveryKey};
 pub use self::revocation::{Revocation, RevocationId};
-pub use self::route::{Route, SignedRoute};
+pub use self::route::{Route, RouteProof, SignedRoute};
+pub use self::vouched_stream::VouchedStream;

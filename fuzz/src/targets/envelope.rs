@@ -51,6 +51,7 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
         is_route_included: true,
         advertised_key,
         recipient_id: sender.certificate().identity_id(),
+        route_proof: None,
         recipient: MAILBOX.keys(),
         recipient_key: None,
         part: &part,

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use gullwing_protocol::message::{FileDescriptor, MessageId, MessageKind};
 
 use crate::contacts::find_contact;
-use crate::conversations::ConversationLog;
+use crate::conversations::is_disowned;
 use crate::history::{self, HistoryKey};
 use crate::messaging::deletion::{delete_entry, delete_send_records, delete_thread};
 use crate::messaging::messages::{NameCache, build_message};
@@ -141,11 +141,7 @@ pub(super) fn load_message(
     let Some(record) = history::get_record(transaction, key)? else { return Ok(None) };
     let Some(mut message) = build_message(transaction, key, &record, name_cache)? else { return Ok(None) };
     match record.origin {
-        Some(origin) => {
-            let order = origin.order;
-            message.may_be_forged |= ConversationLog::load(transaction, origin.conversation_id)?
-                .is_after_stream_end(order.stream_id, order.sequence);
-        }
+        Some(_) => message.may_be_forged |= is_disowned(transaction, key.1, &record)?,
         None => describe_sent_message(router, transaction, &mut message)?,
     }
     Ok(Some(message))

@@ -107,13 +107,7 @@ impl Client {
             }
             let index = contact.get_reply_index();
             lifecycle::confirm_conversation(transaction, contact.conversations[index].id)?;
-            Ok(moves::move_conversation(
-                self.router(),
-                transaction,
-                &mut contact,
-                index,
-                (mailbox_id, &mut moves::Revisions::new()),
-            )?)
+            Ok(moves::move_conversation(self.router(), transaction, &mut contact, index, mailbox_id)?)
         })
     }
 

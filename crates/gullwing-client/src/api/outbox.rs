@@ -85,8 +85,9 @@ impl Client {
     /// coincide, which can show a contact of both that they have one owner.
     pub fn set_automatic_reports(&self, mailbox: &str, is_enabled: bool) -> Result<(), ClientError> {
         self.store().write(|transaction| {
-            let identity_id = identities::find_identity_id(transaction, Some(mailbox))?;
-            Ok(set_automatic_reports(transaction, identity_id, is_enabled)?)
+            let mailbox_id = identities::find_mailbox_in_use(transaction, Some(mailbox))?.id;
+            let identity_ids = identities::list_mailbox_identities(transaction, mailbox_id)?;
+            Ok(identity_ids.into_iter().try_for_each(|id| set_automatic_reports(transaction, id, is_enabled))?)
         })
     }
 }

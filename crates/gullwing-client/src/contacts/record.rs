@@ -255,7 +255,7 @@ impl ContactRecord {
     /// Merges `state` into the conversation with `index`. The others get only its certificate, so that no earlier
     /// generation writes under this name anywhere, and a route redirects no identity but the one that it was sent to.
     pub(crate) fn merge_peer_state(&mut self, index: usize, state: PeerState) {
-        self.conversations[index].peer = self.conversations[index].peer.merge(state);
+        self.conversations[index].peer = self.conversations[index].peer.merge_and_compare(state);
         let shared_state = self.conversations[index].peer.without_route();
         self.conversations
             .iter_mut()

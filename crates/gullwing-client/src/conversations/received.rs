@@ -1,12 +1,18 @@
 //! The stored streams of incoming messages.
 
+mod vouching;
+
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_hash;
-use gullwing_protocol::message::{MessageId, MessageReference, StreamAcknowledgement, StreamEnd, StreamId};
+use gullwing_protocol::identity::IdentityId;
+use gullwing_protocol::message::{MessageId, MessageReference, StreamAcknowledgement, StreamId};
 use gullwing_protocol::time::Timestamp;
+use itertools::Itertools as _;
 
+use self::vouching::DISOWNED_MESSAGES;
+pub(crate) use self::vouching::{FIRST_RECOVERY_GENERATION, is_disowned};
 use super::{ConversationLog, MAX_STREAM_COUNT, StreamKey};
 use crate::model::ids::{ConversationId, LocalIdentityId};
 use crate::model::stream::{Absence, GapReport, ReceivedStream, Search, StreamUpdate};
@@ -23,24 +29,24 @@ const UNACKNOWLEDGED_MESSAGES: PartitionedTable<StreamKey, MessageId, MessageRef
 /// The streams of deleted conversations, so that a sender that writes again has no false gap. The key is the hash of
 /// the local identity and the random stream id, and names no contact.
 const DETACHED_STREAMS: Table<[u8; 32], ReceivedStream> = Table::backed_up("detached_streams");
+/// The latest detached streams of each blocked sender. A header that omitted them would request their messages again.
+const BLOCKED_STREAMS: Table<(LocalIdentityId, IdentityId), Vec<StreamId>> = Table::backed_up("blocked_streams");
 /// The time from which a complete poll can report a missing message of a stream.
 const SEARCH_DEADLINES: Index<(), (Timestamp, ConversationId, StreamKey)> = Index::backed_up("search_deadlines");
 
 /// Up to this many ranges, a stream is rewritten for each envelope.
 const MAX_UNBATCHED_RANGE_COUNT: usize = 64;
-/// The lowest generation that only a recovery issues.
-const FIRST_RECOVERY_GENERATION: u16 = 2;
 
 /// The part of a received stream that is in its conversation's record.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReceivedLog {
     id: StreamId,
     key: StreamKey,
-    /// Orders the conversation's streams by their first arrival.
+    /// Only release 0.4.0 has used it.
     rank: u32,
     /// The lowest generation that has written in it.
     generation: Option<u16>,
-    /// Once its sender has recovered from a lost device, the last number that the recovered store knows.
+    /// Once its sender has recovered from a lost device, the last number for which a recovered store vouches.
     vouched_sequence: Option<u32>,
     /// Whether two copies of one store have used one of its numbers.
     is_forked: bool,
@@ -192,6 +198,7 @@ impl ReceivedLog {
         self.set_deadline(transaction, conversation_id, None)?;
         PREDECESSORS.delete_partition(transaction, &self.key)?;
         UNACKNOWLEDGED_MESSAGES.delete_partition(transaction, &self.key)?;
+        DISOWNED_MESSAGES.delete_partition(transaction, &self.key)?;
         RECEIVED_STREAMS.delete(transaction, &self.key).map(|_| stream)
     }
 }
@@ -214,6 +221,17 @@ pub(crate) fn ignore_detached_messages(
     let mut stream = DETACHED_STREAMS.get(transaction, &key)?.unwrap_or_default();
     stream.apply_update(&StreamUpdate::Ignored(sequence));
     DETACHED_STREAMS.put(transaction, &key, &stream)
+}
+
+/// Records that a local identity has discarded the messages of `stream_ids` from a blocked sender without a contact.
+pub(crate) fn record_blocked_streams(
+    transaction: &mut dyn Transaction,
+    ends: (LocalIdentityId, IdentityId),
+    stream_ids: impl IntoIterator<Item = StreamId>,
+) -> Result<(), StoreError> {
+    let stored_ids = BLOCKED_STREAMS.get(transaction, &ends)?.unwrap_or_default();
+    let ids = Vec::from_iter(stored_ids.into_iter().chain(stream_ids).unique_by(|id| id.0).tail(MAX_STREAM_COUNT / 2));
+    BLOCKED_STREAMS.put(transaction, &ends, &ids)
 }
 
 /// Returns the conversations in which a complete poll that starts at `time` can report a missing message, each with
@@ -263,8 +281,7 @@ impl ConversationLog {
             DETACHED_STREAMS.delete(transaction, &detached_key)?;
             RECEIVED_STREAMS.put(transaction, &key, &stream)?;
         }
-        let rank = self.received.iter().map(|log| log.rank + 1).max().unwrap_or(0);
-        let (generation, vouched_sequence, is_forked, updates, stored_range_count, deadline) = Default::default();
+        let (rank, generation, vouched_sequence, is_forked, updates, stored_range_count, deadline) = Default::default();
         Ok(ReceivedLog {
             id,
             key,
@@ -300,33 +317,28 @@ impl ConversationLog {
         self.received.len() < MAX_STREAM_COUNT / 2 || self.received.iter().any(|log| log.id == stream_id)
     }
 
-    /// Records that the store of a sender with `generation` knows its earlier messages up to `end`. If a recovery has
-    /// issued that generation, the later ones of lower generations may be a thief's.
-    pub(crate) fn record_stream_end(&mut self, generation: u16, end: StreamEnd) {
-        let end_log = self.received.iter().find(|log| log.id == end.stream_id);
-        if generation < FIRST_RECOVERY_GENERATION
-            || end_log.map_or(end.sequence > 0, |log| log.generation >= Some(generation))
-        {
-            return;
-        }
-        let end_rank = end_log.map(|log| log.rank);
-        // A stream without a generation may be the sender's own, and has only messages that are flagged anyway.
-        let is_earlier = |log: &ReceivedLog| log.generation.is_some_and(|other| other < generation);
-        for log in self.received.iter_mut().filter(|log| is_earlier(log) && Some(log.rank) >= end_rank) {
-            log.vouched_sequence.get_or_insert(if log.id == end.stream_id { end.sequence } else { 0 });
-        }
+    /// Records the streams as those of a blocked sender, before [`Self::delete`] detaches them.
+    pub(crate) fn record_block(
+        &self,
+        transaction: &mut dyn Transaction,
+        ends: (LocalIdentityId, IdentityId),
+    ) -> Result<(), StoreError> {
+        record_blocked_streams(transaction, ends, self.received.iter().map(|log| log.id))
     }
 
-    /// Returns whether the message `sequence` of `stream_id` follows the end that its sender named after a recovery.
-    pub(crate) fn is_after_stream_end(&self, stream_id: StreamId, sequence: u32) -> bool {
-        match self.received.iter().find(|log| log.id == stream_id) {
-            Some(log) => log.vouched_sequence.is_some_and(|end| sequence > end || end == 0),
-            // A thief can displace its own streams.
-            None => {
-                self.has_forgotten_streams
-                    && self.received.iter().any(|log| log.generation >= Some(FIRST_RECOVERY_GENERATION))
-            }
+    /// Gives the conversation `id` between `ends` the streams that were discarded while it did not exist.
+    pub(crate) fn attach_blocked_streams(
+        transaction: &mut dyn Transaction,
+        id: ConversationId,
+        ends: (LocalIdentityId, IdentityId),
+    ) -> Result<(), StoreError> {
+        let Some(stream_ids) = BLOCKED_STREAMS.get(transaction, &ends)? else { return Ok(()) };
+        let mut log = Self::load(transaction, id)?;
+        for stream_id in stream_ids {
+            log.open_received_log(transaction, Some(ends.0), stream_id, None)?;
         }
+        BLOCKED_STREAMS.delete(transaction, &ends)?;
+        log.save(transaction)
     }
 
     /// Returns the `acknowledgements` and `has_all_streams` of a header.
@@ -363,7 +375,7 @@ impl ConversationLog {
             let stream = log.take_stream(transaction, self.id)?;
             detached_key.map(|key| DETACHED_STREAMS.put(transaction, &key, &stream)).transpose()?;
         }
-        Ok(())
+        self.delete_statement(transaction)
     }
 
     pub(super) fn merge_received_streams(
@@ -374,7 +386,7 @@ impl ConversationLog {
         let id = self.id;
         for source_log in std::mem::take(&mut source.received) {
             let log = self.open_received_log(transaction, None, source_log.id, source_log.generation)?;
-            log.vouched_sequence = log.vouched_sequence.or(source_log.vouched_sequence);
+            log.vouched_sequence = log.vouched_sequence.max(source_log.vouched_sequence);
             log.is_forked |= source_log.is_forked;
             for (message, previous) in PREDECESSORS.list(transaction, &source_log.key)? {
                 log.put_predecessor(transaction, message, previous)?;
@@ -382,12 +394,15 @@ impl ConversationLog {
             for (withheld_id, message) in UNACKNOWLEDGED_MESSAGES.list(transaction, &source_log.key)? {
                 UNACKNOWLEDGED_MESSAGES.put(transaction, &log.key, &withheld_id, &message)?;
             }
+            for message in DISOWNED_MESSAGES.list(transaction, &source_log.key)? {
+                DISOWNED_MESSAGES.insert(transaction, &log.key, &message)?;
+            }
             let source_stream = source_log.take_stream(transaction, source.id)?;
             log.edit_stream(transaction, id, |_, stream| {
                 stream.merge_stream(&source_stream);
                 Ok(())
             })?;
         }
-        Ok(())
+        self.merge_statement(transaction, source.id)
     }
 }

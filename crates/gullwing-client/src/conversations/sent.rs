@@ -1,6 +1,7 @@
 //! The stored streams of outgoing messages.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::identity::VouchedStream;
 use gullwing_protocol::message::{MessageId, MessageReference, StreamEnd, StreamId, StreamQuery};
 
 use super::seal_times::delete_seal_times;
@@ -135,6 +136,19 @@ impl ConversationLog {
             SENT_ENTRIES.delete(transaction, &log.key, &position.sequence)?;
         }
         Ok(())
+    }
+
+    /// Returns the last message of each closed stream, the latest stream first.
+    pub(crate) fn list_closed_streams(
+        &self,
+        transaction: &mut dyn Transaction,
+    ) -> Result<Vec<VouchedStream>, StoreError> {
+        let mut streams = Vec::new();
+        for log in self.sent.iter().rev().skip(1) {
+            let last_message = log.find_message(transaction, log.stream.length)?;
+            streams.extend(last_message.map(|last_message| VouchedStream { stream_id: log.stream.id, last_message }));
+        }
+        Ok(streams)
     }
 
     /// Returns the queries of the closed streams that have unconfirmed messages.

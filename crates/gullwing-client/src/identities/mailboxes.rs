@@ -9,7 +9,9 @@ use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::voucher::Voucher;
 
-use super::{IdentityRecord, get_identity, get_seed, save_identity};
+use super::{
+    IdentityRecord, delete_mailbox_routes, get_identity, get_seed, list_issued_routes, record_route, save_identity,
+};
 use crate::ClientError;
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
@@ -114,6 +116,11 @@ pub(crate) fn get_mailbox(
     MAILBOXES.get(transaction, &id)
 }
 
+/// Returns whether the mailbox `id` is neither retired nor erased.
+pub(crate) fn is_in_use(transaction: &mut dyn Transaction, id: MailboxId) -> Result<bool, StoreError> {
+    Ok(get_mailbox(transaction, id)?.is_some_and(|mailbox| mailbox.last_epoch.is_none()))
+}
+
 pub(crate) fn save_mailbox(transaction: &mut dyn Transaction, mailbox: &MailboxRecord) -> Result<(), StoreError> {
     MAILBOXES.put(transaction, &mailbox.id, mailbox)
 }
@@ -130,16 +137,6 @@ pub(crate) fn get_binding(transaction: &mut dyn Transaction, id: MailboxId) -> R
     BINDINGS.get(transaction, &id)?.ok_or_else(|| StoreError::Corrupt("a mailbox has no identity".into()))
 }
 
-/// Returns the revision of the link of the mailbox `id`, if that link names `identity_id`.
-pub(crate) fn get_link_revision(
-    transaction: &mut dyn Transaction,
-    identity_id: LocalIdentityId,
-    id: MailboxId,
-) -> Result<Option<u32>, StoreError> {
-    let binding = BINDINGS.get(transaction, &id)?;
-    Ok(binding.filter(|binding| binding.get_identity_id() == identity_id).map(|binding| binding.revision))
-}
-
 pub(crate) fn list_bindings(transaction: &mut dyn Transaction) -> Result<Vec<(MailboxId, Binding)>, StoreError> {
     BINDINGS.list(transaction)
 }
@@ -149,6 +146,7 @@ pub(crate) fn save_binding(
     id: MailboxId,
     binding: &Binding,
 ) -> Result<(), StoreError> {
+    record_route(transaction, (binding.get_identity_id(), id), binding.revision)?;
     BINDINGS.put(transaction, &id, binding)
 }
 
@@ -266,6 +264,22 @@ pub(crate) fn find_identity_id(
     Ok(get_binding(transaction, mailbox.id)?.get_identity_id())
 }
 
+/// Returns the identities that receive in the mailbox `id`, except those that only the link of another one names.
+pub(crate) fn list_mailbox_identities(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Vec<LocalIdentityId>, StoreError> {
+    let routes = list_issued_routes(transaction)?.into_iter().filter(|((_, mailbox_id), _)| *mailbox_id == id);
+    let mut identity_ids = Vec::from_iter(routes.map(|((identity_id, _), _)| identity_id));
+    let own_ids = get_binding(transaction, id)?.identity_ids;
+    for (other_id, binding) in list_bindings(transaction)? {
+        if is_in_use(transaction, other_id)? {
+            identity_ids.retain(|id| own_ids.contains(id) || !binding.identity_ids.contains(id));
+        }
+    }
+    Ok(identity_ids)
+}
+
 /// Returns the link of the mailbox with `name`, or of the default one.
 pub(crate) fn build_link(transaction: &mut dyn Transaction, name: Option<&str>) -> Result<ContactLink, ClientError> {
     let MailboxRecord { id, name, is_published, voucher, .. } = find_mailbox_in_use(transaction, name)?;
@@ -344,6 +358,7 @@ pub(crate) fn erase_mailbox(transaction: &mut dyn Transaction, mailbox: &Mailbox
     names::release_name(transaction, Namespace::Mailbox, &mailbox.name)?;
     MAILBOX_SECRETS.delete(transaction, &mailbox.id)?;
     BINDINGS.delete(transaction, &mailbox.id)?;
+    delete_mailbox_routes(transaction, mailbox.id)?;
     EXPOSED_MAILBOXES.delete(transaction, &mailbox.id)?;
     VOUCHER_REPLACEMENTS.delete(transaction, &mailbox.id)?;
     MAILBOXES.delete(transaction, &mailbox.id).map(drop)

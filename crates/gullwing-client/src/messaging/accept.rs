@@ -1,6 +1,7 @@
 //! The transaction that turns a decrypted envelope into a contact's state, a history entry and events.
 
 use gullwing_delivery::inbox::{Acceptance, ReceivedEnvelope};
+use gullwing_protocol::identity::VouchedStream;
 use gullwing_protocol::message::MessageKind;
 
 use super::attribution::{IdentifiedSender, Relation, identify_sender};
@@ -9,7 +10,9 @@ use super::reassembly::PartialMessage;
 use super::{
     announcements, contact_changes, content, file_reception, headers, legacy_moves, moves, reassembly, routes,
 };
-use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
+use crate::contacts::{self, ContactRecord, SenderKey};
+use crate::conversations::{ConversationLog, record_blocked_streams};
+use crate::identities::ProvenRoute;
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
 use crate::model::ids::MailboxId;
@@ -80,6 +83,13 @@ pub(crate) fn accept_envelope(
         Attribution::RevokedDevice => owner_conversation_id,
         _ => conversation.map(|conversation| conversation.id),
     };
+    if let Some(id) = attributed.conversation_id.filter(|_| !is_content && attribution.is_verified())
+        && let Some(streams) = VouchedStream::decode_list(&part.body)
+    {
+        let mut log = ConversationLog::load(transaction, id)?;
+        log.record_vouched_streams(transaction, envelope.certificate.generation(), streams)?;
+        log.save(transaction)?;
+    }
     let is_forked = headers::apply_header(router, transaction, &attributed, events)?;
 
     if let Some(partial) = partial {
@@ -113,13 +123,17 @@ pub(crate) fn accept_envelope(
 fn update_contact(
     router: &Router,
     transaction: &mut dyn Transaction,
-    IdentifiedSender { key, contact, relation, .. }: IdentifiedSender,
+    IdentifiedSender { key, contact, relation, proven_route, .. }: IdentifiedSender,
     attributed: &AttributedEnvelope<'_>,
     is_visible: bool,
     events: &mut Vec<Event>,
 ) -> Result<Option<(ContactRecord, usize)>, StoreError> {
     let &AttributedEnvelope { envelope, mailbox_id, identity_id, epoch, attribution, .. } = attributed;
     let predecessor = envelope.endorsement.map(|endorsement| endorsement.predecessor());
+    // A restored store learns of the routes that its backup lacks.
+    if let Some(revision) = proven_route.and_then(|route| route.revision) {
+        identities::record_route(transaction, (identity_id, mailbox_id), revision)?;
+    }
     // The certificate and the route are signed, so they count even if the rest of the envelope may be forged.
     let mut state = envelope.route.map_or(envelope.certificate.into(), PeerState::from);
     if attribution != Attribution::Forgeable {
@@ -147,6 +161,9 @@ fn update_contact(
         None => {
             if envelope.route.is_some() && attribution != Attribution::Blocked {
                 contacts::save_early_state(transaction, (key, identity_id), epoch, state)?;
+            } else if attribution == Attribution::Blocked {
+                let sender_id = predecessor.unwrap_or(envelope.certificate).identity_id();
+                record_blocked_streams(transaction, (identity_id, sender_id), [envelope.part.header.stream_id])?;
             }
             return Ok(None);
         }
@@ -178,7 +195,7 @@ fn update_contact(
     };
     contact.merge_peer_state(index, state);
     let needs_announcement = !matches!(attribution, Attribution::Forgeable | Attribution::Blocked)
-        && record_envelope(router, transaction, &mut contact, index, attributed)?;
+        && record_envelope(router, transaction, &mut contact, index, (attributed, proven_route))?;
     contact_changes::save_changes(transaction, &mut contact, events)?;
     if needs_announcement {
         announcements::queue_announcement(router, transaction, contact.conversations[index].id, true)?;
@@ -190,15 +207,16 @@ fn update_contact(
     Ok(Some((contact, index)))
 }
 
-/// Records what an authentic envelope shows about the conversation with `index`. Returns whether the peer has lost the
-/// local route, as after a restore, and needs it again.
+/// Records what an authentic envelope shows about the conversation with `index`. Returns whether the peer needs an
+/// announcement of the local route.
 fn record_envelope(
     router: &Router,
     transaction: &mut dyn Transaction,
     contact: &mut ContactRecord,
     index: usize,
-    &AttributedEnvelope { envelope, mailbox_id, epoch, delivered_id, .. }: &AttributedEnvelope<'_>,
+    received @ (attributed, _): (&AttributedEnvelope<'_>, Option<ProvenRoute>),
 ) -> Result<bool, StoreError> {
+    let &AttributedEnvelope { envelope, epoch, delivered_id, .. } = attributed;
     let conversation = &mut contact.conversations[index];
     // A key chain belongs to one mailbox, so the key counts only if the envelope is from the current route's.
     if let Some(route) = conversation.peer.get_current_route().map(|route| *route.route())
@@ -218,26 +236,7 @@ fn record_envelope(
     if delivered_id.is_some() && is_shown && envelope.part.header.group_id.is_none() {
         (conversation.is_used, conversation.last_written_at) = (true, conversation.last_written_at.max(written_at));
     }
-    moves::move_to_successor_mailbox(router, transaction, conversation, mailbox_id)?;
-    let identity = identities::get_identity(transaction, conversation.identity_id)?;
-    let is_current = mailbox_id == conversation.mailbox_id
-        && envelope.recipient_id == identity.credentials.certificate().identity_id();
-    match conversation.route_status {
-        // After a return to an earlier mailbox, an envelope from before the return acknowledges nothing.
-        RouteStatus::Moved(time) if written_at < time && conversation.former_mailbox_ids.contains(&mailbox_id) => {}
-        _ if is_current => {
-            conversation.route_status = RouteStatus::Acknowledged;
-            conversation.acknowledged_at = conversation.acknowledged_at.max(written_at);
-        }
-        RouteStatus::Acknowledged
-            if written_at > conversation.acknowledged_at && conversation.is_accepted && !contact.is_stranger =>
-        {
-            conversation.route_status = RouteStatus::Moved(router.now());
-            return Ok(true);
-        }
-        _ => {}
-    }
-    Ok(false)
+    moves::record_used_route(router, transaction, conversation, received, written_at)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use gullwing_routing::revocations::get_upgrade_epoch;
 use super::routes::{is_contact_revoked, is_revoked};
 use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
 use crate::groups;
-use crate::identities::{self, Binding};
+use crate::identities::{self, Binding, ProvenRoute};
 use crate::model::attribution::Attribution;
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Transaction};
@@ -23,6 +23,8 @@ pub(super) struct IdentifiedSender {
     pub relation: Relation,
     /// The local identity that receives the envelope.
     pub identity_id: LocalIdentityId,
+    /// Its route to which the envelope is sealed, if the envelope proves one.
+    pub proven_route: Option<ProvenRoute>,
     /// That identity's conversation with the contact whose device has sent the envelope, even if the device is revoked.
     pub owner_conversation_id: Option<ConversationId>,
 }
@@ -83,15 +85,17 @@ pub(super) fn identify_sender(
         None => find_group_recipient(transaction, mailbox_id, envelope)?,
         recipient_id => recipient_id,
     };
+    let proven = find_proven_route(transaction, mailbox_id, envelope, recipient_id)?;
+    let (recipient_id, proven_route) = proven.map_or((recipient_id, None), |(id, route)| (Some(id), Some(route)));
     let identity_key = SenderKey::Identity(certificate.identity_id());
     let key = match recipient_id {
         _ if is_device_revoked => SenderKey::RevokedDevice(*certificate),
-        None => SenderKey::Misaddressed(certificate.identity_id()),
+        None => select_misaddressed_key(transaction, envelope)?,
         Some(_) => identity_key,
     };
     let mut is_blocked = match (&owner, &relation) {
         (_, Relation::Claimant(contact)) if contact.is_blocked => true,
-        (Some(owner), _) => owner.is_blocked,
+        (Some(owner), _) => contacts::is_contact_blocked(transaction, owner)?,
         (None, _) => {
             let predecessor = envelope.endorsement.map(|endorsement| endorsement.predecessor().identity_id());
             contacts::is_sender_blocked(transaction, identity_key)?
@@ -127,7 +131,7 @@ pub(super) fn identify_sender(
         Some(contact) if !contact.is_stranger => Attribution::Contact,
         _ => Attribution::Stranger,
     };
-    Ok(IdentifiedSender { attribution, key, contact, relation, identity_id, owner_conversation_id })
+    Ok(IdentifiedSender { attribution, key, contact, relation, identity_id, proven_route, owner_conversation_id })
 }
 
 /// Returns whether the log or the state of its `owner` rules out the device of `certificate`.
@@ -142,6 +146,37 @@ fn is_device_revoked(
     Ok(state.supersedes(certificate)
         || is_revoked(transaction, certificate)?
         || (precedes_state && is_revoked(transaction, state.certificate())?))
+}
+
+/// Returns the local identity whose route to `mailbox_id` the sender of `envelope` has, which only that identity can
+/// have signed. It is `known_id`, if that is given.
+fn find_proven_route(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    envelope: &OpenedEnvelope,
+    known_id: Option<LocalIdentityId>,
+) -> Result<Option<(LocalIdentityId, ProvenRoute)>, StoreError> {
+    let Some(proof) = envelope.route_proof else { return Ok(None) };
+    let identity = match known_id {
+        Some(id) => identities::find_identity(transaction, id)?,
+        None => identities::list_identities(transaction)?
+            .into_iter()
+            .find(|identity| identity.has_public_id(envelope.recipient_id)),
+    };
+    let Some(identity) = identity else { return Ok(None) };
+    Ok(identities::verify_route_proof(transaction, (&identity, mailbox_id), proof)?.map(|route| (identity.id, route)))
+}
+
+/// Returns the key of a misaddressed `envelope`. A sender keeps it when it creates a recovery code, as it does its streams.
+fn select_misaddressed_key(
+    transaction: &mut dyn Transaction,
+    envelope: &OpenedEnvelope,
+) -> Result<SenderKey, StoreError> {
+    let predecessor = envelope.endorsement.filter(|_| envelope.certificate.generation() == 1);
+    match predecessor.map(|endorsement| SenderKey::Misaddressed(endorsement.predecessor().identity_id())) {
+        Some(key) if contacts::find_by_sender(transaction, key)?.is_some() => Ok(key),
+        _ => Ok(SenderKey::Misaddressed(envelope.certificate.identity_id())),
+    }
 }
 
 /// Returns the local identity that `recipient_id` names, if the sender can know that it receives in the mailbox. Any

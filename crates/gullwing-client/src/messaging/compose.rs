@@ -2,6 +2,7 @@
 
 use gullwing_protocol::envelope::{SealError, SealInput, has_room_for_route, seal_envelope};
 use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::identity::VouchedStream;
 use gullwing_protocol::message::{
     ConversationHeader, FileDescriptor, MessageId, MessageKind, MessagePart, split_message,
 };
@@ -15,7 +16,7 @@ use super::consent::check_message;
 use super::content::{self, Content};
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_route};
-use crate::conversations::{ConversationLog, Position, Save, SentMessage};
+use crate::conversations::{ConversationLog, FIRST_RECOVERY_GENERATION, Position, Save, SentMessage};
 use crate::routing::Router;
 use crate::send::Saved;
 use crate::store::{StoreError, Transaction};
@@ -115,8 +116,14 @@ pub(crate) fn prepare_message(
     };
     let mut log = ConversationLog::load(transaction, record.conversation_id)?;
     let Content { kind, timestamp: sent_at, group_id, timer_seconds, body, .. } =
-        content::load_content(transaction, id)?
-            .unwrap_or_else(|| Content::new(MessageKind::CONTROL, router.now(), Vec::new()));
+        match content::load_content(transaction, id)? {
+            Some(content) => content,
+            None => Content::new(
+                MessageKind::CONTROL,
+                router.now(),
+                build_control_body(router, transaction, &log, &destination)?,
+            ),
+        };
     let header = ConversationHeader {
         requests_confirmation,
         group_id,
@@ -138,6 +145,18 @@ pub(crate) fn prepare_message(
         unsaved_position,
         sealed_time,
     })))
+}
+
+/// Returns the body of a control message, in which a recovered identity vouches for its earlier messages.
+fn build_control_body(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    log: &ConversationLog,
+    destination: &Destination,
+) -> Result<Vec<u8>, StoreError> {
+    let is_recovered = destination.credentials.certificate().generation() >= FIRST_RECOVERY_GENERATION;
+    let streams = if is_recovered { log.list_closed_streams(transaction)? } else { Vec::new() };
+    Ok(VouchedStream::encode_list(&streams, router.genesis().parameters.coding))
 }
 
 /// Returns the header of the message at `position`, or of a control message.
@@ -214,6 +233,7 @@ impl PreparedMessage {
         let group =
             compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
         let advertised_key = destination.key_chain.advertise_key(epoch);
+        let (recipient_id, route_proof) = destination.compute_recipient_fields();
         let seal_part = |(part, token): (&MessagePart, _)| {
             let input = SealInput {
                 network_id,
@@ -224,7 +244,8 @@ impl PreparedMessage {
                 sender_route: destination.get_sender_route(),
                 is_route_included: self.has_room_for_route(router, part),
                 advertised_key,
-                recipient_id: destination.recipient_id,
+                recipient_id,
+                route_proof: Some(route_proof),
                 recipient,
                 recipient_key: destination.recipient_key,
                 part: &MessagePart { sent_at, ..part.clone() },

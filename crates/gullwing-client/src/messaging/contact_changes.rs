@@ -6,6 +6,7 @@ use gullwing_protocol::identity::SignedRoute;
 
 use super::{lifecycle, reassembly};
 use crate::contacts::{self, ClaimStatus, ContactRecord, Conversation, RouteStatus, SenderKey};
+use crate::conversations::ConversationLog;
 use crate::model::event::{ContactChange, ContactChangeReason, Event};
 use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
@@ -25,7 +26,13 @@ pub(crate) fn save_changes(
     }
     contacts::save_contact(transaction, contact)?;
     let get_version = |conversation: &Conversation| conversation.peer.get_current_route().map(PeerVersion::from);
+    let generation = contact.get_shared_state().certificate().generation();
     for previous in previous_conversations.into_iter().flatten() {
+        if previous.peer.certificate().generation() < generation {
+            let mut log = ConversationLog::load(transaction, previous.id)?;
+            log.record_generation(generation);
+            log.save(transaction)?;
+        }
         let index = contact.find_conversation_index(previous.id);
         if index.is_some_and(|index| get_version(&contact.conversations[index]) != get_version(&previous)) {
             lifecycle::record_peer_change(transaction, previous.id)?;
@@ -106,8 +113,7 @@ pub(super) fn merge_stranger(
         contact.merge_peer_state(index, source.peer);
         let target = &mut contact.conversations[index];
         // The peer may have the route of `source`, which that of `target` must replace.
-        target.revision =
-            identities::select_initial_revision(transaction, (target.identity_id, target.mailbox_id), router.now())?;
+        target.revision = identities::issue_route(transaction, (target.identity_id, target.mailbox_id), None)?;
         target.route_status =
             if target.mailbox_id == source.mailbox_id { source.route_status } else { RouteStatus::Unacknowledged };
         target.advertised_key = source.advertised_key;

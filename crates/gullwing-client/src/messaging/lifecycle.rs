@@ -12,8 +12,9 @@ use super::outbox::{
 use super::reports::{defer_former_mailbox_events, queue_report};
 use super::routes::get_local_identity;
 use super::submission::assign_position;
+use crate::contacts::SenderKey;
 use crate::conversations::{ConversationLog, SentMessage, list_sent_ids};
-use crate::model::ids::ConversationId;
+use crate::model::ids::{ConversationId, LocalIdentityId};
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Transaction};
@@ -65,7 +66,13 @@ pub(crate) fn delete_conversation(
     UNCHECKED_IDS.remove(transaction, &(), &id)?;
     timers::delete_setting(transaction, id)?;
     let identity_id = get_local_identity(transaction, id)?;
-    ConversationLog::load(transaction, id)?.delete(transaction, identity_id)
+    let log = ConversationLog::load(transaction, id)?;
+    if let Some(contact) = contacts::find_by_conversation(transaction, id)?.filter(|contact| contact.is_blocked)
+        && let (Some(identity_id), Some(SenderKey::Identity(sender_id))) = (identity_id, contact.list_senders().last())
+    {
+        log.record_block(transaction, (identity_id, sender_id))?;
+    }
+    log.delete(transaction, identity_id)
 }
 
 /// Records that the peer of the conversation `id` has another device or mailbox.
@@ -167,23 +174,30 @@ pub(crate) fn merge_conversations(
     log.save(transaction)
 }
 
-/// Closes every stream of a restored or recovered store, whose other copy may have used the next numbers. No poll or
-/// follower sends anything until [`confirm_contact_list`].
-pub(crate) fn start_new_streams(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+/// Closes every stream of the restored or recovered identities that `is_selected`, whose other copy may have used the
+/// next numbers. No poll or follower sends anything from them until [`confirm_contact_list`].
+pub(crate) fn start_new_streams(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    is_selected: impl Fn(LocalIdentityId) -> bool,
+) -> Result<(), StoreError> {
     groups::record_restore(transaction, router.now())?;
-    for conversation in contacts::list_contacts(transaction)?.iter().flat_map(|contact| &contact.conversations) {
+    let conversations = contacts::list_contacts(transaction)?.into_iter().flat_map(|contact| contact.conversations);
+    for conversation in conversations.filter(|conversation| is_selected(conversation.identity_id)) {
         let mut log = ConversationLog::load(transaction, conversation.id)?;
-        // The first stream of a conversation is named too, so that a recovery disowns all of a thief's messages.
         open_stream(router, transaction, &mut log)?;
         fork_stream(router, transaction, &mut log)?;
         log.save(transaction)?;
         UNCHECKED_IDS.insert(transaction, &(), &conversation.id)?;
+        for record in list_conversation_records(transaction, conversation.id)? {
+            match record.payload {
+                // The other copy may have had its confirmation. Only a header that this store reads can request it again.
+                Payload::Repeat { .. } => record.delete(transaction)?,
+                _ => delete_progress(transaction, record.seed.derive_id())?,
+            }
+        }
     }
-    OutboxRecord::list(transaction)?.into_iter().try_for_each(|(id, record)| match record.payload {
-        // The other copy may have had its confirmation. Only a header that this store reads can request it again.
-        Payload::Repeat { .. } => record.delete(transaction),
-        _ => delete_progress(transaction, id),
-    })
+    Ok(())
 }
 
 pub(crate) fn is_unchecked(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {

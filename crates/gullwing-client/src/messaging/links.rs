@@ -2,16 +2,18 @@
 
 use gullwing_protocol::contact_link::ContactLink;
 use gullwing_protocol::mailbox::MailboxSecret;
+use itertools::Itertools as _;
 
 use super::contact_changes::{describe_change, merge_stranger, save_changes};
 use super::{lifecycle, moves, recipients, routes};
 use crate::contacts::{self, ClaimStatus, ContactRecord, RouteStatus, SenderKey};
+use crate::conversations::{ConversationLog, FIRST_RECOVERY_GENERATION, is_disowned};
 use crate::model::event::{ContactChangeReason, Event};
 use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::{ClientError, files, identities};
+use crate::{ClientError, files, history, identities};
 
 /// The prefix of the names of the mailboxes that are created for writing to published links.
 const PSEUDONYM_PREFIX: &str = "pseudonym";
@@ -32,16 +34,25 @@ pub(crate) fn add_contact(
         .map(|name| identities::find_mailbox_in_use(transaction, Some(name)))
         .transpose()?
         .map(|mailbox| mailbox.id);
-    let is_known = owner.as_ref().is_some_and(|owner| !owner.is_stranger);
+    let is_succession = named_contact.as_ref().is_some_and(|contact| is_endorsed_by(link, contact));
+    let is_known = owner.as_ref().is_some_and(|owner| !owner.is_stranger)
+        || (is_succession && named_contact.as_ref().is_some_and(|contact| !contact.is_stranger));
     let needs_pseudonym = mailbox_id.is_none() && link.is_published && !is_known;
     if needs_pseudonym {
         mailbox_id = Some(create_pseudonym(router, transaction)?);
     }
-    let is_replaced =
-        named_contact.as_ref().is_some_and(|named| owner.as_ref().is_none_or(|owner| owner.id != named.id));
+    let is_replaced = !is_succession
+        && named_contact.as_ref().is_some_and(|named| owner.as_ref().is_none_or(|owner| owner.id != named.id));
     let mut contact = match (named_contact, owner) {
         (Some(contact), Some(owner)) if contact.id == owner.id => contact,
         (_, Some(owner)) if !owner.is_stranger => return Err(ClientError::DuplicateLink(owner.name)),
+        (Some(mut contact), claimant) if is_succession => {
+            let reply_index = contact.get_reply_index();
+            accept_successor(transaction, &mut contact, link, &mut events)?;
+            claimant.map(|claimant| merge_stranger(router, transaction, &mut contact, claimant)).transpose()?;
+            contact.select_reply_conversation(reply_index);
+            contact
+        }
         (Some(mut contact), stranger) => {
             replace_link(router, transaction, &mut contact, link, mailbox_id.is_some(), &mut events)?;
             if let Some(stranger) = stranger {
@@ -100,6 +111,16 @@ pub(crate) fn add_contact(
     }
     contacts::convert_mailbox_block(transaction, &route)?;
     contact.list_senders().try_for_each(|sender| contacts::set_sender_blocked(transaction, sender, false))?;
+    for (conversation, sender) in contact.conversations.iter().cartesian_product(Vec::from_iter(contact.list_senders()))
+    {
+        if let SenderKey::Identity(sender_id) = sender {
+            ConversationLog::attach_blocked_streams(
+                transaction,
+                conversation.id,
+                (conversation.identity_id, sender_id),
+            )?;
+        }
+    }
     set_name(transaction, &mut contact, name)?;
     if index == reply_index {
         moves::await_successors(transaction, &mut contact)?;
@@ -120,7 +141,51 @@ pub(crate) fn find_owner(
     Ok(owner.filter(|owner| owner.predecessor.is_none()))
 }
 
-/// Makes `contact` stand for the identity of `link`, which is not its own.
+/// Returns whether the identity of `link` succeeds the generation 0 of `contact`.
+fn is_endorsed_by(link: &ContactLink, contact: &ContactRecord) -> bool {
+    let predecessor_id = link.route.endorsement().map(|endorsement| endorsement.predecessor().identity_id());
+    predecessor_id.is_some_and(|id| contact.list_senders().contains(&SenderKey::Identity(id)))
+}
+
+/// Gives `contact` the identity of `link`, and tells the user.
+fn replace_identity(
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    link: &ContactLink,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let previous_link = contact.get_link().unwrap_or(*link);
+    contact.replaced_senders.extend(contact.list_senders());
+    contact.replace_identity(link.route);
+    contacts::update_replaced_blocks(transaction, contact)?;
+    contact.reported_route = Some(link.route);
+    let change = describe_change(contact, ContactChangeReason::Replaced, link.route, previous_link.route);
+    events
+        .push(Event::ContactChanged(crate::ContactChange { link: *link, other_link: previous_link, ..change }.into()));
+    Ok(())
+}
+
+/// Makes `contact` stand for the successor in `link`, in place of any other. As in a recovery, its streams, timers and
+/// identity of replies stay, and each conversation needs a route of its own.
+fn accept_successor(
+    transaction: &mut dyn Transaction,
+    contact: &mut ContactRecord,
+    link: &ContactLink,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    replace_identity(transaction, contact, link, events)?;
+    for conversation in &mut contact.conversations {
+        conversation.peer = conversation.peer.without_route();
+        if link.certificate().generation() >= FIRST_RECOVERY_GENERATION {
+            let mut log = ConversationLog::load(transaction, conversation.id)?;
+            log.disown_streams(transaction)?;
+            log.save(transaction)?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes `contact` stand for the identity of `link`, which is unrelated to its own.
 fn replace_link(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -129,15 +194,11 @@ fn replace_link(
     selects_mailbox: bool,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
-    let previous_link = contact.get_link().unwrap_or(*link);
-    contact.replaced_senders.extend(contact.list_senders());
-    contact.replace_identity(link.route);
-    contacts::update_replaced_blocks(transaction, contact)?;
-    (contact.reported_route, contact.voucher, contact.is_published) =
-        (Some(link.route), link.voucher, link.is_published);
+    replace_identity(transaction, contact, link, events)?;
+    (contact.voucher, contact.is_published) = (link.voucher, link.is_published);
     contact.former_mailboxes.clear();
-    let change = describe_change(contact, ContactChangeReason::Replaced, link.route, previous_link.route);
-    events.push(Event::ContactChanged(crate::ContactChange { other_link: previous_link, ..change }.into()));
+    // The streams from which the flags are computed end with the former identity.
+    history::mark_forgeable_messages(transaction, contact.id, is_disowned)?;
     for conversation in &mut contact.conversations {
         // The link's owner may not know these identities.
         if selects_mailbox {
@@ -180,12 +241,7 @@ fn select_mailbox(
         contact.conversations.push(routes::create_conversation(router, transaction, peer, (identity_id, mailbox_id))?);
         return Ok(contact.conversations.len() - 1);
     };
-    if moves::change_route(
-        router,
-        transaction,
-        &mut contact.conversations[index],
-        (mailbox_id, &mut moves::Revisions::new()),
-    )? {
+    if moves::change_route(router, transaction, &mut contact.conversations[index], mailbox_id)? {
         contact.conversations[index].route_status = RouteStatus::Unacknowledged;
     }
     Ok(index)

@@ -82,11 +82,7 @@ pub(crate) fn open_member(
     if !is_party(&contact, party) {
         contact.pin_successor(*party.peer.certificate(), predecessor);
     }
-    // A named contact may have given this user another mailbox than it has given the administrator.
-    let known_generation = known_peer.get_current_route().map(|route| route.certificate().generation());
-    if contact.is_stranger || known_generation < Some(party.peer.certificate().generation()) {
-        contact.merge_peer_state(index, party.peer);
-    }
+    contact.merge_peer_state(index, party.peer);
     is_changed |= contact.conversations[index].peer != known_peer;
     if is_changed {
         save_changes(transaction, &mut contact, events)?;
@@ -113,7 +109,7 @@ pub(super) fn move_to_successor(
     {
         let is_announced = identities::get_mailbox(transaction, conversation.mailbox_id)?.is_some()
             && !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked;
-        moves::change_route(router, transaction, conversation, (mailbox_id, &mut moves::Revisions::new()))?;
+        moves::change_route(router, transaction, conversation, mailbox_id)?;
         let id = conversation.id;
         contacts::save_contact(transaction, contact)?;
         if is_announced {

@@ -1,10 +1,13 @@
 //! The changes of local routes: moving a contact to another mailbox, and retiring a mailbox.
 
+mod used_routes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_protocol::time::Epoch;
 
-use super::{announcements, routes};
+pub(super) use self::used_routes::record_used_route;
+use super::{announcements, consent, routes};
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
 use crate::identities::{self, MailboxRecord, PendingRetirement, Retirement};
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
@@ -12,39 +15,69 @@ use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::{ClientError, groups};
 
-/// The revisions that one operation has given to each identity. A revision per contact would tell each its rank.
-pub(crate) type Revisions = BTreeMap<LocalIdentityId, u32>;
+fn replace_route(conversation: &mut Conversation, mailbox_id: MailboxId, revision: u32) {
+    let former_id = std::mem::replace(&mut conversation.mailbox_id, mailbox_id);
+    if former_id != mailbox_id && !conversation.former_mailbox_ids.contains(&former_id) {
+        conversation.former_mailbox_ids.push(former_id);
+    }
+    conversation.revision = revision;
+    conversation.awaits_successor &= former_id == mailbox_id;
+}
 
 /// Gives `conversation` a route to `mailbox_id` that replaces its last one. Returns false if it already has one.
 pub(super) fn change_route(
     router: &Router,
     transaction: &mut dyn Transaction,
     conversation: &mut Conversation,
-    (mailbox_id, revisions): (MailboxId, &mut Revisions),
+    mailbox_id: MailboxId,
 ) -> Result<bool, StoreError> {
     if conversation.mailbox_id == mailbox_id {
         return Ok(false);
     }
-    let identity_id = conversation.identity_id;
-    // With the revision of the mailbox's link, the contact shows the link that the user sees.
-    let link_revision = identities::get_link_revision(transaction, identity_id, mailbox_id)?;
-    conversation.revision = match link_revision
-        .filter(|revision| *revision > conversation.revision)
-        .or(revisions.get(&identity_id).copied())
-    {
-        Some(revision) => revision,
-        None => *revisions.entry(identity_id).or_insert(identities::advance_revision(
-            transaction,
-            identity_id,
-            router.now(),
-        )?),
-    };
-    let former_id = std::mem::replace(&mut conversation.mailbox_id, mailbox_id);
-    if !conversation.former_mailbox_ids.contains(&former_id) {
-        conversation.former_mailbox_ids.push(former_id);
-    }
-    (conversation.route_status, conversation.awaits_successor) = (RouteStatus::Moved(router.now()), false);
+    let revision = identities::issue_route(transaction, (conversation.identity_id, mailbox_id), Some(router.now()))?;
+    replace_route(conversation, mailbox_id, revision);
+    conversation.route_status = RouteStatus::Moved(router.now());
     Ok(true)
+}
+
+/// Gives all links and conversations of `identity_ids` in mailboxes in use new revisions. It announces nothing.
+pub(crate) fn renew_routes(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    identity_ids: impl IntoIterator<Item = LocalIdentityId>,
+) -> Result<(), StoreError> {
+    let mut revisions = BTreeMap::new();
+    for id in identity_ids {
+        revisions.append(&mut identities::renew_issued_routes(transaction, id, router.now())?);
+    }
+    for mut contact in contacts::list_contacts(transaction)? {
+        let mut is_changed = false;
+        for conversation in &mut contact.conversations {
+            if let Some(&revision) = revisions.get(&(conversation.identity_id, conversation.mailbox_id)) {
+                (conversation.revision, is_changed) = (revision, true);
+            }
+        }
+        is_changed.then(|| contacts::save_contact(transaction, &contact)).transpose()?;
+    }
+    Ok(())
+}
+
+/// Renews the routes of each identity that has a link or a conversation which a retired mailbox outranks.
+pub(crate) fn renew_outranked_routes(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let conversations = contacts::list_contacts(transaction)?.into_iter().flat_map(|contact| contact.conversations);
+    let mut routes =
+        BTreeSet::from_iter(conversations.map(|other| (other.identity_id, other.mailbox_id, other.revision)));
+    let bindings = identities::list_bindings(transaction)?.into_iter();
+    routes.extend(bindings.map(|(id, binding)| (binding.get_identity_id(), id, binding.revision)));
+    let mut identity_ids = BTreeSet::new();
+    for (identity_id, mailbox_id, revision) in routes {
+        if identities::is_in_use(transaction, mailbox_id)?
+            && identities::is_outranked_by_retired_route(transaction, identity_id, revision)?
+        {
+            identity_ids.insert(identity_id);
+        }
+    }
+    renew_routes(router, transaction, identity_ids)
 }
 
 /// Moves the conversation of `contact` with `index` to the `target` mailbox, saves the contact, and queues the announcement.
@@ -53,7 +86,7 @@ pub(crate) fn move_conversation(
     transaction: &mut dyn Transaction,
     contact: &mut ContactRecord,
     index: usize,
-    target: (MailboxId, &mut Revisions),
+    target: MailboxId,
 ) -> Result<(), StoreError> {
     if change_route(router, transaction, &mut contact.conversations[index], target)? {
         let conversation = &mut contact.conversations[index];
@@ -97,8 +130,7 @@ pub(super) fn find_successor(
     id: MailboxId,
 ) -> Result<Option<MailboxId>, StoreError> {
     let Some(id) = identities::get_successor(transaction, id)? else { return Ok(None) };
-    let is_in_use = identities::get_mailbox(transaction, id)?.is_some_and(|successor| successor.last_epoch.is_none());
-    Ok((is_in_use && !identities::is_exposed(transaction, id)?).then_some(id))
+    Ok((identities::is_in_use(transaction, id)? && !identities::is_exposed(transaction, id)?).then_some(id))
 }
 
 /// Moves the conversations of `contact` that await the successor of a retired mailbox, unless it is blocked.
@@ -113,24 +145,8 @@ pub(crate) fn move_to_successors(
             && !contact.is_blocked
             && let Some(id) = find_successor(transaction, conversation.mailbox_id)?
         {
-            move_conversation(router, transaction, contact, index, (id, &mut Revisions::new()))?;
+            move_conversation(router, transaction, contact, index, id)?;
         }
-    }
-    Ok(())
-}
-
-/// Moves `conversation` to `mailbox_id`, to which its peer has written, if that succeeds its retired mailbox and has its
-/// identity. The peer has the new link then, even if it was not told.
-pub(super) fn move_to_successor_mailbox(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    conversation: &mut Conversation,
-    mailbox_id: MailboxId,
-) -> Result<(), StoreError> {
-    if identities::get_successor(transaction, conversation.mailbox_id)? == Some(mailbox_id)
-        && identities::get_binding(transaction, mailbox_id)?.identity_ids.contains(&conversation.identity_id)
-    {
-        change_route(router, transaction, conversation, (mailbox_id, &mut Revisions::new()))?;
     }
     Ok(())
 }
@@ -147,7 +163,7 @@ pub(crate) fn retire_mailbox(
     if !identities::list_mailboxes(transaction)?.iter().any(is_other_in_use) {
         return Err(ClientError::LastMailbox(mailbox.name));
     }
-    let (mut conversation_ids, mut revisions) = (Vec::new(), Revisions::new());
+    let mut conversation_ids = announce_outranked_routes(router, transaction, mailbox.id)?;
     if let Some(successor) = successor {
         if successor.id == mailbox.id {
             return Err(ClientError::RetiredMailbox(mailbox.name));
@@ -168,13 +184,42 @@ pub(crate) fn retire_mailbox(
                     contact.conversations[index].awaits_successor = true;
                     contacts::save_contact(transaction, &contact)?;
                 } else {
-                    move_conversation(router, transaction, &mut contact, index, (successor.id, &mut revisions))?;
+                    move_conversation(router, transaction, &mut contact, index, successor.id)?;
                     conversation_ids.push(contact.conversations[index].id);
                 }
             }
         }
     }
-    Ok(identities::begin_retirement(transaction, mailbox, &PendingRetirement { retirement, conversation_ids })?)
+    identities::begin_retirement(transaction, mailbox, &PendingRetirement { retirement, conversation_ids })?;
+    Ok(renew_outranked_routes(router, transaction)?)
+}
+
+/// Announces the routes to other mailboxes that the link of the mailbox `id` outranks, because their peers may have
+/// added that link. Returns the conversations with an announcement.
+fn announce_outranked_routes(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Vec<ConversationId>, StoreError> {
+    let (binding, mut conversation_ids) = (identities::get_binding(transaction, id)?, Vec::new());
+    for mut contact in contacts::list_contacts(transaction)? {
+        if let Some(index) = contact.find_identity_index(binding.get_identity_id())
+            && let Conversation { id: conversation_id, mailbox_id, revision, .. } = contact.conversations[index]
+            && mailbox_id != id
+            && revision < binding.revision
+            && identities::is_in_use(transaction, mailbox_id)?
+            && (gets_announcements(transaction, &contact, index)?
+                || consent::has_consent(transaction, conversation_id)?)
+        {
+            contact.conversations[index].route_status = RouteStatus::Moved(router.now());
+            contacts::save_contact(transaction, &contact)?;
+            if !contact.is_blocked {
+                announcements::queue_announcement(router, transaction, conversation_id, false)?;
+                conversation_ids.push(conversation_id);
+            }
+        }
+    }
+    Ok(conversation_ids)
 }
 
 /// Makes `successor` the default mailbox. Its link then names the default identity, which the recovery code alone
@@ -191,7 +236,7 @@ fn transfer_default_identity(
         let identity_id = identities::get_binding(transaction, mailbox.id)?.get_identity_id();
         binding.identity_ids.retain(|id| *id != identity_id);
         binding.identity_ids.push(identity_id);
-        binding.revision = identities::advance_revision(transaction, identity_id, router.now())?;
+        binding.revision = identities::issue_route(transaction, (identity_id, successor.id), Some(router.now()))?;
     }
     binding.is_pseudonym = false;
     identities::save_binding(transaction, successor.id, &binding)

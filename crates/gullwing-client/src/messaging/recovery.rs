@@ -90,6 +90,10 @@ pub(crate) fn announce_certificates(
     is_selected: impl Fn(LocalIdentityId) -> bool,
     is_delayed: bool,
 ) -> Result<(), StoreError> {
+    // A peer takes a route of generation 0 with a higher revision than that of generation 1 for a second device's.
+    let mut successors = identities::list_identities(transaction)?;
+    successors.retain(|other| other.credentials.certificate().generation() == 1 && other.last_revision > 0);
+    moves::renew_routes(router, transaction, successors.iter().map(|other| other.id).filter(|id| is_selected(*id)))?;
     for mut contact in contacts::list_contacts(transaction)? {
         let mut announced_ids = Vec::new();
         for index in 0..contact.conversations.len() {
@@ -119,21 +123,17 @@ pub(crate) fn record_restore(router: &Router, transaction: &mut dyn Transaction)
     for (id, binding) in identities::list_bindings(transaction)? {
         identities::save_binding(transaction, id, &Binding { is_restored: true, ..binding })?;
     }
-    let mut revisions = BTreeMap::new();
-    for mut identity in identities::list_identities(transaction)? {
-        revisions.insert(identity.id, identity.advance_revision(router.now()));
-        identities::save_identity(transaction, &identity)?;
-    }
+    let identity_ids = identities::list_identities(transaction)?.into_iter().map(|identity| identity.id);
+    moves::renew_routes(router, transaction, identity_ids)?;
     for mut contact in contacts::list_contacts(transaction)? {
         for conversation in &mut contact.conversations {
-            conversation.revision = revisions[&conversation.identity_id];
             if conversation.route_status == RouteStatus::Acknowledged {
                 conversation.route_status = RouteStatus::Unacknowledged;
             }
         }
         contacts::save_contact(transaction, &contact)?;
     }
-    lifecycle::start_new_streams(router, transaction)
+    lifecycle::start_new_streams(router, transaction, |_| true)
 }
 
 /// Returns what a recovery of `mailbox` and `links`, or of all mailboxes, replaces. A new generation must not receive in a
@@ -173,12 +173,10 @@ pub(crate) fn compute_scope(
             false => bindings.retain(|(id, _)| *id != successor_id),
         }
     }
-    let conversations = contacts::list_contacts(transaction)?.into_iter().flat_map(|contact| contact.conversations);
-    let mut pairs = BTreeSet::from_iter(conversations.map(|other| (other.mailbox_id, other.identity_id)));
-    pairs.retain(|(mailbox_id, _)| bindings.iter().any(|(id, _)| id == mailbox_id));
-    pairs.extend(bindings.iter().flat_map(|(id, binding)| binding.identity_ids.iter().map(|other| (*id, *other))));
-    while let Some(&(mailbox_id, identity_id)) =
-        pairs.iter().find(|(id, other)| scope.mailbox_ids.contains(id) != scope.identity_ids.contains(other))
+    let mut pairs = Vec::from_iter(identities::list_issued_routes(transaction)?.into_iter().map(|(end, _)| end));
+    pairs.retain(|(_, mailbox_id)| bindings.iter().any(|(id, _)| id == mailbox_id));
+    while let Some(&(identity_id, mailbox_id)) =
+        pairs.iter().find(|(other, id)| scope.mailbox_ids.contains(id) != scope.identity_ids.contains(other))
     {
         scope.mailbox_ids.insert(mailbox_id);
         scope.identity_ids.insert(identity_id);
@@ -231,7 +229,7 @@ pub(crate) fn replace_keys(
         }
     }
     identities::save_seed(transaction, &code.derive_seed(seed_index))?;
-    lifecycle::start_new_streams(router, transaction)?;
+    lifecycle::start_new_streams(router, transaction, |id| scope.identity_ids.contains(&id))?;
     lifecycle::confirm_contact_list(router, transaction)?;
 
     let (mut mailboxes, mut successor_ids) = (identities::list_mailboxes(transaction)?, BTreeMap::new());
@@ -327,7 +325,10 @@ fn replace_mailbox(
         identities::insert_mailbox(router, transaction, name, MailboxSecret::generate(&mut router.fork_rng()))?;
     let successor = MailboxRecord { is_published: mailbox.is_published, voucher: mailbox.voucher, ..successor };
     identities::save_mailbox(transaction, &successor)?;
-    let revision = identities::advance_revision(transaction, binding.get_identity_id(), router.now())?;
+    let mut revision = 0;
+    for identity_id in &binding.identity_ids {
+        revision = identities::issue_route(transaction, (*identity_id, successor.id), Some(router.now()))?;
+    }
     identities::save_binding(transaction, successor.id, &Binding { revision, is_restored: false, ..binding })?;
     Ok(successor)
 }

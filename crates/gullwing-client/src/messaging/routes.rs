@@ -4,7 +4,7 @@
 use std::sync::OnceLock;
 
 use gullwing_protocol::directory::GuardHalf;
-use gullwing_protocol::identity::{Certificate, Credentials, IdentityId, RevocationId, Route, SignedRoute};
+use gullwing_protocol::identity::{Certificate, Credentials, IdentityId, RevocationId, Route, RouteProof, SignedRoute};
 use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::message::MessageId;
@@ -30,7 +30,7 @@ pub(crate) struct Destination {
     /// Whether `sender_route` replaces one that the peer may still use.
     pub is_moved: bool,
     pub key_chain: KeyChain,
-    pub recipient_id: IdentityId,
+    recipient_route: SignedRoute,
     pub recipient: MailboxKeys,
     pub recipient_key: Option<AdvertisedKey>,
     pub voucher: Option<Voucher>,
@@ -42,6 +42,11 @@ impl Destination {
         self.sender_route.get_or_init(|| {
             self.credentials.sign_route(Route { revision: self.sender_revision, mailbox: *self.sender_secret.keys() })
         })
+    }
+
+    /// Returns the identity that an envelope addresses, and the proof of its route.
+    pub(crate) fn compute_recipient_fields(&self) -> (IdentityId, RouteProof) {
+        (self.recipient_route.get_recipient_id(), self.recipient_route.compute_proof())
     }
 
     pub(crate) fn derive_guard_half(&self) -> GuardHalf {
@@ -162,7 +167,7 @@ pub(super) fn resolve_route(
         sender_route: OnceLock::new(),
         is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,
         is_moved: conversation.is_moved(),
-        recipient_id: conversation.peer.certificate().identity_id(),
+        recipient_route: *route,
         recipient,
         recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),
         // The tokens of a link's voucher would relate the identity in a group to the one that has added the link.
@@ -296,7 +301,8 @@ pub(crate) fn create_conversation(
     (sender, peer): (SenderKey, PeerState),
     (identity_id, mailbox_id): (LocalIdentityId, MailboxId),
 ) -> Result<Conversation, StoreError> {
-    let revision = identities::select_initial_revision(transaction, (identity_id, mailbox_id), router.now())?;
+    // It must replace any route that the peer has from a removed conversation.
+    let revision = identities::issue_route(transaction, (identity_id, mailbox_id), None)?;
     let id = ConversationId(router.fork_rng().random());
     let mut conversation = Conversation::new(id, identity_id, mailbox_id, revision, peer);
     let early_state = contacts::take_early_state(transaction, (sender, identity_id))?;

@@ -189,11 +189,9 @@ impl<'a> ContactWriter<'a> {
                 identities::save_identity(transaction, &identity).map(|()| identity.id)?
             }
         };
-        let advance_revision = |identity: &mut IdentityRecord| identity.advance_revision(self.router.now());
-        let revision = if known_id == mailbox_id {
-            0
-        } else {
-            identities::update_identity(transaction, identity_id, advance_revision)?
+        let revision = match known_id == mailbox_id {
+            true => 0,
+            false => identities::advance_revision(transaction, identity_id, Some(self.router.now()))?,
         };
         let log = self.released.logs.get(&endpoint.log_id);
         let route_status = match log {

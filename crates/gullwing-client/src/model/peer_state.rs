@@ -20,7 +20,7 @@ const COPY_DETECTION_EPOCH_COUNT: u32 = 2;
 pub(crate) struct PeerState {
     /// The certificate of the highest generation.
     certificate: Certificate,
-    /// Whether that generation has a second device key.
+    /// Whether that generation has a second device key, or generation 1 a second device that has only generation 0.
     has_second_key: bool,
     /// The route of the highest generation and revision. It may be of an earlier generation than `certificate`.
     route: Option<SignedRoute>,
@@ -125,10 +125,30 @@ impl PeerState {
         Self { certificate, has_second_key, route, activity }
     }
 
-    /// Discards what the devices of a conflict have said, if the user vouches for a `certificate` of their generation.
+    /// Like [`Self::merge`], and records a conflict if generation 0 has named another mailbox after generation 1. Its
+    /// signer may be a thief, or the owner with a backup from before the recovery code, who then no longer receives at
+    /// the route of generation 1.
+    pub(crate) fn merge_and_compare(self, other: Self) -> Self {
+        let merged = self.merge(other);
+        let contests_selection = |route: SignedRoute| {
+            merged.route.is_some_and(|selected| {
+                (route.certificate().generation(), selected.certificate().generation()) == (0, 1)
+                    && route.route().revision > selected.route().revision
+                    && route.route().mailbox != selected.route().mailbox
+            })
+        };
+        let is_contested =
+            merged.certificate.generation() == 1 && self.route.into_iter().chain(other.route).any(contests_selection);
+        Self { has_second_key: merged.has_second_key || is_contested, ..merged }
+    }
+
+    /// Discards what the devices of a conflict have said, if the user vouches for the `certificate` of one of them.
     pub(crate) fn resolve_conflict(self, certificate: &Certificate) -> Self {
-        let is_resolved = self.has_conflict() && certificate.generation() == self.certificate.generation();
-        if is_resolved { (*certificate).into() } else { self }
+        match (certificate.generation(), self.certificate.generation()) {
+            (0, 1) if self.has_second_key => self.certificate.into(),
+            (generation, other) if generation == other && self.has_conflict() => (*certificate).into(),
+            _ => self,
+        }
     }
 
     pub(crate) fn certificate(&self) -> &Certificate {

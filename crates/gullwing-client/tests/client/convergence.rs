@@ -1,5 +1,8 @@
 //! The property that two contacts agree on their links and messages after random actions at both ends.
 
+mod routes;
+pub mod used_routes;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -117,6 +117,7 @@ impl Device {
                     sender_route: &route,
                     is_route_included: false,
                     recipient_id: route.certificate().identity_id(),
+                    route_proof: None,
                     advertised_key: None,
                     recipient: self.recipient.keys(),
                     recipient_key: None,

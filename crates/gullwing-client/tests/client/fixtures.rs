@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use gullwing_client::PollMode::{Full, Immediate};
 use gullwing_client::store::{AccessMode, MemoryStore, SqliteStore, Store, StoreError};
-use gullwing_client::{Client, ClientOptions, DirectoryCache, Environment, Event};
+use gullwing_client::{Client, ClientOptions, ContactLink, DirectoryCache, Environment, Event};
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_protocol::mailbox::MailboxSecret;
 use tempfile::TempDir;
@@ -99,7 +99,9 @@ async fn opens_a_version_1_backup_with_an_nfd_passphrase_and_names() {
             Client::restore_backup(directory.path(), passphrase, backup, ClientOptions::default()).await.unwrap();
         let names = client.list_contacts().unwrap().into_iter().map(|contact| contact.name);
         assert_eq!(Vec::from_iter(names), ["Jos\u{e9}-2", "Jos\u{e9}"]);
-        assert_eq!(client.list_recipients("Jos\u{e9}-2").unwrap()[0].link, client.get_link(Some("buz\u{f3}n")).ok());
+        // A restore gives the mailbox's link a new revision.
+        let keys = *client.get_link(Some("buz\u{f3}n")).unwrap().mailbox();
+        assert_eq!(client.list_recipients("Jos\u{e9}-2").unwrap()[0].link, Some(ContactLink::from_mailbox(&keys)));
         SqliteStore::open(directory.path(), "contrase\u{f1}a").unwrap();
     }
 }

@@ -93,6 +93,7 @@ pub fn store_part_for_link(
         sender_route: &SignedRoute::from_mailbox(secret.keys()),
         is_route_included: true,
         recipient_id: link.certificate().identity_id(),
+        route_proof: None,
         advertised_key: None,
         recipient,
         recipient_key: None,

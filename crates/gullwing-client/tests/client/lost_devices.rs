@@ -1,5 +1,7 @@
 //! What the thief of a device can do to its contacts, before and after its owner's recovery.
 
+mod successions;
+
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 

@@ -135,7 +135,9 @@ async fn a_recovery_stays_pending_until_its_revocation_is_certified() {
 async fn a_recovery_without_the_log_or_with_another_code_changes_no_key() {
     let (network, _alice, phone, code) = create_recoverable_contacts();
     let (bob, options) = (phone.restore_identity(3), RecoveryOptions::default());
-    let other_code = RecoveryCode::generate(&mut StdRng::seed_from_u64(4));
+    let (link, other_code) = (bob.get_link(None).unwrap(), RecoveryCode::generate(&mut StdRng::seed_from_u64(4)));
+    let phone_link = phone.get_link(None).unwrap();
+    assert_eq!((link.certificate(), link.mailbox()), (phone_link.certificate(), phone_link.mailbox()));
     assert!(matches!(bob.recover(&other_code, &options, TIMEOUT).await, Err(ClientError::IncorrectRecoveryCode)));
     assert!(matches!(bob.create_recovery_code(), Err(ClientError::RecoveryCodeExists)));
     let foreign_links =
@@ -144,7 +146,7 @@ async fn a_recovery_without_the_log_or_with_another_code_changes_no_key() {
     network.lock().faults.is_device_offline = true;
     let report = bob.recover(&code, &options, TIMEOUT).await.unwrap();
     assert!(!report.is_certified && report.link.is_none());
-    assert_eq!((bob.get_link(None).unwrap(), bob.list_outbox().unwrap()), (phone.get_link(None).unwrap(), vec![]));
+    assert_eq!((bob.get_link(None).unwrap(), bob.list_outbox().unwrap()), (link, vec![]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! The property that thieves, stale backups and the order of envelopes and log entries change no contact's result.
 
+mod flags;
+
 use std::collections::BTreeSet;
 
 use gullwing_client::PollMode::Immediate;

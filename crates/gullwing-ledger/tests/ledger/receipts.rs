@@ -43,6 +43,7 @@ impl Delivery {
             sender_route: &SignedRoute::from_mailbox(mailbox.keys()),
             is_route_included: true,
             recipient_id: Certificate::from_mailbox(mailbox.keys()).identity_id(),
+            route_proof: None,
             advertised_key: None,
             recipient: mailbox.keys(),
             recipient_key: None,

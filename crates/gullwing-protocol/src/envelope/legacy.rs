@@ -145,6 +145,7 @@ pub(super) fn decode_plaintext(
         route_revision: 0,
         route: Some(route),
         recipient_id: Certificate::from_mailbox(recipient.keys()).identity_id(),
+        route_proof: None,
         former_senders,
         advertised_key,
         part,

@@ -15,7 +15,7 @@ use super::{EnvelopeContent, OpenError, SealInput};
 use crate::coding::Coding;
 use crate::encryption::SEAL_OVERHEAD;
 use crate::hash::{compute_hash, encode_value};
-use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, Route, SignedRoute};
+use crate::identity::{Certificate, Credentials, Endorsement, IdentityId, Route, RouteProof, SignedRoute};
 use crate::key_chain::AdvertisedKey;
 use crate::mailbox::{MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
@@ -40,6 +40,13 @@ struct Content {
     route: Option<RouteFields>,
     advertised_key: Option<AdvertisedKey>,
     part: MessagePart,
+    /// Zeros if absent. Format 4 has its padding here, of which a full envelope may have fewer bytes.
+    #[borsh(deserialize_with = "read_route_proof")]
+    route_proof: RouteProof,
+}
+
+fn read_route_proof(reader: &mut impl std::io::Read) -> std::io::Result<RouteProof> {
+    Ok(RouteProof::deserialize_reader(reader).unwrap_or_default())
 }
 
 /// The fields of a [`SignedRoute`] that are not elsewhere in a [`Content`].
@@ -56,7 +63,17 @@ impl Content {
         let SignedRoute { certificate, endorsement, route: Route { revision, mailbox }, signature } = *route;
         let (route, mut part) = (Some(RouteFields { mailbox, signature }), part.clone());
         part.header.truncate_lists(0);
-        Self { certificate, recipient_id, route_revision: revision, endorsement, route, advertised_key: None, part }
+        let (advertised_key, route_proof) = (None, RouteProof::default());
+        Self {
+            certificate,
+            recipient_id,
+            route_revision: revision,
+            endorsement,
+            route,
+            advertised_key,
+            part,
+            route_proof,
+        }
     }
 
     /// Returns how many bytes of padding this leaves, if it fits.
@@ -99,6 +116,7 @@ fn derive_mac_key(shared_secret: &Secret) -> Secret {
 /// Returns the plaintext, unless the mandatory fields of `input.part` are too long.
 pub(super) fn encode_plaintext(input: &SealInput<'_>, info: &[u8; 32]) -> Option<Vec<u8>> {
     let mut content = Content::new(input.sender_route, input.recipient_id, input.part);
+    content.route_proof = input.route_proof.unwrap_or_default();
     if !input.is_route_included || !content.has_room_for_lists(input.coding) {
         content.route = None;
     }
@@ -139,7 +157,7 @@ pub(super) fn decode_plaintext(
     recipient: &MailboxSecret,
 ) -> Result<EnvelopeContent, OpenError> {
     let (mac, bytes) = plaintext.split_first_chunk().ok_or(OpenError::Malformed)?;
-    let Content { certificate, recipient_id, route_revision, endorsement, route, advertised_key, part } =
+    let Content { certificate, recipient_id, route_revision, endorsement, route, advertised_key, part, route_proof } =
         Content::deserialize(&mut &*bytes).map_err(|_| OpenError::Malformed)?;
     let is_certified =
         recipient.cache.verify_once(&(certificate, endorsement), || certificate.is_valid_with(endorsement.as_ref()));
@@ -161,6 +179,7 @@ pub(super) fn decode_plaintext(
         route_revision,
         route,
         recipient_id,
+        route_proof: (route_proof != RouteProof::default()).then_some(route_proof),
         former_senders,
         advertised_key,
         part,
@@ -213,6 +232,26 @@ mod tests {
             let route = Some(RouteFields { mailbox: *mailbox, signature });
             let content = Content { route_revision, route, ..build_content(&sender) };
             assert_eq!(get_error(&sender, &content, &recipient), Some(OpenError::SenderForged));
+        }
+    }
+
+    #[test]
+    fn opens_a_plaintext_of_format_4_with_any_length_of_padding() {
+        let [author, _, recipient] = create_mailboxes();
+        let mut content = build_content(&author);
+        content.part.body = vec![1; CODING.body_capacity()];
+        content.part.header.saved_ranges = vec![1..=1; 255];
+        content.part.header.truncate_lists(255);
+        while content.get_free_length(CODING).is_none() {
+            content.part.header.saved_ranges.pop();
+        }
+        for extra_range_count in [0, 1] {
+            content.part.header.saved_ranges.extend(vec![1..=1; extra_range_count]);
+            // The zeros of the absent proof are cut off with the padding.
+            assert_eq!(content.get_free_length(CODING).is_none(), extra_range_count > 0);
+            let opened =
+                decode_plaintext(&encode_as(&author, &content, &recipient), &INFO, CODING, &recipient).unwrap();
+            assert_eq!((opened.route_proof, &opened.part), (None, &content.part));
         }
     }
 

@@ -1,8 +1,10 @@
 //! The mailbox at which one generation of an identity receives.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use subtle::ConstantTimeEq as _;
 
-use super::{Certificate, Credentials, Endorsement};
+use super::{Certificate, Credentials, Endorsement, IdentityId};
+use crate::hash::compute_truncated_hash;
 use crate::mailbox::MailboxKeys;
 use crate::signature::{Signature, verify_signature};
 
@@ -29,6 +31,22 @@ pub struct SignedRoute {
     pub(crate) signature: Option<Signature>,
 }
 
+/// Shows the signer of a route that the sender of an envelope has it. Without the route's signature it cannot be
+/// computed, so the holder of two links cannot test whether they have one owner.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RouteProof {
+    /// The revision of the route.
+    pub revision: u32,
+    tag: [u8; 8],
+}
+
+impl RouteProof {
+    /// Returns whether this is the result of [`SignedRoute::compute_proof`] for `route`.
+    pub fn is_proof_of(&self, route: &SignedRoute) -> bool {
+        self.revision == route.route.revision && self.tag.ct_eq(&route.compute_proof().tag).into()
+    }
+}
+
 impl SignedRoute {
     /// Returns the implicit route: generation 0 of the mailbox with `keys` receives there, with revision 0.
     pub fn from_mailbox(keys: &MailboxKeys) -> Self {
@@ -49,6 +67,18 @@ impl SignedRoute {
     /// Returns the route.
     pub fn route(&self) -> &Route {
         &self.route
+    }
+
+    /// Returns the proof for an envelope that is sealed to this route.
+    pub fn compute_proof(&self) -> RouteProof {
+        RouteProof { revision: self.route.revision, tag: compute_truncated_hash("gullwing/v5/route-proof", self) }
+    }
+
+    /// Returns the `recipient_id` of such an envelope. For generation 1 it is the id of the generation 0 that has
+    /// endorsed it, which a backup from before the recovery code recognizes too.
+    pub fn get_recipient_id(&self) -> IdentityId {
+        let endorsement = self.endorsement.filter(|_| self.certificate.generation() == 1);
+        endorsement.map_or(self.certificate, |endorsement| endorsement.predecessor()).identity_id()
     }
 
     /// Returns whether this is a result of [`Self::from_mailbox`].

@@ -69,6 +69,7 @@ impl Fixture {
             is_route_included: true,
             advertised_key: None,
             recipient_id: Certificate::from_mailbox(self.recipient.keys()).identity_id(),
+            route_proof: None,
             recipient: self.recipient.keys(),
             recipient_key: None,
             part: &self.part,

@@ -62,6 +62,7 @@ fn opens_each_kind_of_released_envelope_as_generation_0() {
             route_revision: 0,
             route: Some(fixture.route),
             recipient_id: fixture.build_input().recipient_id,
+            route_proof: None,
             former_senders: former_senders.into(),
             advertised_key: fixture.key_chain.advertise_key(EPOCH).filter(|_| has_advertised_key),
             part,

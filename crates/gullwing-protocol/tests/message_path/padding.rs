@@ -37,11 +37,13 @@ fn every_certificate_and_header_fits_beside_a_body_of_1024_bytes() {
         for (body_length, is_longest) in (0..=1024).step_by(32).flat_map(|length| [(length, false), (length, true)]) {
             let part =
                 &MessagePart { body: vec![1; body_length], header: build_header(is_longest), ..fixture.part.clone() };
-            let input = SealInput { sender, sender_route, advertised_key, part, ..fixture.build_input() };
+            let route_proof = Some(sender_route.compute_proof());
+            let input = SealInput { sender, sender_route, advertised_key, part, route_proof, ..fixture.build_input() };
             let opened = fixture.open_fragments(&fixture.seal_input(input)).unwrap();
             let (header, context) = (&opened.part.header, format!("{sender_route:?}, body_length={body_length}"));
 
             assert_eq!((&opened.certificate, opened.route_revision), (sender.certificate(), 5), "{context}");
+            assert_eq!(opened.route_proof, route_proof, "{context}");
             assert_eq!((&opened.part.body, header.group_id), (&part.body, part.header.group_id), "{context}");
             assert_eq!(
                 opened.route,

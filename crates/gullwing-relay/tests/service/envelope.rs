@@ -83,6 +83,7 @@ impl Target {
             sender_route: &SignedRoute::from_mailbox(mailbox.sender.keys()),
             is_route_included: true,
             recipient_id: Certificate::from_mailbox(mailbox.secret.keys()).identity_id(),
+            route_proof: None,
             advertised_key: None,
             recipient: mailbox.secret.keys(),
             recipient_key: None,

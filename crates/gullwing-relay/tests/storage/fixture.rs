@@ -99,6 +99,7 @@ impl Envelope {
             sender_route: &SignedRoute::from_mailbox(secret.keys()),
             is_route_included: true,
             recipient_id: Certificate::from_mailbox(secret.keys()).identity_id(),
+            route_proof: None,
             advertised_key: None,
             recipient_key: None,
         };

@@ -202,6 +202,7 @@ fn a_wrong_code_changes_nothing() {
     write_backup(&network, &phone);
     let (bob, empty_device) = (restore_backup(&network, "new-phone"), get_empty_device(&network, "empty"));
     let (network_file, voucher) = (network.get_network_file(), network.read_voucher());
+    let link = bob.get_link();
     let (first_words, _) = code.rsplit_once(' ').unwrap();
     let options = ["--network", network_file.to_str().unwrap(), "--voucher", &voucher];
     for (text, expected_error) in [
@@ -216,7 +217,7 @@ fn a_wrong_code_changes_nothing() {
     assert_error(&run_recover(&bob, &other_code, &[]), "not that of this identity");
     assert_error(&run_recover(&bob, &code, &["--link", &alice.get_link()]), "not created under this recovery code");
     assert_error(&run_recover(&bob, &code, &["--mailbox", "absent"]), "unknown mailbox");
-    assert_eq!(bob.get_link(), phone.get_link());
+    assert_eq!(bob.get_link(), link);
     assert_eq!(bob.run_command(&["status"])[0]["has_pending_revocations"], false);
     alice.send_text("bob", "still valid");
     assert_eq!(bob.receive_texts(), ["still valid"]);

@@ -96,6 +96,7 @@ fn accept_envelopes(client: &Client, envelopes: &[LegacyEnvelope]) -> (Vec<Conta
             route_revision: route.route().revision,
             route: Some(route),
             recipient_id: link.certificate().identity_id(),
+            route_proof: None,
             former_senders: mailboxes[1..].iter().copied().map(derive_keys).collect(),
             advertised_key: None,
             part,

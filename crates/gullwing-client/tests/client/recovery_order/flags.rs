@@ -1,0 +1,101 @@
+//! The property that a recovery flags exactly the messages of the lost device that the recovered store lacks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gullwing_client::MessageDirection::Incoming;
+use gullwing_client::PollMode::Full;
+use gullwing_client::RecoveryOptions;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::sleep;
+
+use crate::groups::get_code;
+use crate::moves::{deliver_envelopes, get_contact, take_envelopes};
+use crate::network::{HOUR, TestNetwork};
+use crate::user::User;
+
+const SCENARIO_COUNT: u64 = 96;
+
+/// Lets `device` write up to three texts, and returns them.
+async fn write_texts(device: &User, prefix: &str, rng: &mut StdRng) -> Vec<String> {
+    let texts = Vec::from_iter((0..rng.random_range(0..4)).map(|index| format!("{prefix} {index}")));
+    for text in &texts {
+        device.save_text("alice", text).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    texts
+}
+
+async fn deliver_in_random_order(network: &TestNetwork, alice: &User, rng: &mut StdRng) {
+    let mut envelopes = take_envelopes(network);
+    envelopes.shuffle(rng);
+    deliver_envelopes(network, alice, &envelopes).await;
+}
+
+async fn check_scenario(seed: u64) {
+    let (rng, network, code) = (&mut StdRng::seed_from_u64(seed), TestNetwork::new(), get_code(0));
+    let (alice, mut phone) = (User::new(&network, 1), User::new(&network, 2));
+    let (has_code, is_in_backup, is_copy) = (rng.random(), rng.random_ratio(3, 4), rng.random_ratio(1, 4));
+    if has_code {
+        phone.set_first_recovery_code(&code).unwrap();
+    }
+    let (alice_link, mut backup) = (alice.get_link(None).unwrap(), phone.copy_identity(3));
+    alice.add_contact("bob", &phone.get_link(None).unwrap()).unwrap();
+    phone.add_contact("alice", &alice_link).unwrap();
+    let (mut earlier_texts, mut forged_texts) = (write_texts(&phone, "first stream", rng).await, Vec::new());
+    if rng.random() {
+        phone = phone.restore_identity(4);
+        earlier_texts.extend(write_texts(&phone, "second stream", rng).await);
+    }
+    match is_in_backup {
+        true => backup = phone.copy_without_tokens(5),
+        false => forged_texts.append(&mut earlier_texts),
+    }
+    forged_texts.extend(write_texts(&phone, "thief", rng).await);
+    if rng.random() {
+        phone.remove_contact("alice").unwrap();
+        phone.add_contact("alice", &alice_link).unwrap();
+        forged_texts.extend(write_texts(&phone, "thief's stream", rng).await);
+    }
+    // The owner of a copied store uses the same numbers as its thief.
+    let bob = if is_copy { backup } else { backup.restore_identity(6) };
+    if is_in_backup {
+        write_texts(&bob, "before the recovery", rng).await;
+    }
+    deliver_in_random_order(&network, &alice, rng).await;
+
+    bob.run_recovery(&code, &RecoveryOptions::default()).await;
+    if !is_in_backup {
+        bob.add_contact("alice", &alice_link).unwrap();
+        bob.save_text("alice", "added again").await;
+    }
+    write_texts(&bob, "after the recovery", rng).await;
+    let is_link_first = rng.random_ratio(1, 4);
+    if is_link_first {
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    }
+    deliver_in_random_order(&network, &alice, rng).await;
+    for _ in 0..2 {
+        sleep(HOUR).await;
+        network.publish_directory(&[]);
+        alice.run_poll(Full).await;
+        if get_contact(&alice, "bob").has_conflict {
+            alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        }
+    }
+
+    let context = format!("seed={seed}, has_code={has_code}, is_in_backup={is_in_backup}, is_copy={is_copy}");
+    let messages = alice.list_history(Some("bob")).unwrap().into_iter();
+    let flagged = messages.filter(|message| message.direction == Incoming && message.may_be_forged);
+    let flagged_texts = BTreeSet::from_iter(flagged.map(|message| String::from_utf8(message.body).unwrap()));
+    assert_eq!(flagged_texts, BTreeSet::from_iter(forged_texts), "{context}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_flags_exactly_the_messages_that_its_store_lacks_in_any_order() {
+    for seed in 0..SCENARIO_COUNT {
+        check_scenario(seed).await;
+    }
+}
