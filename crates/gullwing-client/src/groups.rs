@@ -16,6 +16,10 @@ const IDS_BY_NAME: Table<String, GroupId> = Table::backed_up("groups_by_name");
 const NAMES: Table<GroupId, String> = Table::backed_up("group_names");
 /// The memberships of [`Role::list_recipients`].
 const RECIPIENTS: Table<(GroupId, MembershipId), Recipient> = Table::backed_up("group_recipients");
+/// The hashes of the deleted groups and of the user's memberships in them, so that a late update restores none.
+const DELETED_HASHES: Table<[u8; 32], ()> = Table::backed_up("deleted_group_hashes");
+/// The new generations of administrators since the last complete poll. Their predecessors' updates may still be waiting.
+const RECENT_TAKEOVERS: Table<(GroupId, u16), ()> = Table::local("recent_group_takeovers");
 /// The epoch from which the groups must be compared with the contacts and mailboxes.
 const SYNCHRONIZATION_EPOCH: Table<(), Epoch> = Table::backed_up("group_synchronization_epoch");
 
@@ -82,7 +86,27 @@ pub(crate) fn save_group(transaction: &mut dyn Transaction, group: &GroupRecord)
     GROUPS.put(transaction, &group.id, group)
 }
 
-pub(crate) fn delete_group(transaction: &mut dyn Transaction, id: GroupId) -> Result<(), StoreError> {
+fn compute_deletion_hash(group: (LocalIdentityId, GroupId), membership_id: Option<MembershipId>) -> [u8; 32] {
+    compute_hash("gullwing/v5/deleted-group", &(group, membership_id))
+}
+
+/// Returns whether the user has ever deleted the `group` of an identity, after it had `membership_id` if that is given.
+pub(crate) fn is_deleted(
+    transaction: &mut dyn Transaction,
+    group: (LocalIdentityId, GroupId),
+    membership_id: Option<MembershipId>,
+) -> Result<bool, StoreError> {
+    DELETED_HASHES.contains(transaction, &compute_deletion_hash(group, membership_id))
+}
+
+pub(crate) fn delete_group(transaction: &mut dyn Transaction, group: &GroupRecord) -> Result<(), StoreError> {
+    let (id, mut membership_ids) = (group.id, vec![None]);
+    if let Role::Member(participation) = &group.role {
+        membership_ids.extend(participation.list_own_ids().map(Some));
+    }
+    for membership_id in membership_ids {
+        DELETED_HASHES.put(transaction, &compute_deletion_hash((group.identity_id, id), membership_id), &())?;
+    }
     replace_group(transaction, id, None)?;
     NAMES.delete(transaction, &id)?;
     GROUPS.delete(transaction, &id).map(drop)
@@ -114,6 +138,22 @@ fn replace_group(
     }
     let mut additions = new_entries.iter().filter(|entry| !old_entries.contains(entry));
     additions.try_for_each(|(key, recipient)| RECIPIENTS.put(transaction, key, recipient))
+}
+
+pub(crate) fn record_takeover(transaction: &mut dyn Transaction, key: (GroupId, u16)) -> Result<(), StoreError> {
+    RECENT_TAKEOVERS.put(transaction, &key, &())
+}
+
+pub(crate) fn is_recent_takeover(transaction: &mut dyn Transaction, key: (GroupId, u16)) -> Result<bool, StoreError> {
+    RECENT_TAKEOVERS.contains(transaction, &key)
+}
+
+pub(crate) fn count_takeovers(transaction: &mut dyn Transaction) -> Result<usize, StoreError> {
+    RECENT_TAKEOVERS.count(transaction)
+}
+
+pub(crate) fn clear_takeovers(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    RECENT_TAKEOVERS.delete_matching(transaction, |_, ()| true).map(drop)
 }
 
 /// Records that something on which the groups depend has changed, and needs attention from `epoch` on.

@@ -13,5 +13,8 @@ pub(crate) const MAX_MEMBERSHIP_COUNT: usize = 2000;
 /// The bytes of files that one stranger may have on the device, and that all may have together.
 pub(crate) const MAX_STRANGER_FILE_LENGTH: u64 = 50 << 20;
 pub(crate) const MAX_TOTAL_STRANGER_FILE_LENGTH: u64 = 250 << 20;
+/// The bytes of one stranger's messages that may wait for their group, and those of all senders from which a stranger's may not.
+pub(crate) const MAX_STRANGER_WITHHELD_LENGTH: u64 = 4 << 20;
+pub(crate) const MAX_TOTAL_WITHHELD_LENGTH: u64 = 16 << 20;
 /// The most routes in a member's report. They fit a message beside all removals.
 pub(crate) const MAX_REPORTED_ROUTE_COUNT: usize = 20;

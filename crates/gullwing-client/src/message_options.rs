@@ -27,6 +27,17 @@ pub(crate) fn delete_required_options(transaction: &mut dyn Transaction, id: Mes
     REQUIRED_OPTIONS.delete(transaction, &id).map(drop)
 }
 
+/// Gives the message `target_id` the options of `source_id`, if that has any.
+pub(crate) fn copy_required_options(
+    transaction: &mut dyn Transaction,
+    source_id: MessageId,
+    target_id: MessageId,
+) -> Result<(), StoreError> {
+    REQUIRED_OPTIONS
+        .get(transaction, &source_id)?
+        .map_or(Ok(()), |options| REQUIRED_OPTIONS.put(transaction, &target_id, &options))
+}
+
 /// Makes every message use the options of the client that sends it.
 pub(crate) fn clear_required_options(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     REQUIRED_OPTIONS.delete_matching(transaction, |_, _| true).map(drop)

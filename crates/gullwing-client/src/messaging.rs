@@ -2,6 +2,7 @@
 
 pub(crate) mod accept;
 pub(crate) mod active_sends;
+mod admission;
 pub(crate) mod announcements;
 mod attribution;
 pub(crate) mod compose;
@@ -16,7 +17,9 @@ pub(crate) mod events;
 pub(crate) mod file_reception;
 pub(crate) mod file_sending;
 pub(crate) mod group_changes;
+mod group_reception;
 pub(crate) mod headers;
+pub(crate) mod late_copies;
 mod legacy_moves;
 pub(crate) mod lifecycle;
 pub(crate) mod link_vouchers;

@@ -22,14 +22,6 @@ pub(crate) struct Audience {
     pub group_id: GroupId,
     /// The message is sealed only while this membership lasts. Absent if it ends one, which a blocked contact is told too.
     pub membership_id: Option<MembershipId>,
-    /// Whether it was confirmed while both ends were members, which the end of a membership does not undo.
-    pub is_confirmed_by_member: bool,
-}
-
-impl Audience {
-    pub(crate) fn new(group_id: GroupId, membership_id: Option<MembershipId>) -> Self {
-        Self { group_id, membership_id, is_confirmed_by_member: false }
-    }
 }
 
 /// Where the body of an [`UnlistedMessage`] is.
@@ -79,6 +71,22 @@ impl UnlistedMessage {
 
 pub(crate) fn list_child_ids(transaction: &mut dyn Transaction, id: MessageId) -> Result<Vec<MessageId>, StoreError> {
     IDS_BY_PARENT.list(transaction, &id)
+}
+
+/// Returns the instructions of the group `id`, except those that end a membership, which name no member.
+pub(crate) fn list_group_instruction_ids(
+    transaction: &mut dyn Transaction,
+    id: GroupId,
+) -> Result<Vec<MessageId>, StoreError> {
+    let is_selected = |message: &UnlistedMessage| {
+        message.get_parent_id().is_none() && message.get_membership().is_some_and(|(group_id, _)| group_id == id)
+    };
+    Ok(UNLISTED_MESSAGES
+        .list(transaction)?
+        .into_iter()
+        .filter(|(_, message)| is_selected(message))
+        .map(|(id, _)| id)
+        .collect())
 }
 
 /// Returns the entry of the history to which the sent message `id` belongs, or else `id`.

@@ -1,11 +1,12 @@
 //! The received messages that the history does not list yet, because something that they depend on has not arrived.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{MessageId, MessageKind};
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::files::release_file;
 use crate::history::{HistoryRecord, Origin};
+use crate::limits::{MAX_STRANGER_WITHHELD_LENGTH, MAX_TOTAL_WITHHELD_LENGTH};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId};
 use crate::received_ids::delete_delivery;
 use crate::store::{Index, Order, StoreError, Table, Transaction};
@@ -15,10 +16,16 @@ const MESSAGES: Table<MessageId, WithheldMessage> = Table::backed_up("withheld_m
 const IDS_BY_PARTITION: Index<ContactId, MessageId> = Index::backed_up("withheld_ids_by_partition");
 const FILE_IDS: Table<MessageId, ()> = Table::backed_up("withheld_file_ids");
 const IDS_BY_EXPIRY: Index<(), (Timestamp, MessageId)> = Index::backed_up("withheld_ids_by_expiry");
+/// The bytes of each contact's messages to groups, and under `None` those of all.
+const LENGTHS: Table<Option<ContactId>, u64> = Table::backed_up("withheld_lengths");
+
+/// The bytes that a message counts for beside its body.
+const RECORD_LENGTH: u64 = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct WithheldMessage {
     pub record: HistoryRecord,
+    /// That of an instruction also has what its envelope has shown.
     pub body: Vec<u8>,
     /// The local identity that has received it, and the epoch of its envelope.
     pub arrival: (LocalIdentityId, Epoch),
@@ -27,6 +34,26 @@ pub(crate) struct WithheldMessage {
 }
 
 impl WithheldMessage {
+    pub(crate) fn is_instruction(&self) -> bool {
+        self.record.kind == MessageKind::INSTRUCTION
+    }
+
+    /// Returns its timestamp, or the time of its arrival if that is earlier.
+    pub(crate) fn get_written_time(&self) -> Timestamp {
+        self.record.origin.map_or(self.record.timestamp, |origin| origin.order.written_at)
+    }
+
+    /// Replaces each of the [`LENGTHS`] that count this message by the result of `change` with its length.
+    fn update_lengths(&self, transaction: &mut dyn Transaction, change: fn(u64, u64) -> u64) -> Result<(), StoreError> {
+        for key in [Some(self.record.contact_id), None].iter().filter(|_| self.record.group_id.is_some()) {
+            match change(LENGTHS.get(transaction, key)?.unwrap_or(0), RECORD_LENGTH + self.body.len() as u64) {
+                0 => _ = LENGTHS.delete(transaction, key)?,
+                length => LENGTHS.put(transaction, key, &length)?,
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn load(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Self>, StoreError> {
         MESSAGES.get(transaction, &id)
     }
@@ -37,6 +64,7 @@ impl WithheldMessage {
             IDS_BY_PARTITION.insert(transaction, &partition, &id)?;
         }
         IDS_BY_EXPIRY.insert(transaction, &(), &(self.expires_at, id))?;
+        self.update_lengths(transaction, u64::saturating_add)?;
         MESSAGES.put(transaction, &id, self)
     }
 
@@ -47,6 +75,7 @@ impl WithheldMessage {
             IDS_BY_PARTITION.remove(transaction, &partition, &id)?;
         }
         IDS_BY_EXPIRY.remove(transaction, &(), &(message.expires_at, id))?;
+        message.update_lengths(transaction, u64::saturating_sub)?;
         FILE_IDS.delete(transaction, &id)?;
         MESSAGES.delete(transaction, &id).map(|_| Some(message))
     }
@@ -54,6 +83,18 @@ impl WithheldMessage {
 
 pub(crate) fn list_ids(transaction: &mut dyn Transaction, partition: ContactId) -> Result<Vec<MessageId>, StoreError> {
     IDS_BY_PARTITION.list(transaction, &partition)
+}
+
+pub(crate) fn list_messages(
+    transaction: &mut dyn Transaction,
+) -> Result<Vec<(MessageId, WithheldMessage)>, StoreError> {
+    MESSAGES.list(transaction)
+}
+
+/// Returns whether the messages of the stranger `id` to groups, or those of all senders, take more than their quota.
+pub(crate) fn exceeds_quota(transaction: &mut dyn Transaction, id: ContactId) -> Result<bool, StoreError> {
+    Ok(LENGTHS.get(transaction, &Some(id))? > Some(MAX_STRANGER_WITHHELD_LENGTH)
+        || LENGTHS.get(transaction, &None)? > Some(MAX_TOTAL_WITHHELD_LENGTH))
 }
 
 pub(crate) fn list_expired_ids(

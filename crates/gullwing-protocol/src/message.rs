@@ -13,7 +13,9 @@ pub use self::file::{
     CHUNK_LENGTH, FileChunk, FileDescriptor, MAX_FILE_LENGTH, compute_chunk_hash, compute_file_hash,
     count_file_envelopes,
 };
-pub use self::group::{GroupSettings, GroupUpdate, MemberEntry, MemberReport, MembershipId, Removal, RemovalSecret};
+pub use self::group::{
+    GroupSettings, GroupUpdate, ListScope, MemberEntry, MemberReport, MembershipId, Removal, RemovalSecret,
+};
 pub use self::header::{
     AcknowledgedRange, ConversationHeader, GroupId, MAX_MANDATORY_HEADER_LENGTH, MessageReference,
     StreamAcknowledgement, StreamEnd, StreamId, StreamQuery,

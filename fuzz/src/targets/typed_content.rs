@@ -8,8 +8,8 @@ use gullwing_protocol::identity::{Credentials, Route};
 use gullwing_protocol::invitation::{Invitation, InvitationSecret};
 use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_protocol::message::{
-    CHUNK_LENGTH, FileChunk, FileDescriptor, GroupSettings, GroupUpdate, Instruction, MAX_FILE_LENGTH, MemberEntry,
-    MemberReport, MembershipId, MessageId, Removal, RemovalSecret, TimerSetting,
+    CHUNK_LENGTH, FileChunk, FileDescriptor, GroupSettings, GroupUpdate, Instruction, ListScope, MAX_FILE_LENGTH,
+    MemberEntry, MemberReport, MembershipId, MessageId, Removal, RemovalSecret, TimerSetting,
 };
 use gullwing_protocol::signature::NodeId;
 use gullwing_protocol::time::Timestamp;
@@ -31,7 +31,12 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     });
     let invitation = Invitation::parse(&checksummed_text.unwrap_or_else(|| String::from_utf8_lossy(bytes).into()))
         .inspect(|invitation| assert!(invitation.link.route.is_valid()));
-    descriptor.is_some() || chunk.is_some() || invitation.is_ok() || decode_canonical::<Instruction>(bytes).is_some()
+    // An instruction of release 0.4.0 lacks the last fields, which decode as zeros.
+    let instruction = borsh::from_slice::<Instruction>(bytes).inspect(|instruction| {
+        let encoding = encode_value(instruction);
+        assert!(encoding.strip_prefix(bytes).is_some_and(|rest| rest.iter().all(|byte| *byte == 0)));
+    });
+    descriptor.is_some() || chunk.is_some() || invitation.is_ok() || instruction.is_ok()
 }
 
 pub(super) fn list_samples() -> Vec<Vec<u8>> {
@@ -45,7 +50,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         settings: GroupSettings { name: "team".into(), timer_seconds: Some(60), confirms_immediately: false },
         members: vec![MemberEntry { id: membership_id, version: 1, name: "bob".into(), route }],
         removals: removals.clone(),
-        requested_at: Some(time),
+        scope: ListScope::Part { index: 0, count: 1, requested_at: time },
     };
     let (era_start, requested_at, routes) = (time, Some(time), vec![route]);
     let report = MemberReport { membership_id, is_member: true, removals, era_start, requested_at, routes };

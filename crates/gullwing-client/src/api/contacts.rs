@@ -6,6 +6,7 @@ use itertools::Itertools as _;
 
 use crate::contacts::{self, ContactRecord, RouteStatus, find_contact};
 use crate::event_log::delete_contact_events;
+use crate::messaging::group_changes::update_memberships;
 use crate::messaging::{announcements, contact_changes, deletion, lifecycle, links, moves, reassembly, routes};
 use crate::names::{self, Namespace};
 use crate::store::{StoreError, Transaction};
@@ -129,7 +130,10 @@ impl Client {
         link: &ContactLink,
         mailbox: Option<&str>,
     ) -> Result<(), ClientError> {
-        self.write_with_events(|transaction| links::add_contact(self.router(), transaction, name, link, mailbox))
+        self.write_with_events(|transaction| {
+            let events = links::add_contact(self.router(), transaction, name, link, mailbox)?;
+            Ok(update_memberships(self.router(), transaction).map(|()| events)?)
+        })
     }
 
     /// Changes the name of a contact, in the history too.
@@ -160,6 +164,7 @@ impl Client {
             for sender in contact.list_senders().filter(|_| contact.is_blocked) {
                 contacts::set_sender_blocked(transaction, sender, true)?;
             }
+            update_memberships(self.router(), transaction)?;
             let list_vouchers = |transaction: &mut dyn Transaction| {
                 Ok(contacts::list_contacts(transaction)?.into_iter().filter_map(|contact| contact.voucher).collect())
             };
@@ -176,7 +181,8 @@ impl Client {
                 lifecycle::withdraw_conversation_messages(transaction, conversation.id)?;
             }
             contacts::update_replaced_blocks(transaction, &contact)?;
-            Ok(contacts::save_contact(transaction, &contact)?)
+            contacts::save_contact(transaction, &contact)?;
+            Ok(update_memberships(self.router(), transaction)?)
         })
     }
 

@@ -8,7 +8,7 @@ use rand::RngExt as _;
 
 use crate::contacts::{self, find_contact, suggestions};
 use crate::groups::{self, GroupRecord, find_group};
-use crate::messaging::deletion::delete_thread;
+use crate::messaging::deletion::{delete_send_records, delete_thread};
 use crate::messaging::group_changes::GroupChanges;
 use crate::messaging::members::{find_member, is_administrator_revoked, is_party};
 use crate::messaging::{recipients, routes};
@@ -16,6 +16,7 @@ use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Role};
 use crate::names::{self, Namespace};
 use crate::scheduler::{build_pending_report, synchronize_groups};
 use crate::store::{StoreError, Transaction};
+use crate::unlisted::list_group_instruction_ids;
 use crate::{Client, ClientError, SendReport};
 
 /// A group, as the application sees it.
@@ -157,7 +158,7 @@ impl Client {
             }
             match (group.role.get_state(), &mut group.role) {
                 (GroupState::Invited, Role::Member(participation)) => {
-                    participation.set_answer(true);
+                    participation.accept_invitation();
                     group.confirms_immediately = participation.settings().confirms_immediately;
                 }
                 (GroupState::Member, _) => {}
@@ -174,7 +175,7 @@ impl Client {
         let end_membership = |_: &mut dyn Transaction, group: &mut GroupRecord| {
             match &mut group.role {
                 Role::Administrator(administration) => administration.close_group(self.router().now()),
-                Role::Member(participation) => participation.set_answer(false),
+                Role::Member(participation) => participation.leave_group(self.router().now()),
             }
             Ok(())
         };
@@ -189,8 +190,10 @@ impl Client {
                 return Err(ClientError::NotMember { name: group.name, state: GroupState::Member });
             }
             delete_thread(self.router(), transaction, groups::derive_thread_id(group.id))?;
+            let instruction_ids = list_group_instruction_ids(transaction, group.id)?;
+            delete_send_records(self.router(), transaction, &instruction_ids)?;
             names::release_name(transaction, Namespace::Recipient, &group.name)?;
-            Ok(groups::delete_group(transaction, group.id)?)
+            Ok(groups::delete_group(transaction, &group)?)
         })
     }
 
@@ -199,7 +202,7 @@ impl Client {
         self.store().write(|transaction| {
             let group = find_group(transaction, name)?;
             names::release_name(transaction, Namespace::Recipient, &group.name)?;
-            let name = recipients::reserve_name(transaction, new_name)?;
+            let name = recipients::reserve_unused_name(transaction, new_name)?;
             Ok(groups::save_group(transaction, &GroupRecord { name, ..group })?)
         })
     }

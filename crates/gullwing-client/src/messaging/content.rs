@@ -8,16 +8,16 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::file_reception::{apply_chunk, attach_file};
-use super::group_changes;
+use super::group_reception::{GroupMessage, Provenance, dismiss_sender, wrap_instruction};
 use super::link_vouchers::adopt_voucher;
 use super::messages::{CompletedMessage, build_received_record, insert_received_message};
 use super::outbox::{OutboxRecord, Payload};
-use super::release::{MAX_WITHHOLDING_TIME, acknowledge_message, deliver_or_withhold};
+use super::release::{MAX_WITHHOLDING_TIME, deliver_or_withhold};
 use super::submission::{assign_position, delete_sent_messages};
 use crate::conversations::{SentMessage, list_sent_ids};
 use crate::history::{self, HistoryRecord};
 use crate::model::content::Notice;
-use crate::model::event::{Delivery, Event};
+use crate::model::event::Event;
 use crate::model::ids::{ConversationId, FileKey};
 use crate::model::message::MessageDirection;
 use crate::received_ids::{is_message_delivered, record_delivered_id};
@@ -124,40 +124,48 @@ pub(crate) fn delete_unlisted_messages(
 pub(super) fn apply_content(
     router: &Router,
     transaction: &mut dyn Transaction,
-    message: CompletedMessage<'_>,
+    mut message: CompletedMessage<'_>,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
-    let (record, received) = (build_received_record(router, &message), message.received);
-    let notice = match record.kind {
-        MessageKind::INSTRUCTION => apply_instruction(router, transaction, &message, events)?,
-        _ => None,
-    };
-    if let Some(id) = record.group_id.filter(|_| received.attribution.is_verified())
-        && ![MessageKind::INSTRUCTION, MessageKind::FILE_CHUNK].contains(&record.kind)
-    {
-        group_changes::dismiss_sender(router, transaction, (id, false), &message, events)?;
+    let (mut record, received) = (build_received_record(router, &message), message.received);
+    let (group_id, mut body) = (received.envelope.part.header.group_id, std::mem::take(&mut message.body));
+    if record.kind == MessageKind::INSTRUCTION && group_id.is_some() {
+        let Some(wrapped_body) = wrap_instruction(&received, &body) else { return Ok(()) };
+        (record.group_id, body) = (group_id, wrapped_body);
+    } else if record.kind == MessageKind::INSTRUCTION {
+        record.notice = apply_instruction(router, transaction, &message, &std::mem::take(&mut body))?;
+        if record.notice.is_none() {
+            return Ok(());
+        }
     }
-    let transfer_expiry = timers::compute_transfer_expiry(record.timer_seconds, router.now());
+    // A timer starts at the delivery, so it does not shorten the wait for a group.
+    let timer_seconds = record.timer_seconds.filter(|_| record.group_id.is_none());
+    let transfer_expiry = timers::compute_transfer_expiry(timer_seconds, router.now());
     let mut withheld = WithheldMessage {
-        body: if notice.is_some() { Vec::new() } else { message.body },
-        record: HistoryRecord { notice, ..record },
+        record,
+        body,
         arrival: (received.identity_id, received.epoch),
         requests_confirmation: received.envelope.part.header.requests_confirmation
             && received.attribution.is_verified(),
         expires_at: transfer_expiry.into_iter().fold(router.now() + MAX_WITHHOLDING_TIME, Timestamp::min),
     };
     match withheld.record.kind {
-        MessageKind::INSTRUCTION if withheld.record.notice.is_none() => {
-            return acknowledge_message(transaction, message.conversation_id, message.id);
-        }
         MessageKind::FILE_CHUNK => return apply_chunk(router, transaction, (message.contact, withheld), events),
         MessageKind::FILE => attach_file(transaction, message.id, &mut withheld)?,
         _ => {}
     }
-    let delivery = deliver_or_withhold(router, transaction, message.id, withheld)?;
-    events
-        .extend(delivery.map(|delivery| Event::Delivered(Delivery { envelope_ids: message.envelope_ids, ..delivery })));
-    Ok(())
+    if let Some(group_id) = group_id.filter(|_| received.attribution.is_verified() && !withheld.is_instruction()) {
+        let CompletedMessage { contact, conversation_id, .. } = message;
+        let message = GroupMessage {
+            group_id,
+            message: &withheld,
+            contact,
+            conversation_id,
+            provenance: Provenance::new(&received),
+        };
+        dismiss_sender(router, transaction, &message, events)?;
+    }
+    deliver_or_withhold(router, transaction, message, withheld, events)
 }
 
 /// Tells the user, once per epoch, that a chunk like `message` was discarded for lack of space.
@@ -169,50 +177,44 @@ pub(super) fn report_refused_file(
 ) -> Result<(), StoreError> {
     let id =
         MessageId(compute_truncated_hash("gullwing/v4/refused-file", &(message.contact.id, message.received.epoch)));
-    insert_notice(router, transaction, message, (id, None), Notice::FileRefused, events)
-}
-
-/// Adds `notice` about `message` to the history under an `id` of its own, unless that was delivered before.
-pub(super) fn insert_notice(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    message: &CompletedMessage<'_>,
-    (id, group_id): (MessageId, Option<GroupId>),
-    notice: Notice,
-    events: &mut Vec<Event>,
-) -> Result<(), StoreError> {
     if !is_message_delivered(transaction, id)? {
-        record_delivered_id(transaction, id)?;
-        let record = HistoryRecord { notice: Some(notice), group_id, ..build_received_record(router, message) };
-        events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &[])?));
+        let record = HistoryRecord { group_id: None, ..build_received_record(router, message) };
+        insert_notice(router, transaction, (id, &record), Notice::FileRefused, events)?;
     }
     Ok(())
 }
 
-/// Returns what the user must be told of the instruction in `message`. One that a thief may have written has no effect.
+/// Adds `notice` to the history under `id`, with the other fields of `record`, which is that of its cause.
+pub(super) fn insert_notice(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (id, record): (MessageId, &HistoryRecord),
+    notice: Notice,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    record_delivered_id(transaction, id)?;
+    let record = HistoryRecord { notice: Some(notice), mailbox: record.mailbox.clone(), file_key: None, ..*record };
+    events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &[])?));
+    Ok(())
+}
+
+/// Returns what the user must be told of the direct instruction with `body`. One that a thief may have written has no effect.
 fn apply_instruction(
     router: &Router,
     transaction: &mut dyn Transaction,
     message: &CompletedMessage<'_>,
-    events: &mut Vec<Event>,
+    body: &[u8],
 ) -> Result<Option<Notice>, StoreError> {
     let received = &message.received;
-    let instruction = borsh::from_slice(&message.body).ok().filter(|_| received.attribution.is_verified());
-    match (instruction, received.envelope.part.header.group_id) {
-        (Some(Instruction::Join(secret)), None) => {
+    match borsh::from_slice(body).ok().filter(|_| received.attribution.is_verified()) {
+        Some(Instruction::Join(secret)) => {
             invitations::redeem_invitation(router, transaction, (received.identity_id, secret), message.contact)
         }
-        (Some(Instruction::GroupUpdate(update)), Some(id)) => {
-            group_changes::apply_update(router, transaction, (id, update), message, events)
-        }
-        (Some(Instruction::MemberReport(report)), Some(id)) => {
-            group_changes::apply_report(router, transaction, (id, report), message, events)
-        }
-        (Some(Instruction::Timer(setting)), None) => {
+        Some(Instruction::Timer(setting)) => {
             let is_changed = timers::merge_setting(transaction, message.conversation_id, setting, router.now())?;
             Ok(is_changed.then_some(Notice::TimerChanged { seconds: setting.seconds }))
         }
-        (Some(Instruction::LinkVoucher { time, voucher }), None) => {
+        Some(Instruction::LinkVoucher { time, voucher }) => {
             adopt_voucher(transaction, message.conversation_id, time, voucher).map(|()| None)
         }
         _ => Ok(None),

@@ -3,8 +3,9 @@
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 
-use super::file_reception::is_file_complete;
+use super::late_copies;
 use super::reassembly::{delete_message_parts, discard_parts, list_timed_ids};
+use super::release::is_lost_at_expiry;
 use super::submission::delete_sent_messages;
 use crate::history::{self, HistoryKey};
 use crate::model::event::{Event, MissingMessage};
@@ -51,6 +52,7 @@ pub(crate) fn delete_send_records(
     transaction: &mut dyn Transaction,
     ids: &[MessageId],
 ) -> Result<bool, StoreError> {
+    ids.iter().try_for_each(|id| late_copies::delete_entry(transaction, *id))?;
     event_log::delete_save_events(transaction, ids)?;
     delete_sent_messages(router, transaction, ids)
 }
@@ -91,12 +93,12 @@ impl ExpiredMessages {
         self.keys.is_empty() && self.withheld_ids.is_empty() && self.partial_ids.is_empty() && self.draft_ids.is_empty()
     }
 
-    /// Deletes them, and returns the events of the files that have stayed incomplete.
+    /// Deletes them, and returns the events of those that were never shown.
     pub(crate) fn delete(&self, router: &Router, transaction: &mut dyn Transaction) -> Result<Vec<Event>, StoreError> {
         let mut events = Vec::new();
         for id in &self.withheld_ids {
             if let Some(message) = WithheldMessage::load(transaction, *id)?
-                && !is_file_complete(transaction, &message)?
+                && is_lost_at_expiry(router, transaction, &message)?
             {
                 let contact =
                     contacts::get_contact(transaction, message.record.contact_id)?.map(|contact| contact.name);

@@ -4,6 +4,7 @@ use gullwing_protocol::message::{MAX_MESSAGE_LENGTH, MessageId, MessageKind, Mes
 use rand::RngExt as _;
 
 use super::file_sending::insert_chunks;
+use super::late_copies;
 use super::members::list_writable_members;
 use super::routes::get_mailbox_name;
 use crate::contacts::ContactRecord;
@@ -80,9 +81,10 @@ impl<'a> Draft<'a> {
             ..HistoryRecord::new(groups::derive_thread_id(group.id), mailbox.unwrap_or_default(), timestamp)
         };
         self.insert_entry(transaction, entry_id, record)?;
+        late_copies::record_entry(router, transaction, group, entry_id)?;
         let insert_copy = |(membership_id, contact, index): (_, ContactRecord, usize)| {
             let seed = MessageSeed(rng.random());
-            let audience = Some(Audience::new(group.id, Some(membership_id)));
+            let audience = Some(Audience { group_id: group.id, membership_id: Some(membership_id) });
             UnlistedMessage { timestamp, audience, source: BodySource::Copy(entry_id) }
                 .save(transaction, seed.derive_id())?;
             Ok((contact.name, seed.derive_id(), SentMessage::new(contact.conversations[index].id, seed)))

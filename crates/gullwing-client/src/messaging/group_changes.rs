@@ -6,38 +6,29 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::identity::SignedRoute;
-use gullwing_protocol::message::{
-    GroupId, GroupSettings, GroupUpdate, Instruction, MemberReport, MembershipId, MessageId, RemovalSecret,
-};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::message::{GroupId, Instruction, MemberReport, MembershipId, MessageId, RemovalSecret};
+use gullwing_protocol::time::{Epoch, Timestamp};
 use rand::RngExt as _;
 
 use super::consent::admit_ending;
-use super::content::{insert_notice, queue_instruction};
-use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
-use super::messages::CompletedMessage;
+use super::content::queue_instruction;
+use super::late_copies::queue_late_copies;
+use super::members::{find_member, get_sender, move_to_successor, open_member};
 use super::outbox::{OutboxRecord, sample_reaction_delay};
-use super::{moves, recipients, release, routes};
-use crate::contacts::{self, Conversation, STRANGER_PREFIX, suggestions};
+use super::{moves, release, routes};
+use crate::contacts::{self, Conversation, SenderKey};
 use crate::groups::{self, GroupRecord};
-use crate::limits::MAX_REPORTED_ROUTE_COUNT;
-use crate::model::content::Notice;
+use crate::identities;
 use crate::model::event::Event;
-use crate::model::group::{Administration, GroupState, Participation, Party, Role};
+use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role};
 use crate::model::ids::ConversationId;
-use crate::names::validate_name;
-use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{Audience, UnlistedMessage};
-use crate::{ClientError, identities};
 
 /// The longest delay of an instruction that a delivery causes. The poll that has fetched the delivery still sends it.
 const MAX_REACTION_DELAY: Duration = Duration::from_secs(8);
-/// The local name of a group whose administrator suggests an unusable one.
-const FALLBACK_NAME: &str = "group";
 
 /// The instructions that one transaction has queued, and its events.
 pub(crate) struct GroupChanges<'a> {
@@ -52,6 +43,11 @@ pub(crate) struct GroupChanges<'a> {
 impl<'a> GroupChanges<'a> {
     pub(crate) fn new(router: &'a Router, is_reaction: bool) -> Self {
         Self { router, is_reaction, defers_reports: false, message_ids: Vec::new(), events: Vec::new() }
+    }
+
+    /// Like [`Self::new`] for a reaction, except that a member's reports stay due.
+    pub(super) fn without_reports(router: &'a Router) -> Self {
+        Self { defers_reports: true, ..Self::new(router, true) }
     }
 
     /// Applies [`Self::synchronize_group`] to all groups, if a contact or a mailbox has changed.
@@ -72,24 +68,27 @@ impl<'a> GroupChanges<'a> {
         transaction: &mut dyn Transaction,
         group: &mut GroupRecord,
     ) -> Result<(), StoreError> {
+        follow_replaced_administrator(transaction, group, self.router.now())?;
+        end_lost_memberships(transaction, group, self.router.now())?;
         group.mailbox_id = moves::find_successor(transaction, group.mailbox_id)?.unwrap_or(group.mailbox_id);
         match group.role {
             Role::Administrator(_) => self.queue_updates(transaction, group)?,
             Role::Member(_) => self.queue_reports(transaction, group)?,
         }
         groups::save_group(transaction, group)?;
-        release::release_group_messages(self.router, transaction, group.id, &mut self.events)
+        release::release_group_messages(self.router, transaction, group.id, &mut self.events)?;
+        // A released instruction has changed the stored group.
+        if let Some(stored) = groups::get_group(transaction, group.id)? {
+            *group = stored;
+        }
+        queue_late_copies(self.router, transaction, group, &mut self.events)
     }
 
     fn queue_updates(&mut self, transaction: &mut dyn Transaction, group: &mut GroupRecord) -> Result<(), StoreError> {
         let (now, epoch) = (self.router.now(), self.router.get_current_epoch());
         for party in group.role.list_recipients() {
-            let member = find_member(transaction, group, &party)?.filter(|(contact, _)| !contact.is_blocked);
+            let Some((mut contact, index)) = find_member(transaction, group, &party)? else { continue };
             let Role::Administrator(administration) = &mut group.role else { return Ok(()) };
-            let Some((mut contact, index)) = member else {
-                administration.remove_member(party.id, now);
-                continue;
-            };
             let route = contact.conversations[index].peer.get_current_route();
             if route.is_some_and(|route| !administration.refresh_member(party.id, *route, epoch)) {
                 groups::request_synchronization(transaction, epoch + 1)?;
@@ -125,15 +124,11 @@ impl<'a> GroupChanges<'a> {
         // Only a member moves its conversation, so an administrator that withholds a removal gets no new link by that.
         let administrator = match is_member && !is_blocked {
             true => open_member(self.router, transaction, group, &party, &mut self.events)?,
-            false => find_member(transaction, group, &party)?.filter(|_| is_member || !is_blocked),
+            false => find_member(transaction, group, &party)?,
         };
         // Anyone can invite the user and remove it, so such a membership permits no report by itself.
         let is_answered = group.role.get_state() == GroupState::Left || group.role.get_reading_end().is_some();
         let Role::Member(participation) = &mut group.role else { return Ok(()) };
-        // Without the administrator's removals, the user would keep writing to former members.
-        if is_blocked {
-            participation.set_answer(false);
-        }
         let mut own_route = None;
         if let Some((contact, index)) = administrator {
             // The administrator passes on the route of this conversation.
@@ -170,8 +165,8 @@ impl<'a> GroupChanges<'a> {
         (party_id, conversation): (MembershipId, &Conversation),
         routes: Vec<SignedRoute>,
     ) -> Result<(), StoreError> {
-        let ends = (conversation.mailbox_id, conversation.peer.last_route());
-        let report = if self.defers_reports { None } else { participation.take_report(party_id, ends, routes) };
+        let report =
+            if self.defers_reports { None } else { take_report(participation, (party_id, conversation), routes) };
         let Some(report) = report else { return Ok(()) };
         if !report.is_member && !admit_ending(transaction, conversation.id, (group_id, report.membership_id))? {
             return Ok(());
@@ -180,7 +175,7 @@ impl<'a> GroupChanges<'a> {
         self.queue_message(transaction, conversation.id, audience, Instruction::MemberReport(report))
     }
 
-    fn queue_dismissal(
+    pub(super) fn queue_dismissal(
         &mut self,
         transaction: &mut dyn Transaction,
         (group_id, administration): (GroupId, &Administration),
@@ -202,7 +197,7 @@ impl<'a> GroupChanges<'a> {
         (group_id, membership_id): (GroupId, Option<MembershipId>),
         instruction: Instruction,
     ) -> Result<(), StoreError> {
-        let (router, audience) = (self.router, Some(Audience::new(group_id, membership_id)));
+        let (router, audience) = (self.router, Some(Audience { group_id, membership_id }));
         let delay = self.is_reaction.then(|| sample_reaction_delay(router, MAX_REACTION_DELAY));
         self.message_ids.push(queue_instruction(
             router,
@@ -213,6 +208,15 @@ impl<'a> GroupChanges<'a> {
         )?);
         Ok(())
     }
+}
+
+/// Returns the report with `routes` that the party `party_id` has not been sent between the ends of `conversation`.
+pub(crate) fn take_report(
+    participation: &mut Participation,
+    (party_id, conversation): (MembershipId, &Conversation),
+    routes: Vec<SignedRoute>,
+) -> Option<MemberReport> {
+    participation.take_report(party_id, (conversation.mailbox_id, conversation.peer.last_route()), routes)
 }
 
 /// Returns the unsaved instructions of the group `name`, if that is one.
@@ -231,188 +235,59 @@ pub(crate) fn list_queued_instructions(
     Ok(ids)
 }
 
-/// Applies the `update` in `message`, unless its sender does not administer the group `id`. The first one is an invitation.
-pub(super) fn apply_update(
-    router: &Router,
+/// Takes `group` from an administrator that the user has replaced by the link of another successor of her generation 0.
+/// Without a recovery code, the thief of her device can endorse one first.
+fn follow_replaced_administrator(
     transaction: &mut dyn Transaction,
-    (id, mut update): (GroupId, GroupUpdate),
-    message: &CompletedMessage<'_>,
-    events: &mut Vec<Event>,
-) -> Result<Option<Notice>, StoreError> {
-    let (received, stored) = (&message.received, groups::get_group(transaction, id)?);
-    let previous = stored.as_ref().map(|group| (group.role.get_state(), group.role.list_recipients()));
-    let mut group = match stored {
-        Some(group) => group,
-        // The user has deleted the group, or a restore has lost it.
-        None if update.removals.iter().any(|other| other.secret.derive_membership_id() == update.membership_id) => {
-            return Ok(None);
-        }
-        None => GroupRecord {
-            id,
-            name: reserve_suggested_name(transaction, &update.settings.name)?,
-            identity_id: received.identity_id,
-            mailbox_id: received.mailbox_id,
-            confirms_immediately: false,
-            role: Role::Member(Participation::new(received.envelope.certificate.into(), &update, router.now()).into()),
-        },
-    };
-    let Role::Member(participation) = &mut group.role else { return Ok(None) };
-    if previous.is_some()
-        && !(group.identity_id == received.identity_id && is_party(message.contact, &participation.list_parties()[0]))
-    {
-        return Ok(None);
-    }
-    let previous_timer = participation.settings().timer_seconds;
-    update.members.retain(|entry| entry.route.is_valid());
-    participation.apply_update(received.envelope.certificate.generation(), update);
-    // The report waits for the end of the poll, so that it has the removals of all its updates.
-    let mut changes = GroupChanges { defers_reports: true, ..GroupChanges::new(router, true) };
-    changes.synchronize_group(transaction, &mut group)?;
-    groups::request_synchronization(transaction, Epoch(0))?;
-    events.append(&mut changes.events);
-    let seconds = group.role.settings().timer_seconds;
-    match (previous, group.role.get_state()) {
-        (Some((GroupState::Member, parties)), GroupState::Member) => {
-            if seconds != previous_timer {
-                // The message's own id is for the notice of the members, which the same update can change.
-                let id = MessageId(compute_truncated_hash("gullwing/v4/timer-notice", &message.id));
-                insert_notice(
-                    router,
-                    transaction,
-                    message,
-                    (id, Some(group.id)),
-                    Notice::TimerChanged { seconds },
-                    events,
-                )?;
-            }
-            describe_member_changes(transaction, &group, &parties)
-        }
-        (Some((previous_state, _)), state) if previous_state == state => Ok(None),
-        (_, GroupState::Invited) => Ok(Some(Notice::GroupInvitation)),
-        (_, GroupState::Removed) => Ok(Some(Notice::RemovedFromGroup)),
-        _ => Ok(None),
-    }
-}
-
-/// Applies the `report` in `message`, if its sender has the membership that it names in the group `id`. The updates
-/// wait for the end of the poll, so that one serves all its reports.
-pub(super) fn apply_report(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    (id, mut report): (GroupId, MemberReport),
-    message: &CompletedMessage<'_>,
-    events: &mut Vec<Event>,
-) -> Result<Option<Notice>, StoreError> {
-    let group = groups::get_group(transaction, id)?.filter(|group| group.identity_id == message.received.identity_id);
-    let is_sender = |party: &Party| party.id == report.membership_id && is_party(message.contact, party);
-    let Some((sender, mut group)) =
-        group.and_then(|group| Some((group.role.list_parties().into_iter().find(is_sender)?, group)))
-    else {
-        return dismiss_sender(router, transaction, (id, true), message, events).map(|()| None);
-    };
-    let recipients = group.role.list_recipients();
-    let get_generation = |route: &SignedRoute| route.certificate().generation();
-    report.routes.truncate(if sender.removed_at.is_none() { MAX_REPORTED_ROUTE_COUNT } else { 0 });
-    for route in report.routes.iter().filter(|route| route.is_valid()) {
-        let owner = Party { peer: (*route).into(), name: String::new(), ..sender.clone() };
-        let Some((contact, index)) = find_member(transaction, &group, &owner)? else { continue };
-        let known_route = contact.conversations[index].peer.last_route();
-        match &mut group.role {
-            Role::Member(participation) if contact.id == message.contact.id => {
-                participation.insert_route(sender.id, *route)
-            }
-            Role::Administrator(_) if known_route.map(get_generation) < Some(get_generation(route)) => {
-                open_member(router, transaction, &group, &owner, events)?;
-            }
-            _ => {}
-        }
-    }
-    if let Role::Administrator(administration) = &mut group.role {
-        administration.apply_report(&report, router.now());
-    }
-    groups::save_group(transaction, &group)?;
-    groups::request_synchronization(transaction, Epoch(0))?;
-    release::release_group_messages(router, transaction, id, events)?;
-    describe_member_changes(transaction, &group, &recipients)
-}
-
-/// Tells the sender of `message`, which has written to the group `id`, that it is no member, if the user administers that
-/// and does not list it. A backup may lack the whole group, so a named contact is also answered if `is_report`.
-pub(super) fn dismiss_sender(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    (id, is_report): (GroupId, bool),
-    message: &CompletedMessage<'_>,
-    events: &mut Vec<Event>,
+    group: &mut GroupRecord,
+    now: Timestamp,
 ) -> Result<(), StoreError> {
-    let (received, mut changes) = (&message.received, GroupChanges::new(router, true));
-    let Some(mut group) = groups::get_group(transaction, id)?.filter(|group| group.identity_id == received.identity_id)
-    else {
-        if is_report && routes::is_accepted(transaction, message.conversation_id)? {
-            let settings = GroupSettings { name: String::new(), timer_seconds: None, confirms_immediately: false };
-            let mut administration = Administration::new(settings);
-            administration.take_updates(0, router.now());
-            changes.queue_dismissal(transaction, (id, &administration), message.conversation_id, &[])?;
-        }
-        return Ok(());
-    };
-    let parties =
-        Vec::from_iter(group.role.list_parties().into_iter().filter(|other| is_party(message.contact, other)));
-    // One answer serves all the messages that a contact writes in an epoch, unless it is restored in between, and all
-    // that a stranger ever writes.
-    let is_accepted = routes::is_accepted(transaction, message.conversation_id)?;
-    let key = (id, message.contact.id, is_accepted.then_some((received.epoch, received.envelope.route_revision)));
-    let answer_id = MessageId(compute_truncated_hash("gullwing/v4/dismissal", &key));
-    if matches!(group.role, Role::Member(_))
-        || parties.iter().any(|party| party.removed_at.is_none())
-        || is_message_delivered(transaction, answer_id)?
+    if let Role::Member(participation) = &mut group.role
+        && let Some(endorsement) = participation.administrator.last_route().and_then(|route| route.endorsement())
+        && let Some(contact) =
+            contacts::find_by_sender(transaction, SenderKey::Identity(endorsement.predecessor().identity_id()))?
+        && let sender = SenderKey::Identity(participation.administrator.certificate().identity_id())
+        && contact.replaced_senders.contains(&sender)
+        && contact.list_senders().all(|other| other != sender)
+        && let Some(index) = contact.find_identity_index(group.identity_id)
     {
-        return Ok(());
+        participation.replace_administrator(contact.conversations[index].peer, now);
     }
-    // The dismissal must have the era of the last restore.
-    changes.synchronize_group(transaction, &mut group)?;
-    events.append(&mut changes.events);
-    if let Role::Administrator(administration) = &group.role {
-        changes.queue_dismissal(transaction, (id, administration), message.conversation_id, &parties)?;
-    }
-    if !parties.is_empty() {
-        return record_delivered_id(transaction, answer_id);
-    }
-    let notice = Notice::MembersChanged { added: Vec::new(), removed: vec![message.contact.name.clone()] };
-    insert_notice(router, transaction, message, (answer_id, Some(id)), notice, events)
+    Ok(())
 }
 
-/// Returns the notice of the members that have joined or left `group` since it had `previous_parties`.
-fn describe_member_changes(
+/// Ends the memberships in `group` that a blocked or missing contact rules out. Returns whether the caller must save it.
+fn end_lost_memberships(
     transaction: &mut dyn Transaction,
-    group: &GroupRecord,
-    previous_parties: &[Party],
-) -> Result<Option<Notice>, StoreError> {
-    let parties = group.role.list_recipients();
-    let mut describe_party = |party: &Party| {
-        let Some((contact, _)) = find_member(transaction, group, party)? else { return Ok("a blocked member".into()) };
-        let suggested_name = suggestions::get_suggested_name(transaction, &contact)?;
-        Ok::<_, StoreError>(suggested_name.map_or(contact.name.clone(), |name| format!("{} ({name})", contact.name)))
-    };
-    let was_joined = |party: &Party| previous_parties.iter().any(|other| other.id == party.id && other.is_joined);
-    let added = parties.iter().filter(|party| party.is_joined && !was_joined(party));
-    let added: Vec<_> = added.map(&mut describe_party).collect::<Result<_, _>>()?;
-    let removed = previous_parties.iter().filter(|party| parties.iter().all(|other| other.id != party.id));
-    let removed: Vec<_> = removed.map(describe_party).collect::<Result<_, _>>()?;
-    Ok((added.len() + removed.len() > 0).then_some(Notice::MembersChanged { added, removed }))
+    group: &mut GroupRecord,
+    now: Timestamp,
+) -> Result<bool, StoreError> {
+    let mut is_changed = false;
+    for party in group.role.list_parties().into_iter().filter(|party| party.removed_at.is_none()) {
+        let is_blocked = contacts::is_sender_blocked(transaction, get_sender(&party))?;
+        let is_missing =
+            matches!(group.role, Role::Administrator(_)) && find_member(transaction, group, &party)?.is_none();
+        match &mut group.role {
+            Role::Administrator(administration) if is_blocked || is_missing => {
+                administration.remove_member(party.id, now)
+            }
+            // Without the administrator's removals, the user would keep writing to former members.
+            Role::Member(participation) if is_blocked && party.id == ADMINISTRATOR_ID => participation.leave_group(now),
+            _ => continue,
+        }
+        is_changed = true;
+    }
+    Ok(is_changed)
 }
 
-/// Reserves `name`, or else the first free one of its numbered forms and those of [`FALLBACK_NAME`].
-fn reserve_suggested_name(transaction: &mut dyn Transaction, name: &str) -> Result<String, StoreError> {
-    let is_usable = validate_name(name).is_ok_and(|name| !name.starts_with(STRANGER_PREFIX));
-    let suggestions = (1..10).filter(|_| is_usable).map(|number| (name, number));
-    for (name, number) in suggestions.chain((1..).map(|number| (FALLBACK_NAME, number))) {
-        match recipients::reserve_name(transaction, &if number == 1 { name.into() } else { format!("{name} {number}") })
-        {
-            Ok(name) => return Ok(name),
-            Err(ClientError::Store(error)) => return Err(error),
-            Err(_) => {}
+/// Applies [`end_lost_memberships`] to all groups. A command that blocks, removes or replaces a contact calls it in its own
+/// transaction, because an unblock or that contact's next message would hide the change.
+pub(crate) fn update_memberships(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for mut group in groups::list_groups(transaction)? {
+        if end_lost_memberships(transaction, &mut group, router.now())? {
+            groups::save_group(transaction, &group)?;
+            groups::request_synchronization(transaction, Epoch(0))?;
         }
     }
-    unreachable!("the numbers are unbounded")
+    Ok(())
 }

@@ -1,8 +1,6 @@
 //! The effects of a received header on the streams of its conversation.
 
-use gullwing_protocol::message::{
-    ConversationHeader, MessageKind, MessagePart, MessageReference, StreamAcknowledgement, StreamId,
-};
+use gullwing_protocol::message::{ConversationHeader, MessagePart, MessageReference, StreamAcknowledgement, StreamId};
 use itertools::Itertools as _;
 
 use super::confirmations::queue_confirmation;
@@ -16,6 +14,7 @@ use super::submission::delete_sent_messages;
 use crate::conversations::{
     Confirmation, ConversationLog, ReceivedLog, SentLog, SentMessage, ignore_detached_messages,
 };
+use crate::history;
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Event;
 use crate::model::group::Rollback;
@@ -25,7 +24,6 @@ use crate::model::stream::{Absence, Conclusions, RepeatWindow, StreamUpdate};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{self, BodySource, UnlistedMessage};
-use crate::{groups, history};
 
 /// Applies the header of `received`, and adds the events of sent messages to `events`. Returns whether two copies of
 /// one store have used the numbers of its stream, so that they do not order its messages.
@@ -179,7 +177,7 @@ fn apply_acknowledgements(
         let get_entry = |sequence| SentLog::get_entry(key, transaction, sequence);
         let conclusions = sent.stream.apply_acknowledgement(acknowledgement, window, get_entry)?;
         is_copy |= is_current && conclusions.has_foreign_range;
-        record_confirmations(router, transaction, sent, (&conclusions, part.kind), events)?;
+        record_confirmations(router, transaction, sent, &conclusions, events)?;
         // An instruction is deleted at its confirmation, so a peer that has lost one needs the state instead.
         let mut deleted_sequences = Vec::new();
         for &sequence in &conclusions.lost_sequences {
@@ -206,7 +204,7 @@ fn record_confirmations(
     router: &Router,
     transaction: &mut dyn Transaction,
     sent: &mut SentLog,
-    (conclusions, kind): (&Conclusions, MessageKind),
+    conclusions: &Conclusions,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     let (acknowledged_sequence, mut entry_ids) = (conclusions.highest_sequence, Vec::new());
@@ -234,17 +232,7 @@ fn record_confirmations(
             {
                 delete_sent_messages(router, transaction, &[id])?;
             }
-            unlisted => {
-                // An instruction may be the one with which its sender has left.
-                if let Some(mut copy) = unlisted.filter(|_| kind != MessageKind::INSTRUCTION)
-                    && let Some(membership) = copy.get_membership()
-                    && groups::find_recipient(transaction, membership)?.is_some_and(|recipient| recipient.is_joined)
-                {
-                    copy.audience.iter_mut().for_each(|audience| audience.is_confirmed_by_member = true);
-                    copy.save(transaction, id)?;
-                }
-                entry_ids.push(unlisted::find_entry_id(transaction, id)?);
-            }
+            _ => entry_ids.push(unlisted::find_entry_id(transaction, id)?),
         }
     }
     for &sequence in &conclusions.lost_sequences {

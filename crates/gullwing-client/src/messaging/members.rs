@@ -7,10 +7,9 @@ use super::contact_changes::save_changes;
 use super::{announcements, links, moves, routes};
 use crate::contacts::{self, ContactRecord, SenderKey, suggestions};
 use crate::groups::{self, GroupRecord};
-use crate::history::HistoryRecord;
 use crate::model::event::Event;
 use crate::model::group::{GroupState, Party, Role, Rollback};
-use crate::model::ids::{ConversationId, LocalIdentityId};
+use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::UnlistedMessage;
@@ -117,26 +116,6 @@ pub(super) fn move_to_successor(
         }
     }
     Ok(())
-}
-
-/// Returns whether the received message `record`, which `identity_id` got in `epoch`, belongs to `group`. That of a
-/// removed member does if it was written before the removal, which its sender can pretend for one more epoch.
-pub(crate) fn is_admitted(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    group: &GroupRecord,
-    record: &HistoryRecord,
-    (identity_id, epoch): (LocalIdentityId, Epoch),
-) -> Result<bool, StoreError> {
-    let Some(contact) = contacts::get_contact(transaction, record.contact_id)? else { return Ok(false) };
-    let calendar = &router.genesis().parameters.calendar;
-    let precedes_removal = |time| record.timestamp <= time && epoch <= calendar.get_epoch(time) + 1;
-    let is_author =
-        |party: &Party| party.is_joined && is_party(&contact, party) && party.removed_at.is_none_or(precedes_removal);
-    Ok(identity_id == group.identity_id
-        && !contact.is_blocked
-        && Some(record.timestamp) <= group.role.get_reading_end()
-        && group.role.list_parties().iter().any(is_author))
 }
 
 /// Lets the groups of the conversation `id` agree again after a `rollback`, and returns whether it has any.

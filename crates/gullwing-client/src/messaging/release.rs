@@ -6,17 +6,21 @@
 
 use std::time::Duration;
 
+use gullwing_delivery::inbox::PendingMessage;
+use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
+use gullwing_protocol::time::Timestamp;
 
+use super::admission::{Admission, decide_admission};
 use super::confirmations::queue_confirmation;
 use super::file_reception::is_file_complete;
-use super::members::is_admitted;
-use super::messages::insert_received_message;
+use super::group_reception::apply_instruction;
+use super::messages::{CompletedMessage, insert_received_message};
 use crate::conversations::ConversationLog;
 use crate::groups;
 use crate::model::attribution::{AttributedEnvelope, Attribution};
-use crate::model::event::{Delivery, Event};
-use crate::model::ids::ConversationId;
+use crate::model::event::{Delivery, Event, MissingMessage};
+use crate::model::group::GroupState;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::withheld::{self, WithheldMessage};
@@ -41,50 +45,81 @@ pub(super) fn find_withheld_id(
     })
 }
 
-/// Acknowledges the message `id` of the conversation `conversation_id`, unless its arrival has.
-pub(super) fn acknowledge_message(
-    transaction: &mut dyn Transaction,
-    conversation_id: ConversationId,
-    id: MessageId,
-) -> Result<(), StoreError> {
-    let mut log = ConversationLog::load(transaction, conversation_id)?;
-    log.acknowledge_message(transaction, id)?;
-    log.save(transaction)
-}
-
 /// Returns whether `message` is direct, or belongs to its group.
 pub(crate) fn has_thread(
     router: &Router,
     transaction: &mut dyn Transaction,
     message: &WithheldMessage,
 ) -> Result<bool, StoreError> {
-    let Some(id) = message.record.group_id.filter(|_| message.record.notice.is_none()) else { return Ok(true) };
-    groups::get_group(transaction, id)?
-        .map_or(Ok(false), |group| is_admitted(router, transaction, &group, &message.record, message.arrival))
+    Ok(decide_admission(router, transaction, message)? == Admission::Admitted)
 }
 
 fn is_ready(router: &Router, transaction: &mut dyn Transaction, message: &WithheldMessage) -> Result<bool, StoreError> {
     Ok(has_thread(router, transaction, message)? && is_file_complete(transaction, message)?)
 }
 
-/// Adds the new `message` to the history, or withholds it.
+/// Shows or merges the ready `message`, and acknowledges it.
+fn deliver_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (id, message): (MessageId, WithheldMessage),
+    envelope_ids: Vec<EnvelopeId>,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let record = &message.record;
+    if let Some(origin) = record.origin.filter(|_| record.group_id.is_some() || record.kind == MessageKind::FILE) {
+        let mut log = ConversationLog::load(transaction, origin.conversation_id)?;
+        log.acknowledge_message(transaction, id)?;
+        if message.requests_confirmation {
+            queue_confirmation(router, transaction, &mut log, record.group_id)?;
+        }
+        log.save(transaction)?;
+    }
+    if message.is_instruction() && record.group_id.is_some() {
+        return apply_instruction(router, transaction, id, &message, events);
+    }
+    let delivery = insert_received_message(router, transaction, id, message.record, &message.body)?;
+    events.push(Event::Delivered(Delivery { envelope_ids, ..delivery }));
+    Ok(())
+}
+
+/// Delivers the new `message`, or withholds it. Beyond the quota of a stranger it is discarded, and reported as missing.
 pub(super) fn deliver_or_withhold(
     router: &Router,
     transaction: &mut dyn Transaction,
-    id: MessageId,
+    received: CompletedMessage<'_>,
     message: WithheldMessage,
-) -> Result<Option<Delivery>, StoreError> {
-    if !is_ready(router, transaction, &message)? {
-        return message.insert(transaction, id).map(|()| None);
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    let CompletedMessage { id, contact, envelope_ids, .. } = received;
+    if is_ready(router, transaction, &message)? {
+        // Its header has queued the confirmation.
+        let message = WithheldMessage { requests_confirmation: false, ..message };
+        return deliver_message(router, transaction, (id, message), envelope_ids, events);
     }
-    let record = message.record;
-    if let Some(origin) = record.origin.filter(|_| record.group_id.is_some() || record.kind == MessageKind::FILE) {
-        acknowledge_message(transaction, origin.conversation_id, id)?;
+    message.insert(transaction, id)?;
+    if has_thread(router, transaction, &message)? {
+        return Ok(());
     }
-    insert_received_message(router, transaction, id, record, &message.body).map(Some)
+    events.push(if contact.is_stranger && withheld::exceeds_quota(transaction, contact.id)? {
+        withheld::delete_messages(transaction, &[id])?;
+        Event::Missing(MissingMessage {
+            id: Some(id),
+            contact: Some(contact.name.clone()),
+            epoch: Some(message.arrival.1),
+        })
+    } else {
+        Event::Pending(describe_pending_message(id, &message))
+    });
+    Ok(())
 }
 
-/// Adds the withheld message `id` to the history, if it is ready.
+/// Describes a message that waits for its group, and for none of its parts.
+fn describe_pending_message(id: MessageId, message: &WithheldMessage) -> PendingMessage {
+    PendingMessage { id: Some(id), epoch: message.arrival.1, available_count: 1, required_count: 1 }
+}
+
+/// Delivers the withheld message `id`, if it is ready.
 pub(super) fn release_message(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -96,19 +131,10 @@ pub(super) fn release_message(
         return Ok(());
     }
     WithheldMessage::take(transaction, id)?;
-    let WithheldMessage { record, body, requests_confirmation, .. } = message;
-    if let Some(origin) = record.origin {
-        let mut log = ConversationLog::load(transaction, origin.conversation_id)?;
-        log.acknowledge_message(transaction, id)?;
-        if requests_confirmation {
-            queue_confirmation(router, transaction, &mut log, record.group_id)?;
-        }
-        log.save(transaction)?;
-    }
-    events.push(Event::Delivered(insert_received_message(router, transaction, id, record, &body)?));
-    Ok(())
+    deliver_message(router, transaction, (id, message), Vec::new(), events)
 }
 
+/// Applies [`release_message`] to the messages of the group `id`. A released instruction changes the stored group.
 pub(super) fn release_group_messages(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -117,4 +143,46 @@ pub(super) fn release_group_messages(
 ) -> Result<(), StoreError> {
     let ids = withheld::list_ids(transaction, groups::derive_thread_id(id))?;
     ids.into_iter().try_for_each(|id| release_message(router, transaction, id, events))
+}
+
+/// Returns the messages that wait for their group.
+pub(crate) fn list_unadmitted_messages(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+) -> Result<Vec<PendingMessage>, StoreError> {
+    let mut messages = Vec::new();
+    for (id, message) in withheld::list_messages(transaction)? {
+        if !has_thread(router, transaction, &message)? && is_file_complete(transaction, &message)? {
+            messages.push(describe_pending_message(id, &message));
+        }
+    }
+    Ok(messages)
+}
+
+/// Returns the messages that belong to no membership, as a complete poll that has started at `start_time` shows.
+pub(crate) fn list_ended_ids(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    start_time: Timestamp,
+) -> Result<Vec<MessageId>, StoreError> {
+    let mut ids = Vec::new();
+    for (id, message) in withheld::list_messages(transaction)? {
+        let admission = decide_admission(router, transaction, &message)?;
+        ids.extend(matches!(admission, Admission::Ended(time) if time <= start_time).then_some(id));
+    }
+    Ok(ids)
+}
+
+/// Returns whether the user must be told that the withheld `message` expires.
+pub(super) fn is_lost_at_expiry(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: &WithheldMessage,
+) -> Result<bool, StoreError> {
+    let group = message.record.group_id.map_or(Ok(None), |id| groups::get_group(transaction, id))?;
+    let is_member = group.is_some_and(|group| group.role.get_state() == GroupState::Member);
+    Ok(!is_file_complete(transaction, message)?
+        || (is_member
+            && !message.is_instruction()
+            && decide_admission(router, transaction, message)? == Admission::Awaited))
 }

@@ -4,6 +4,7 @@ use gullwing_protocol::message::MessageId;
 use itertools::Itertools as _;
 
 use super::file_sending::{compute_saved_length, list_unconfirmed_chunks};
+use super::late_copies;
 use super::messages::find_message;
 use super::outbox::{OutboxRecord, get_oldest_retained_epoch};
 use super::routes::get_peer_version;
@@ -38,9 +39,12 @@ pub(crate) fn describe_sent_message(
         }
         message.copies = copies.into_iter().map(|(copy, _)| copy).collect();
         message.copies.sort_by(|first, second| first.contact.cmp(&second.contact));
-        message.is_pending = message.copies.iter().any(|copy| copy.is_pending);
-        message.is_failed = !message.is_pending && message.copies.iter().any(|copy| copy.is_failed);
-        let is_confirmed = message.copies.iter().map(|copy| copy.delivery == DeliveryState::Confirmed).min();
+        let gets_copies = late_copies::find_entry_state(transaction, message.id)?;
+        message.is_pending = gets_copies == Some(true) || message.copies.iter().any(|copy| copy.is_pending);
+        message.is_failed =
+            !message.is_pending && (gets_copies.is_some() || message.copies.iter().any(|copy| copy.is_failed));
+        let is_confirmed =
+            message.copies.iter().map(|copy| gets_copies.is_none() && copy.delivery == DeliveryState::Confirmed).min();
         message.delivery =
             Some(if is_confirmed == Some(true) { DeliveryState::Confirmed } else { DeliveryState::Unconfirmed });
     }
@@ -67,13 +71,16 @@ fn describe_copy(
     let Some(copy) = UnlistedMessage::load(transaction, id)? else { return Ok(None) };
     let recipient =
         copy.get_membership().map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
-    let is_shown = recipient.is_some_and(|other| other.is_joined)
-        || copy.audience.is_some_and(|other| other.is_confirmed_by_member);
-    let delivery = match compute_whole_delivery(router, transaction, entry, id, &sent)? {
-        // The device of an invitee or a former member acknowledges what it does not show.
-        DeliveryState::Confirmed if !is_shown => DeliveryState::Unconfirmed,
-        delivery => delivery,
-    };
+    let mut delivery = compute_whole_delivery(router, transaction, entry, id, &sent)?;
+    // An invitee's device acknowledged at once under 0.4.0, also what it never showed.
+    if delivery == DeliveryState::Confirmed
+        && !recipient.is_some_and(|other| other.is_joined)
+        && let Some((group_id, membership_id)) = copy.get_membership()
+        && let Some(group) = groups::get_group(transaction, group_id)?
+        && group.role.list_parties().iter().any(|party| party.id == membership_id && !party.is_joined)
+    {
+        delivery = DeliveryState::Unconfirmed;
+    }
     let (is_pending, is_failed) = (sent.is_pending(), sent.is_failed());
     Ok(Some((MessageCopy { id, contact: contact.name, is_pending, is_failed, delivery }, recipient.is_some())))
 }

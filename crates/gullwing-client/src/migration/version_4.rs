@@ -1,5 +1,6 @@
 //! The conversion of the records of release 0.4.0, in place. Each submodule has the frozen types of its tables.
 
+mod groups;
 mod issued_routes;
 
 use crate::routing::Router;
@@ -8,7 +9,8 @@ use crate::store::{StoreError, Transaction};
 type Conversion = fn(&Router, &mut dyn Transaction) -> Result<(), StoreError>;
 
 /// In the order in which they run. Those that change an encoding precede those that read today's records.
-const CONVERSIONS: &[Conversion] = &[issued_routes::write_issued_routes];
+const CONVERSIONS: &[Conversion] =
+    &[groups::convert_groups, issued_routes::write_issued_routes, groups::record_sent_reports];
 
 pub(super) fn convert_records(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     CONVERSIONS.iter().try_for_each(|convert| convert(router, transaction))

@@ -1,9 +1,10 @@
 //! The two roles in a group.
 //!
 //! The administrator owns the member list, and sends each member the changes that it lacks. A member merges them, and
-//! the merge is commutative and idempotent, so no order of arrival changes the result.
+//! its state only grows, so no order of arrival undoes a removal or forgets an author.
 
 mod administration;
+mod member_list;
 mod participation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,7 @@ use gullwing_protocol::message::{GroupSettings, MembershipId};
 use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
 
-pub(crate) use self::administration::Administration;
+pub(crate) use self::administration::{Administration, Membership};
 pub(crate) use self::participation::Participation;
 use super::peer_state::PeerState;
 
@@ -56,7 +57,7 @@ pub(crate) struct Party {
     /// What the administrator calls it. Empty for the administrator.
     pub name: String,
     pub is_joined: bool,
-    /// Whether the user's messages to it wait, because a restore may have lost its removal.
+    /// Whether the user's messages to it wait, because the list may lack its removal.
     pub is_held: bool,
     pub removed_at: Option<Timestamp>,
 }
@@ -91,13 +92,19 @@ impl Role {
         parties
     }
 
+    /// Returns false while the member list may lack members and removals that the administrator has.
+    pub(crate) fn has_whole_list(&self) -> bool {
+        match self {
+            Self::Administrator(_) => true,
+            Self::Member(participation) => participation.has_whole_list(),
+        }
+    }
+
     /// Returns the latest time of writing of a message that the user is shown, if it is shown any.
     pub(crate) fn get_reading_end(&self) -> Option<Timestamp> {
         match self {
-            Self::Member(participation) if participation.get_state() == GroupState::Removed => {
-                participation.get_removal_time()
-            }
-            _ => (self.get_state() == GroupState::Member).then_some(Timestamp(u64::MAX)),
+            Self::Administrator(_) => Some(Timestamp(u64::MAX)),
+            Self::Member(participation) => participation.get_reading_end(),
         }
     }
 }

@@ -1,9 +1,12 @@
 //! The local work that the passing of time or another transaction has made due.
 
+use gullwing_protocol::time::Timestamp;
+
 use crate::messaging::deletion::ExpiredMessages;
 use crate::messaging::group_changes::GroupChanges;
+use crate::messaging::release::list_ended_ids;
 use crate::store::{StoreError, Transaction};
-use crate::{Client, groups};
+use crate::{Client, groups, withheld};
 
 /// Queues the instructions that the groups need, after a random delay if `is_reaction`.
 pub(crate) fn synchronize_groups(client: &Client, is_reaction: bool) -> Result<(), StoreError> {
@@ -16,6 +19,23 @@ pub(crate) fn synchronize_groups(client: &Client, is_reaction: bool) -> Result<(
         })?);
     }
     Ok(())
+}
+
+/// Ends the groups' waiting for messages that a complete poll which has started at `start_time` would have fetched.
+pub(super) fn settle_groups(client: &Client, start_time: Timestamp) -> Result<(), StoreError> {
+    let list_ids = |transaction: &mut dyn Transaction| list_ended_ids(client.router(), transaction, start_time);
+    if client
+        .store()
+        .read(|transaction| Ok::<_, StoreError>(list_ids(transaction)?.len() + groups::count_takeovers(transaction)?))?
+        == 0
+    {
+        return Ok(());
+    }
+    client.store().erase(|transaction| {
+        let ids = list_ids(transaction)?;
+        withheld::delete_messages(transaction, &ids)?;
+        groups::clear_takeovers(transaction)
+    })
 }
 
 /// Erases the messages whose time has passed, except those whose events a follower has not emitted yet. A call

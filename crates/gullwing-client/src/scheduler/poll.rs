@@ -23,6 +23,7 @@ use crate::messaging::file_reception::list_pending_files;
 use crate::messaging::messages::refresh_deliveries;
 use crate::messaging::outbox::{get_oldest_retained_epoch, sample_reaction_delay};
 use crate::messaging::reassembly::list_pending_messages;
+use crate::messaging::release::list_unadmitted_messages;
 use crate::messaging::revocations::submit_revocations;
 use crate::model::ids::MailboxId;
 use crate::store::StoreError;
@@ -257,6 +258,7 @@ fn build_report(
     // These must not delay the conclusion that a chunk is missing, which gets it repeated.
     let pending_files = client.store().read(list_pending_files)?;
     report.pending.extend(pending_files.into_iter().filter(|file| file.epoch >= oldest_epoch));
+    report.pending.extend(client.store().read(|transaction| list_unadmitted_messages(client.router(), transaction))?);
     report.is_complete &= !is_narrow;
     Ok(report)
 }

@@ -6,7 +6,7 @@ use gullwing_delivery::receive::{PollOutcome, count_lost_envelopes, take_lost_en
 use gullwing_protocol::time::Timestamp;
 use gullwing_routing::revocations::has_new_revocations;
 
-use super::maintenance::{erase_expired_messages, synchronize_groups};
+use super::maintenance::{erase_expired_messages, settle_groups, synchronize_groups};
 use super::poll_report::PollReport;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
 use crate::messaging::reassembly::{has_expired_messages, take_expired_messages};
@@ -49,6 +49,7 @@ pub(super) fn record_connection_state(client: &Client, is_connected: bool) {
 pub(super) fn record_answered_poll(client: &Client, start_time: Option<Timestamp>) -> Result<(), StoreError> {
     synchronize_groups(client, true)?;
     erase_expired_messages(client, true)?;
+    start_time.map_or(Ok(()), |time| settle_groups(client, time))?;
     let router = client.router();
     let has_work = client.store().read(|transaction| {
         Ok::<_, StoreError>(

@@ -1,13 +1,18 @@
 //! A seeded property test: whatever the order of a group's changes, restores, recoveries and deliveries, its members end
-//! up with the administrator's list, and write to nobody else.
+//! up with the administrator's list and write to nobody else, and each text is shown once to those for whom it was written.
+
+mod oracle;
 
 use std::time::Duration;
 
 use gullwing_client::{ClientError, GroupState, SendOptions, SendStatus};
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
+use tokio::runtime::{Builder, RngSeed};
 use tokio::time::sleep;
 
+use self::oracle::{Action, Oracle, TEXT_PREFIX};
+use crate::group_delivery::restore_envelopes;
 use crate::groups::{
     NAMES, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
 };
@@ -16,23 +21,22 @@ use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
 const SEED_COUNT: u64 = 24;
-/// 69 and 192: a member leaves, backs up and recovers before Gusta's poll. 91: its backup predates the group.
-/// 284 and 381: Gusta's backup predates a member's recovery.
-const REGRESSION_SEEDS: [u64; 5] = [69, 91, 192, 284, 381];
-const STEP_COUNT: usize = 60;
+const STEP_COUNT: usize = 80;
 const USER_COUNT: usize = 5;
 /// This user is invited and removed like the others, and never accepts.
 const INVITEE_INDEX: usize = USER_COUNT - 1;
 
 struct Scenario {
+    seed: u64,
     network: TestNetwork,
     rng: StdRng,
     users: [User; USER_COUNT],
-    backups: [User; USER_COUNT],
+    /// Each with whether a recovery has since revoked its generation.
+    backups: [(User, bool); USER_COUNT],
     lost_devices: Vec<User>,
     /// The envelopes that are saved, and that no poll can see yet.
     delayed_envelopes: Vec<Envelope>,
-    trace: Vec<(&'static str, &'static str)>,
+    oracle: Oracle,
 }
 
 fn refill_tokens(user: &User) {
@@ -60,62 +64,87 @@ fn check_result<T>(result: Result<T, ClientError>) {
 
 impl Scenario {
     fn release_envelopes(&mut self, probability: f64) {
-        for envelope in self.delayed_envelopes.extract_if(.., |_| self.rng.random_bool(probability)) {
-            for (relay, fragments) in envelope {
-                self.network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
-            }
+        restore_envelopes(&self.network, self.delayed_envelopes.extract_if(.., |_| self.rng.random_bool(probability)));
+    }
+
+    /// Lets the user `index` poll, and accept an invitation with `probability`.
+    async fn poll_user(&mut self, index: usize, probability: f64) {
+        let user = &self.users[index];
+        poll_users(&[user]).await;
+        self.oracle.record_action(Action::Poll, index);
+        if index != INVITEE_INDEX && get_state(user) == Some(GroupState::Invited) && self.rng.random_bool(probability) {
+            user.accept_group("team", TIMEOUT).await.unwrap();
+            self.oracle.record_acceptance(index, self.delayed_envelopes.is_empty(), &self.users[0]);
         }
+    }
+
+    fn restore_device(&mut self, index: usize, device: User) {
+        device.confirm_contact_list().unwrap();
+        self.users[index] = device;
     }
 
     async fn run_step(&mut self) {
         let (index, seed) = (self.rng.random_range(0..USER_COUNT), self.rng.random());
-        let member_name = NAMES[self.rng.random_range(1..USER_COUNT)];
+        let member_index = self.rng.random_range(1..USER_COUNT);
         self.users.iter().for_each(refill_tokens);
-        let (gusta, user) = (&self.users[0], &self.users[index]);
-        let is_member = (1..INVITEE_INDEX).contains(&index);
-        let step = match self.rng.random_range(0..20) {
-            0 | 1 => {
+        let (gusta, user, member_name) = (&self.users[0], &self.users[index], NAMES[member_index]);
+        match self.rng.random_range(0..28) {
+            0..=2 => {
+                let is_listed =
+                    gusta.list_groups(None).unwrap()[0].members.iter().any(|other| other.name == member_name);
                 check_result(gusta.add_group_member("team", member_name, TIMEOUT).await);
-                ("add", member_name)
+                self.oracle.record_action(if is_listed { Action::Confirm } else { Action::Invite }, member_index);
             }
-            2 => {
-                check_result(gusta.remove_group_member("team", member_name, TIMEOUT).await);
-                ("remove", member_name)
+            3 => {
+                match self.rng.random() {
+                    true => check_result(gusta.remove_group_member("team", member_name, TIMEOUT).await),
+                    false => {
+                        gusta.block_contact(member_name).and_then(|()| gusta.unblock_contact(member_name)).unwrap()
+                    }
+                }
+                self.oracle.record_action(Action::Remove, member_index);
             }
-            3 if is_member => {
+            4 if (1..INVITEE_INDEX).contains(&index) => {
                 check_result(user.leave_group("team", TIMEOUT).await);
-                ("leave", NAMES[index])
+                self.oracle.record_action(Action::Leave, index);
+                if self.rng.random_bool(0.3) {
+                    check_result(user.delete_group("team"));
+                    self.oracle.record_action(Action::Delete, index);
+                }
             }
-            4 => {
-                check_result(user.send_message("team", b"text", &SendOptions::default(), TIMEOUT).await);
-                ("write", NAMES[index])
+            5..=9 => {
+                let body = format!("{TEXT_PREFIX}{seed}");
+                match user.send_message("team", body.as_bytes(), &SendOptions::default(), TIMEOUT).await {
+                    Ok(_) => self.oracle.record_text(index, body, gusta),
+                    result => check_result(result),
+                }
             }
-            5 | 6 => {
-                self.backups[index] = user.copy_identity(seed);
-                ("back up", NAMES[index])
+            10 | 11 => {
+                self.backups[index] = (user.copy_identity(seed), false);
+                self.oracle.record_action(Action::BackUp, index);
             }
-            // After a recovery, an earlier backup has a revoked generation.
-            7 if self.rng.random() && !self.trace.contains(&("recover", NAMES[index])) => {
-                self.users[index] = self.backups[index].restore_identity(seed);
-                self.users[index].confirm_contact_list().unwrap();
-                ("restore", NAMES[index])
+            12 if self.rng.random() => {
+                self.restore_device(index, user.restore_identity(seed));
+                self.oracle.record_action(Action::Migrate, index);
             }
-            7 => {
-                let device = self.backups[index].recover_identity(&get_code(index), seed).await;
+            // A backup of a revoked generation needs another recovery.
+            13 if self.rng.random() && !self.backups[index].1 => {
+                self.restore_device(index, self.backups[index].0.restore_identity(seed));
+                self.oracle.record_action(Action::Restore, index);
+            }
+            13 => {
+                let device = self.backups[index].0.recover_identity(&get_code(index), seed).await;
+                self.backups[index].1 = true;
                 self.lost_devices.push(std::mem::replace(&mut self.users[index], device));
-                ("recover", NAMES[index])
+                self.oracle.record_action(Action::Recover, index);
             }
             _ => {
-                self.release_envelopes(0.7);
-                let user = &self.users[index];
-                poll_users(&[user]).await;
-                if is_member && self.rng.random_bool(0.7) {
-                    check_result(user.accept_group("team", TIMEOUT).await);
-                }
-                ("poll", NAMES[index])
+                let probability = if self.rng.random() { 0.5 } else { 1.0 };
+                self.release_envelopes(probability);
+                self.poll_user(index, 0.7).await;
             }
-        };
-        self.trace.push(step);
+        }
+        self.oracle.check_histories(&self.users);
         self.delayed_envelopes.extend(take_envelopes(&self.network));
         sleep(Duration::from_secs(5)).await;
     }
@@ -141,13 +170,12 @@ impl Scenario {
             let mut token_count = 0;
             sleep(HOUR / 4).await;
             self.network.publish_directory(&[]);
-            for (index, user) in self.users.iter().enumerate() {
-                refill_tokens(user);
-                let initial_count = user.count_tokens().unwrap();
-                poll_users(&[user]).await;
-                if (1..INVITEE_INDEX).contains(&index) {
-                    check_result(user.accept_group("team", TIMEOUT).await);
-                }
+            for index in 0..USER_COUNT {
+                refill_tokens(&self.users[index]);
+                let initial_count = self.users[index].count_tokens().unwrap();
+                self.poll_user(index, 1.0).await;
+                self.oracle.check_histories(&self.users);
+                let user = &self.users[index];
                 token_count += initial_count - user.count_tokens().unwrap();
                 token_count +=
                     user.list_outbox().unwrap().iter().filter(|entry| entry.pending_reason.is_none()).count();
@@ -156,7 +184,7 @@ impl Scenario {
                 return;
             }
         }
-        panic!("the users never stop sending: {:?}", self.trace);
+        panic!("the users never stop sending");
     }
 
     async fn check_group(&self) -> usize {
@@ -178,7 +206,7 @@ impl Scenario {
         for (user, name) in users().chain(lost_devices) {
             poll_users(&[user]).await;
             let mut texts = list_team_texts(user);
-            texts.retain(|text| text != "text");
+            texts.retain(|text| !text.starts_with(TEXT_PREFIX));
             texts.sort();
             assert_eq!(texts, if is_listed(name) { list_others(name) } else { Vec::new() }, "{name}");
         }
@@ -199,25 +227,33 @@ impl Scenario {
 impl Drop for Scenario {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!("steps: {:?}", self.trace);
+            eprintln!(
+                "GROUP_SEEDS={}..{} repeats the failure after {:?}",
+                self.seed,
+                self.seed + 1,
+                self.oracle.actions
+            );
         }
     }
 }
 
-/// Returns the number of members that the scenario of `seed` ends with.
-async fn run_scenario(seed: u64) -> usize {
-    eprintln!("seed={seed}");
-    let network = TestNetwork::new();
+/// Returns the number of members that the scenario of `seed` ends with, the number of texts that one was owed, and a
+/// hash of its course.
+async fn run_scenario(seed: u64) -> (usize, usize, [u8; 32]) {
+    let (network, mut rng) = (TestNetwork::new(), StdRng::seed_from_u64(seed));
+    // A token determines the id of its envelope, and so the order of a listing.
+    network.lock().token_rng = StdRng::from_rng(&mut rng);
     let users = create_users::<USER_COUNT>(&network);
     users[0].create_group("team", &NAMES[1..USER_COUNT], TIMEOUT).await.unwrap();
     let mut scenario = Scenario {
+        seed,
         delayed_envelopes: take_envelopes(&network),
         network,
-        rng: StdRng::seed_from_u64(seed),
-        backups: users.each_ref().map(|user| user.copy_identity(0)),
+        backups: users.each_ref().map(|user| (user.copy_identity(rng.random()), false)),
+        rng,
         users,
         lost_devices: Vec::new(),
-        trace: Vec::new(),
+        oracle: Oracle::default(),
     };
     for _ in 0..STEP_COUNT {
         scenario.run_step().await;
@@ -227,26 +263,34 @@ async fn run_scenario(seed: u64) -> usize {
         scenario.replace_revoked_links(index).await;
     }
     scenario.settle().await;
-    scenario.check_group().await
+    let (text_count, member_count) = (scenario.oracle.check_texts(), scenario.check_group().await);
+    let histories = scenario.users.each_ref().map(|user| user.list_history(None).unwrap());
+    let entries = Vec::from_iter(histories.iter().flatten().map(|message| (message.id, message.timestamp)));
+    (member_count, text_count, gullwing_protocol::hash::compute_hash("test", &entries))
+}
+
+/// Runs [`run_scenario`] on a scheduler that `seed` determines too.
+fn run_seed(seed: u64) -> (usize, usize, [u8; 32]) {
+    eprintln!("seed={seed}");
+    let mut builder = Builder::new_current_thread();
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
+    builder.build().unwrap().block_on(run_scenario(seed))
 }
 
 /// `GROUP_SEEDS=100..200` selects other seeds.
-#[tokio::test(start_paused = true)]
-async fn every_order_of_changes_and_recoveries_gives_all_members_one_list() {
+#[test]
+fn every_order_of_changes_and_recoveries_gives_all_members_one_list_and_their_texts() {
     let seeds = std::env::var("GROUP_SEEDS").map_or(0..SEED_COUNT, |range| {
         let (start, end) = range.split_once("..").expect("GROUP_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let mut member_count = 0;
-    for seed in seeds.clone() {
-        member_count += run_scenario(seed).await;
-    }
-    assert!(member_count > 2 * seeds.count(), "the scenarios have too few members: member_count={member_count}");
+    let results = Vec::from_iter(seeds.map(run_seed));
+    let (member_count, text_count) = results.iter().fold((0, 0), |sums, result| (sums.0 + result.0, sums.1 + result.1));
+    eprintln!("member_count={member_count}, text_count={text_count}");
+    assert!(member_count > 2 * results.len() && text_count > 2 * results.len(), "the scenarios check too little");
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_orders_that_once_failed_give_all_members_one_list() {
-    for seed in REGRESSION_SEEDS {
-        run_scenario(seed).await;
-    }
+#[test]
+fn a_seed_determines_its_scenario() {
+    assert_eq!(run_seed(SEED_COUNT), run_seed(SEED_COUNT));
 }

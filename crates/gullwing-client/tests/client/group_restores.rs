@@ -1,12 +1,14 @@
 //! Groups whose members or administrator come back from a backup.
 
-use gullwing_client::{GroupState, Notice};
+use gullwing_client::{GroupState, Notice, RecoveryOptions};
 use tokio::time::sleep;
 
+use crate::absences::skip_days;
+use crate::group_delivery::{accept_invitation, poll_notices, restore_envelopes};
 use crate::groups::{
     CONFIRMED, create_team, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
 };
-use crate::moves::{has_mailbox, send_delayed_messages};
+use crate::moves::{deliver_envelopes, has_mailbox, send_delayed_messages, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
@@ -26,11 +28,6 @@ async fn recover_backup(backup: &User, index: usize) -> User {
 
 fn has_link(user: &User, other: &User) -> bool {
     user.list_contacts().unwrap().iter().any(|contact| has_mailbox(contact, &other.get_link(None).unwrap()))
-}
-
-async fn accept_invitation(user: &User) {
-    poll_users(&[user]).await;
-    user.accept_group("team", TIMEOUT).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -214,4 +211,140 @@ async fn a_member_with_an_old_disk_gets_the_changes_that_it_has_confirmed() {
         assert_eq!(list_members(&bob), ["carol", "gusta"], "is_numbered={is_numbered}");
         assert!(list_team_texts(&bob).contains(&"from carol".into()));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_that_is_fetched_only_after_the_administrators_recovery_is_permanent() {
+    let network = TestNetwork::new();
+    let [lost_device, bob, carol, dave] = create_team(&network).await;
+    let backup = lost_device.copy_identity(20);
+    lost_device.remove_group_member("team", "dave", TIMEOUT).await.unwrap();
+    let gusta = recover_backup(&backup, 0).await;
+    poll_users(&[&bob, &carol, &gusta, &bob, &carol, &gusta, &bob]).await;
+    assert_eq!([&gusta, &bob].map(list_members), [["bob", "carol"], ["carol", "gusta"]]);
+    assert_eq!((write_to_team(&gusta, "secret").await, write_to_team(&bob, "secret").await), (2, 2));
+    poll_users(&[&dave]).await;
+    assert_eq!(list_team_texts(&dave), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thief_removes_nobody_after_the_epoch_of_the_recovery() {
+    let network = TestNetwork::new();
+    let [thief, bob, _carol] = create_team(&network).await;
+    let gusta = recover_backup(&thief, 0).await;
+    poll_users(&[&gusta]).await;
+    skip_days(&network, 1).await;
+    crate::absences::refill_tokens(&network, &thief, 5);
+    let reports = thief.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    assert!(reports.iter().all(|report| report.status == gullwing_client::SendStatus::Saved));
+    poll_users(&[&bob]).await;
+    assert!(!bob.list_groups(None).unwrap()[0].is_administrator_revoked);
+    assert_eq!(list_members(&bob), ["carol", "gusta"]);
+}
+
+/// Returns Gusta and the members of her group, who have all named each other.
+async fn create_team_without_codes(network: &TestNetwork) -> [User; 3] {
+    let users = [1, 2, 3].map(|seed| User::new(network, seed));
+    for (user, name) in users.iter().zip(["gusta", "bob", "carol"]) {
+        user.mint_tokens(30);
+        for other in users.iter().filter(|other| !std::ptr::eq(*other, user)) {
+            other.add_contact(name, &user.get_link(None).unwrap()).unwrap();
+        }
+    }
+    users[0].create_group("team", &["bob", "carol"], TIMEOUT).await.unwrap();
+    for user in &users[1..] {
+        accept_invitation(user).await;
+    }
+    poll_users(&users.each_ref()).await;
+    users
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thief_that_has_endorsed_a_successor_first_loses_the_group_when_the_true_link_is_added() {
+    let network = TestNetwork::new();
+    let [thief, bob, carol] = create_team_without_codes(&network).await;
+    let gusta = thief.restore_identity(20);
+    thief.create_recovery_code().unwrap();
+    thief.set_timer("team", Some(600), TIMEOUT).await.unwrap();
+    poll_users(&[&thief, &bob, &carol]).await;
+    gusta.run_recovery(&gusta.create_recovery_code().unwrap(), &RecoveryOptions::default()).await;
+    gusta.mint_tokens(30);
+    poll_users(&[&gusta]).await;
+    sleep(HOUR).await;
+    // The thief's era is the later one.
+    let thief = restore_backup(&thief);
+    poll_users(&[&thief, &bob, &carol]).await;
+    for member in [&bob, &carol] {
+        member.add_contact("gusta", &gusta.get_link(None).unwrap()).unwrap();
+    }
+    poll_users(&[&bob, &carol, &gusta, &bob]).await;
+    write_to_team(&bob, "secret").await;
+    poll_users(&[&gusta, &carol, &thief]).await;
+    assert_eq!([&gusta, &carol, &thief].map(|user| list_team_texts(user).len()), [1, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_instructions_of_a_recovery_without_a_code_apply_once_its_link_is_added() {
+    for lost_index in [0, 1] {
+        let network = TestNetwork::new();
+        let mut users = create_team_without_codes(&network).await;
+        let device = users[lost_index].restore_identity(20);
+        device.run_recovery(&device.create_recovery_code().unwrap(), &RecoveryOptions::default()).await;
+        device.mint_tokens(30);
+        poll_users(&[&device]).await;
+        sleep(HOUR).await;
+        users[lost_index] = device;
+        poll_users(&[users.each_ref(); 2].concat()).await;
+        assert_eq!(users.each_ref().map(get_state), [Some(GroupState::Member); 3]);
+
+        let link = users[lost_index].get_link(None).unwrap();
+        for index in [1 - lost_index, 2] {
+            users[index].add_contact(["gusta", "bob"][lost_index], &link).unwrap();
+        }
+        poll_users(&[users.each_ref(); 2].concat()).await;
+        assert_eq!(write_to_team(&users[1], "text").await, 2, "lost_index={lost_index}");
+        poll_users(&users.each_ref()).await;
+        assert_eq!([&users[0], &users[2]].map(list_team_texts), [["text"]; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_era_hides_no_earlier_message_of_a_former_member() {
+    let network = TestNetwork::new();
+    let [old_device, bob, carol] = create_team(&network).await;
+    write_to_team(&carol, "report").await;
+    let envelopes = take_envelopes(&network);
+    old_device.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    poll_users(&[&restore_backup(&old_device), &bob]).await;
+    deliver_envelopes(&network, &bob, &envelopes).await;
+    assert_eq!((list_members(&bob), list_team_texts(&bob)), (vec!["gusta".into()], vec!["report".into()]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_arrives_in_parts_reports_no_removal_and_loses_no_recipient() {
+    let network = TestNetwork::new();
+    let users: [User; 24] = std::array::from_fn(|index| User::new(&network, 100 + index as u64));
+    let (old_device, bob) = (&users[0], &users[1]);
+    let names = Vec::from_iter((1..users.len()).map(|number| format!("member {number}")));
+    for (name, user) in names.iter().zip(&users[1..]) {
+        old_device.add_contact(name, &user.get_link(None).unwrap()).unwrap();
+        user.mint_tokens(1);
+    }
+    old_device.mint_tokens(200);
+    old_device.create_group("team", &names, TIMEOUT).await.unwrap();
+    for user in &users[1..] {
+        accept_invitation(user).await;
+    }
+    poll_users(&[old_device, bob]).await;
+    take_envelopes(&network);
+    let gusta = restore_backup(old_device);
+    gusta.mint_tokens(200);
+    poll_users(&[&gusta]).await;
+    bob.mint_tokens(30);
+    let mut envelopes = take_envelopes(&network);
+    while !envelopes.is_empty() {
+        restore_envelopes(&network, envelopes.drain(..envelopes.len().min(8)));
+        assert_eq!((poll_notices(bob).await, list_members(bob).len()), (vec![], names.len()));
+    }
+    assert_eq!(write_to_team(bob, "text").await, names.len());
 }

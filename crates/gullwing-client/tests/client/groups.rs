@@ -356,13 +356,14 @@ async fn an_update_that_changes_the_members_and_the_timer_has_both_notices() {
     let network = TestNetwork::new();
     let [lost_device, bob, carol] = create_users(&network);
     lost_device.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+    bob.run_poll(Full).await;
+    bob.accept_group("team", TIMEOUT).await.unwrap();
+    lost_device.run_poll(Full).await;
     let backup = lost_device.copy_identity(20);
     lost_device.add_group_member("team", "carol", TIMEOUT).await.unwrap();
     lost_device.set_timer("team", Some(600), TIMEOUT).await.unwrap();
-    for user in [&bob, &carol] {
-        user.run_poll(Full).await;
-        user.accept_group("team", TIMEOUT).await.unwrap();
-    }
+    carol.run_poll(Full).await;
+    carol.accept_group("team", TIMEOUT).await.unwrap();
     poll_users(&[&lost_device, &bob]).await;
     let gusta = backup.restore_identity(21);
     gusta.confirm_contact_list().unwrap();

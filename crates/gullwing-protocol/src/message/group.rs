@@ -1,5 +1,7 @@
 //! What the administrator of a group and each member tell each other.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::define_bytes_type;
@@ -37,7 +39,7 @@ pub struct Removal {
 pub struct MemberEntry {
     /// The membership.
     pub id: MembershipId,
-    /// Within one era, the entry with the higher version counts.
+    /// The version of its last change.
     pub version: u32,
     /// What the administrator calls it.
     pub name: String,
@@ -59,8 +61,8 @@ pub struct GroupSettings {
 /// The changes that one invitee or member has not been sent yet. An invitee gets no member.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GroupUpdate {
-    /// Increases at each restore. With the generation of the envelope, which ranks first, it identifies an *era*. A later
-    /// era replaces everything but the removals.
+    /// Increases at each restore. With the generation of the envelope, which ranks first, it identifies an *era*. The whole
+    /// list of a later era replaces all members.
     pub era_start: Timestamp,
     /// Orders `membership_id` and `settings` within the era.
     pub version: u32,
@@ -72,8 +74,44 @@ pub struct GroupUpdate {
     pub members: Vec<MemberEntry>,
     /// Ended memberships, perhaps the recipient's.
     pub removals: Vec<Removal>,
-    /// If `removals` is complete, the latest [`MemberReport::requested_at`] that the administrator had received.
-    pub requested_at: Option<Timestamp>,
+    /// How much of the member list it has.
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub scope: ListScope,
+}
+
+impl GroupUpdate {
+    /// Returns whether it removes its recipient.
+    pub fn ends_membership(&self) -> bool {
+        self.removals.iter().any(|removal| removal.secret.derive_membership_id() == self.membership_id)
+    }
+}
+
+/// How much of the member list a [`GroupUpdate`] has.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ListScope {
+    /// Release 0.4.0 did not say.
+    #[default]
+    Unknown,
+    /// The changes since the previous update, or nothing.
+    Changes,
+    /// A part of the whole list. All parts have the same version, and the first has all removals.
+    Part {
+        /// Below `count`.
+        index: u8,
+        /// The number of parts.
+        count: u8,
+        /// The latest [`MemberReport::requested_at`] that the administrator had received.
+        requested_at: Timestamp,
+    },
+}
+
+/// Reads a field that follows the end of an instruction of release 0.4.0, in which it has its default value.
+fn read_appended_field<T: BorshDeserialize + Default>(reader: &mut impl Read) -> io::Result<T> {
+    let mut first_byte = [0];
+    match reader.read(&mut first_byte)? {
+        0 => Ok(T::default()),
+        _ => T::deserialize_reader(&mut first_byte.as_slice().chain(reader)),
+    }
 }
 
 /// The answer to an invitation, which is repeated in each era and whenever either end has another route.
@@ -86,9 +124,12 @@ pub struct MemberReport {
     /// The removals that the sender knows.
     pub removals: Vec<Removal>,
     /// That of the sender's latest update.
+    #[borsh(deserialize_with = "read_appended_field")]
     pub era_start: Timestamp,
     /// Since when the sender waits for the whole list, because it may lack updates.
+    #[borsh(deserialize_with = "read_appended_field")]
     pub requested_at: Option<Timestamp>,
     /// The routes of recovered members that the list lacks. Not verified by the decoder.
+    #[borsh(deserialize_with = "read_appended_field")]
     pub routes: Vec<SignedRoute>,
 }

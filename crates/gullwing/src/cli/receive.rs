@@ -258,7 +258,10 @@ impl MessagePrinter {
 
     fn print_pending(&self, pending: &PendingMessage) -> io::Result<()> {
         let PendingMessage { available_count, required_count, .. } = pending;
-        let text = format!("A message is pending: {available_count} of its {required_count} parts have arrived.");
+        let text = match pending.id.is_none() || available_count < required_count {
+            true => format!("A message is pending: {available_count} of its {required_count} parts have arrived."),
+            false => "A message to a group is pending: it waits for the administrator's update, or for your answer to the invitation.".into(),
+        };
         self.output.print_record(&build_pending_record(pending), text)
     }
 }

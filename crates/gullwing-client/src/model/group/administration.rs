@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::identity::SignedRoute;
 use gullwing_protocol::message::{
-    GroupSettings, GroupUpdate, MemberEntry, MemberReport, MembershipId, Removal, RemovalSecret,
+    GroupSettings, GroupUpdate, ListScope, MemberEntry, MemberReport, MembershipId, Removal, RemovalSecret,
 };
 use gullwing_protocol::time::{Epoch, Timestamp};
 
@@ -21,33 +21,33 @@ const MAX_ROLLBACK_COUNT: u8 = 2;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Administration {
-    era: Era,
-    is_restored: bool,
+    pub era: Era,
+    pub is_restored: bool,
     /// Whether a member has shown that this store is an old copy, and no era has followed yet.
     is_rolled_back: bool,
     rollbacks: (Epoch, u8),
-    is_closed: bool,
+    pub is_closed: bool,
     /// The number of changes so far.
-    version: u32,
+    pub version: u32,
     settings: GroupSettings,
-    settings_version: u32,
-    memberships: BTreeMap<MembershipId, Membership>,
+    pub settings_version: u32,
+    pub memberships: BTreeMap<MembershipId, Membership>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Membership {
+pub(crate) struct Membership {
     secret: RemovalSecret,
     name: String,
     route: SignedRoute,
-    is_joined: bool,
-    removed_at: Option<Timestamp>,
+    pub is_joined: bool,
+    pub removed_at: Option<Timestamp>,
     /// The version of its last change.
     version: u32,
     /// The version up to which its member has been sent the changes. Absent if it needs all.
-    sent_version: Option<u32>,
+    pub sent_version: Option<u32>,
     /// The latest request for the whole list, and whether it is still to be served.
     request: (Timestamp, bool),
-    refreshes: (Epoch, u8),
+    pub refreshes: (Epoch, u8),
     /// Whether it is from a backup, and no other member has since reported the removals that it knows.
     is_unconfirmed: bool,
     /// Whether its member had joined before that backup, and so has been sent the later removals.
@@ -64,6 +64,23 @@ fn increment_counter(counter: &mut (Epoch, u8), epoch: Epoch, max_count: u8) -> 
 }
 
 impl Membership {
+    pub(crate) fn new(secret: RemovalSecret, name: String, route: SignedRoute, version: u32) -> Self {
+        Self {
+            secret,
+            name,
+            route,
+            is_joined: false,
+            removed_at: None,
+            version,
+            sent_version: None,
+            request: (Timestamp(0), false),
+            refreshes: (Epoch(0), 0),
+            is_unconfirmed: false,
+            is_witness: false,
+            precedes_rollback: false,
+        }
+    }
+
     fn can_confirm(&self) -> bool {
         self.is_witness && self.removed_at.is_none()
     }
@@ -138,21 +155,7 @@ impl Administration {
             return false;
         }
         self.version += 1;
-        let membership = Membership {
-            secret,
-            name,
-            route,
-            is_joined: false,
-            removed_at: None,
-            version: self.version,
-            sent_version: None,
-            request: (Timestamp(0), false),
-            refreshes: (Epoch(0), 0),
-            is_unconfirmed: false,
-            is_witness: false,
-            precedes_rollback: false,
-        };
-        self.memberships.insert(secret.derive_membership_id(), membership);
+        self.memberships.insert(secret.derive_membership_id(), Membership::new(secret, name, route, self.version));
         true
     }
 
@@ -186,7 +189,7 @@ impl Administration {
         let is_confirmation =
             membership.can_confirm() && report.is_member && !self.is_restored && report.era_start == self.era.1;
         match (membership.removed_at, report.is_member) {
-            (Some(_), true) => membership.sent_version = None,
+            (Some(_), true) => (membership.is_joined, membership.sent_version) = (true, None),
             (None, true) if !membership.is_joined => {
                 self.version += 1;
                 (membership.is_joined, membership.version, membership.sent_version) = (true, self.version, None);
@@ -252,6 +255,8 @@ impl Administration {
         // With the version of the removal, this overrides no later invitation of the same person.
         GroupUpdate {
             version,
+            // The message outlasts a deletion of the group, and creates none at its recipient.
+            settings: GroupSettings { name: String::new(), ..self.settings.clone() },
             removals: vec![removal],
             ..self.build_empty_update(removal.secret.derive_membership_id())
         }
@@ -281,7 +286,7 @@ impl Administration {
             settings,
             members: vec![],
             removals: vec![],
-            requested_at: None,
+            scope: ListScope::Changes,
         }
     }
 
@@ -306,13 +311,15 @@ impl Administration {
         }
         let has_changes = !removals.is_empty() || Some(self.settings_version) > recipient.sent_version;
         let batches = members.chunks(MAX_ENTRY_COUNT).chain((members.is_empty() && has_changes).then_some(&[][..]));
-        let mut requested_at = recipient.sent_version.is_none().then_some(recipient.request.0);
-        let build_update = |members: &[MemberEntry]| GroupUpdate {
+        let (count, requested_at) = (batches.clone().count() as u8, recipient.request.0);
+        let build_update = |(members, index): (&[MemberEntry], u8)| GroupUpdate {
             members: members.to_vec(),
             removals: std::mem::take(&mut removals),
-            requested_at: requested_at.take(),
+            scope: recipient
+                .sent_version
+                .map_or(ListScope::Part { index, count, requested_at }, |_| ListScope::Changes),
             ..self.build_empty_update(id)
         };
-        batches.map(build_update).collect()
+        batches.zip(0..).map(build_update).collect()
     }
 }

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::identity::SignedRoute;
-use gullwing_protocol::message::{GroupSettings, GroupUpdate, MemberEntry, MemberReport, MembershipId, Removal};
+use gullwing_protocol::message::{GroupSettings, GroupUpdate, MemberReport, MembershipId, Removal};
 use gullwing_protocol::time::{Epoch, Timestamp};
 
+use super::member_list::{MemberList, Rank};
 use super::{ADMINISTRATOR_ID, Era, GroupState, Party, Rollback};
 use crate::limits::{MAX_GROUP_SIZE, MAX_MEMBERSHIP_COUNT, MAX_REPORTED_ROUTE_COUNT};
 use crate::model::peer_state::PeerState;
@@ -15,15 +16,13 @@ use crate::model::peer_state::PeerState;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Participation {
     pub administrator: PeerState,
-    era: Era,
-    /// The version of `membership_id` and `settings`.
-    version: u32,
+    /// That of the latest update, from which `membership_id` and `settings` are.
+    rank: Rank,
     membership_id: MembershipId,
     settings: GroupSettings,
-    members: BTreeMap<MembershipId, MemberEntry>,
+    members: MemberList,
     removals: BTreeMap<MembershipId, Removal>,
-    /// Whether the user has accepted or left each membership that it has answered.
-    answers: BTreeMap<MembershipId, bool>,
+    answers: BTreeMap<MembershipId, Answer>,
     /// Whether the administrator's latest update ends the user's membership, so that it needs no report.
     is_dismissed: bool,
     /// Since when this store may lack updates. Absent once the administrator has answered that with the whole list.
@@ -32,10 +31,19 @@ pub(crate) struct Participation {
     is_request_optional: bool,
     /// The epoch of the last such request.
     claim_epoch: Option<Epoch>,
+    /// The start of the first era of each of the administrator's generations.
+    takeovers: BTreeMap<u16, Timestamp>,
     /// The latest route of each recovered member. They outlast an era, because a restored administrator may lack them.
     recovered_routes: BTreeMap<MembershipId, SignedRoute>,
     /// The hash of what each party was last reported.
     report_hashes: BTreeMap<MembershipId, [u8; 16]>,
+}
+
+/// What the user has done with one invitation.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Answer {
+    is_accepted: bool,
+    left_at: Option<Timestamp>,
 }
 
 impl Participation {
@@ -43,20 +51,29 @@ impl Participation {
     pub(crate) fn new(administrator: PeerState, update: &GroupUpdate, now: Timestamp) -> Self {
         Self {
             administrator,
-            era: (0, Timestamp(0)),
-            version: 0,
+            rank: Rank::default(),
             membership_id: update.membership_id,
             settings: update.settings.clone(),
-            members: BTreeMap::new(),
+            members: MemberList::default(),
             removals: BTreeMap::new(),
             answers: BTreeMap::new(),
             is_dismissed: false,
             requested_at: Some(now),
             is_request_optional: false,
             claim_epoch: None,
+            takeovers: BTreeMap::new(),
             recovered_routes: BTreeMap::new(),
             report_hashes: BTreeMap::new(),
         }
+    }
+
+    pub(crate) fn membership_id(&self) -> MembershipId {
+        self.membership_id
+    }
+
+    /// Returns the user's current membership, and the earlier ones that it has answered.
+    pub(crate) fn list_own_ids(&self) -> impl Iterator<Item = MembershipId> {
+        self.answers.keys().copied().chain([self.membership_id])
     }
 
     pub(crate) fn settings(&self) -> &GroupSettings {
@@ -65,81 +82,108 @@ impl Participation {
 
     /// Returns the generation of the device that has written the member list.
     pub(crate) fn get_generation(&self) -> u16 {
-        self.era.0
+        self.rank.era.0
+    }
+
+    /// Returns the first era of the device that has replaced that of `generation`. Generation 1 is another device
+    /// than generation 0 only after a recovery without a code, so a later one precedes it.
+    pub(crate) fn find_takeover(&self, generation: u16) -> Option<Era> {
+        let mut later = self.takeovers.iter().filter(|(other, _)| **other > generation);
+        later.clone().find(|(other, _)| **other > 1).or(later.next()).map(|(other, time)| (*other, *time))
     }
 
     pub(crate) fn get_state(&self) -> GroupState {
         match self.answers.get(&self.membership_id) {
-            Some(false) => GroupState::Left,
+            Some(Answer { left_at: Some(_), .. }) => GroupState::Left,
             _ if self.removals.contains_key(&self.membership_id) => GroupState::Removed,
-            Some(true) => GroupState::Member,
+            Some(_) => GroupState::Member,
             None => GroupState::Invited,
         }
     }
 
-    /// Returns when the user was removed from a membership that it had accepted.
-    pub(super) fn get_removal_time(&self) -> Option<Timestamp> {
-        let removal = self.removals.get(&self.membership_id);
-        removal.filter(|_| self.answers.contains_key(&self.membership_id)).map(|removal| removal.time)
+    /// Returns the end of the last membership that the user has accepted.
+    pub(super) fn get_reading_end(&self) -> Option<Timestamp> {
+        let get_end = |(id, answer): (&MembershipId, &Answer)| {
+            let current_end = (*id == self.membership_id).then_some(Timestamp(u64::MAX));
+            // An administrator whose backup lacks the membership ends another in its place.
+            let removal = self.removals.get(id).or(self.removals.get(&self.membership_id));
+            let ends = [answer.left_at, removal.map(|removal| removal.time), current_end];
+            ends.into_iter().flatten().min().filter(|_| answer.is_accepted)
+        };
+        self.answers.iter().filter_map(get_end).max()
+    }
+
+    /// Returns whether the administrator has sent the whole list in its latest era, and since the user has joined or
+    /// restored a backup. Until then the list may lack members and removals.
+    pub(crate) fn has_whole_list(&self) -> bool {
+        self.members.get_era() == self.rank.era && (self.requested_at.is_none() || self.is_request_optional)
     }
 
     /// Returns the administrator, at most [`MAX_GROUP_SIZE`] members, and the former ones.
     pub(crate) fn list_parties(&self) -> Vec<Party> {
-        let build_party = |id, peer, name: &str| {
-            let removed_at = self.removals.get(&id).map(|removal| removal.time);
-            let is_held = self.requested_at.is_some() && !self.is_request_optional && id != ADMINISTRATOR_ID;
+        let build_party = |id, peer, name: &str, dropped_at| {
+            let removed_at = self.removals.get(&id).map(|removal| removal.time).or(dropped_at);
+            let is_held = !self.has_whole_list() && id != ADMINISTRATOR_ID;
             Party { id, peer, name: name.to_owned(), is_joined: true, is_held, removed_at }
         };
-        let members = self.members.values().map(|entry| build_party(entry.id, entry.route.into(), &entry.name));
+        let members = self.members.list_entries();
+        let members = members.map(|(entry, time)| build_party(entry.id, entry.route.into(), &entry.name, time));
         let (current, former): (Vec<_>, Vec<_>) = members.partition(|party| party.removed_at.is_none());
-        let administrator = build_party(ADMINISTRATOR_ID, self.administrator, "");
+        let administrator = build_party(ADMINISTRATOR_ID, self.administrator, "", None);
         [administrator].into_iter().chain(current.into_iter().take(MAX_GROUP_SIZE)).chain(former).collect()
     }
 
-    /// Merges `update`, whose routes are verified, from the administrator's device of `generation`.
-    pub(crate) fn apply_update(&mut self, generation: u16, update: GroupUpdate) {
-        let era = (generation, update.era_start);
-        let mut is_own_removal = false;
-        for removal in update.removals {
+    /// Merges the removals of `update`, which is from the administrator's device of `generation`.
+    pub(crate) fn merge_removals(&mut self, generation: u16, update: &GroupUpdate) {
+        for &removal in &update.removals {
             let id = removal.secret.derive_membership_id();
-            is_own_removal |= id == update.membership_id;
             if self.removals.len() < MAX_MEMBERSHIP_COUNT
                 || id == update.membership_id
-                || self.members.contains_key(&id)
+                || self.members.get_entry(id).is_some()
             {
                 // A restored administrator lacks the removals of its former device.
-                if era < self.era && !self.removals.contains_key(&id) {
+                if (generation, update.era_start) < self.rank.era && !self.removals.contains_key(&id) {
                     self.report_hashes.clear();
                 }
                 let known = self.removals.entry(id).or_insert(removal);
                 known.time = known.time.min(removal.time);
             }
         }
-        update.members.iter().for_each(|entry| self.insert_route(entry.id, entry.route));
-        if era < self.era {
-            return;
-        }
-        self.requested_at.take_if(|time| Some(*time) <= update.requested_at);
-        if era > self.era {
-            self.members.clear();
-        }
-        if (era, update.version) >= (self.era, self.version) {
-            (self.era, self.version, self.membership_id, self.settings) =
-                (era, update.version, update.membership_id, update.settings);
-            self.is_dismissed = is_own_removal;
-        }
-        for entry in update.members {
-            let known_version = self.members.get(&entry.id).map(|known| known.version);
-            let has_room = known_version.is_some() || self.members.len() < MAX_MEMBERSHIP_COUNT;
-            if has_room && entry.id != ADMINISTRATOR_ID && known_version < Some(entry.version) {
-                self.members.insert(entry.id, entry);
-            }
-        }
     }
 
-    /// Accepts the current invitation, or leaves.
-    pub(crate) fn set_answer(&mut self, is_member: bool) {
-        self.answers.insert(self.membership_id, is_member);
+    /// Merges `update`, whose routes are verified, from the administrator's device of `generation`.
+    pub(crate) fn apply_update(&mut self, generation: u16, update: GroupUpdate, now: Timestamp) {
+        let rank = Rank { era: (generation, update.era_start), version: update.version };
+        self.merge_removals(generation, &update);
+        self.takeovers.entry(generation).or_insert(update.era_start);
+        update.members.iter().for_each(|entry| self.insert_route(entry.id, entry.route));
+        if rank >= self.rank {
+            if self.membership_id != update.membership_id {
+                // The user was sent no removal between its two memberships.
+                self.members.drop_entries(rank, now);
+                self.record_restore(now);
+            }
+            self.is_dismissed = update.ends_membership();
+            (self.rank, self.membership_id, self.settings) = (rank, update.membership_id, update.settings);
+        }
+        let answered_time = self.members.merge_entries(rank, update.scope, update.members, now);
+        self.requested_at.take_if(|time| rank.era == self.rank.era && Some(*time) <= answered_time);
+    }
+
+    /// Follows `administrator` in place of another successor of her generation 0, whose thief has chosen the ranks so far.
+    pub(crate) fn replace_administrator(&mut self, administrator: PeerState, now: Timestamp) {
+        (self.administrator, self.rank) = (administrator, Rank::default());
+        self.members.reset_ranks(now);
+        self.record_restore(now);
+    }
+
+    pub(crate) fn accept_invitation(&mut self) {
+        self.answers.entry(self.membership_id).or_default().is_accepted = true;
+    }
+
+    /// Leaves, or declines the current invitation.
+    pub(crate) fn leave_group(&mut self, now: Timestamp) {
+        self.answers.entry(self.membership_id).or_default().left_at.get_or_insert(now);
     }
 
     /// Keeps the verified `route` of the member `id`, if that has recovered and no later generation of it is known.
@@ -172,7 +216,7 @@ impl Participation {
     /// Returns the routes of the recovered members that the list lacks, or has at an earlier generation.
     pub(crate) fn list_later_routes(&self) -> Vec<SignedRoute> {
         let is_later = |(id, route): &(&MembershipId, &SignedRoute)| {
-            let listed_generation = self.members.get(id).map(|entry| entry.route.certificate().generation());
+            let listed_generation = self.members.get_entry(**id).map(|entry| entry.route.certificate().generation());
             !self.removals.contains_key(id) && listed_generation < Some(route.certificate().generation())
         };
         self.recovered_routes.iter().filter(is_later).map(|(_, route)| *route).take(MAX_REPORTED_ROUTE_COUNT).collect()
@@ -187,13 +231,15 @@ impl Participation {
     ) -> Option<MemberReport> {
         let (state, membership_id) = (self.get_state(), self.membership_id);
         let is_member = state == GroupState::Member;
-        let hash =
-            compute_truncated_hash("gullwing/v4/member-report", &(self.era, membership_id, is_member, ends, &routes));
+        let hash = compute_truncated_hash(
+            "gullwing/v4/member-report",
+            &(self.rank.era, membership_id, is_member, ends, &routes),
+        );
         if state == GroupState::Invited || self.is_dismissed || self.report_hashes.insert(id, hash) == Some(hash) {
             return None;
         }
         let removals = self.removals.values().copied().take(MAX_MEMBERSHIP_COUNT).collect();
         let requested_at = self.requested_at.filter(|_| is_member);
-        Some(MemberReport { membership_id, is_member, removals, era_start: self.era.1, requested_at, routes })
+        Some(MemberReport { membership_id, is_member, removals, era_start: self.rank.era.1, requested_at, routes })
     }
 }
