@@ -6,35 +6,46 @@ use gullwing_protocol::message::{MessageId, TimerSetting};
 use gullwing_protocol::time::Timestamp;
 
 use crate::history;
+use crate::messaging::outbox::shared_values::{SharedValue, delete_agreements, record_peer_value};
+use crate::messaging::outbox::{OutboxRecord, Payload};
 use crate::model::ids::ConversationId;
 use crate::model::message::MessageDirection;
 use crate::store::{StoreError, Table, Transaction};
-use crate::unlisted::find_entry_id;
+use crate::unlisted::{find_entry_id, list_child_ids};
 
 /// By conversation, because a timer that two identities shared would relate them.
 const SETTINGS: Table<ConversationId, TimerSetting> = Table::backed_up("timer_settings");
+/// When a group's entry disappears once none of its copies is pending.
+const DEFERRED_EXPIRIES: Table<MessageId, Timestamp> = Table::local("deferred_expiries");
 
 /// The least time for which a message is kept while it is not saved, or not complete.
 const MIN_TRANSFER_TIME: Duration = Duration::from_hours(24);
 /// A setting that is further in the future would outrank the user's later ones.
 const MAX_SETTING_LEAD: Duration = Duration::from_mins(10);
 
+pub(crate) fn find_setting(
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<Option<TimerSetting>, StoreError> {
+    Ok(SETTINGS.get(transaction, &id)?.filter(|setting| setting.time > Timestamp(0)))
+}
+
 pub(crate) fn get_setting(transaction: &mut dyn Transaction, id: ConversationId) -> Result<TimerSetting, StoreError> {
     Ok(SETTINGS.get(transaction, &id)?.unwrap_or(TimerSetting { time: Timestamp(0), seconds: None }))
 }
 
-/// Replaces the setting of the conversation `id`, and returns the new one.
+/// Replaces the setting of the conversation `id`.
 pub(crate) fn set_timer(
     transaction: &mut dyn Transaction,
     id: ConversationId,
     seconds: Option<u32>,
     now: Timestamp,
-) -> Result<TimerSetting, StoreError> {
+) -> Result<(), StoreError> {
     let setting = TimerSetting { time: now.max(Timestamp(get_setting(transaction, id)?.time.0 + 1)), seconds };
-    SETTINGS.put(transaction, &id, &setting).map(|()| setting)
+    SETTINGS.put(transaction, &id, &setting)
 }
 
-/// Keeps the later of `setting` and that of the conversation `id`. Returns whether its timer has changed.
+/// Keeps the later of the peer's `setting` and that of the conversation `id`. Returns whether its timer has changed.
 pub(crate) fn merge_setting(
     transaction: &mut dyn Transaction,
     id: ConversationId,
@@ -42,11 +53,16 @@ pub(crate) fn merge_setting(
     now: Timestamp,
 ) -> Result<bool, StoreError> {
     let previous = get_setting(transaction, id)?;
-    let setting = previous.max(TimerSetting { time: setting.time.min(now + MAX_SETTING_LEAD), ..setting });
-    SETTINGS.put(transaction, &id, &setting).map(|()| setting.seconds != previous.seconds)
+    let setting = TimerSetting { time: setting.time.min(now + MAX_SETTING_LEAD), ..setting };
+    if setting <= previous {
+        return Ok(false);
+    }
+    SETTINGS.put(transaction, &id, &setting)?;
+    record_peer_value(transaction, (id, SharedValue::Timer)).map(|()| setting.seconds != previous.seconds)
 }
 
 pub(crate) fn delete_setting(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    delete_agreements(transaction, id)?;
     SETTINGS.delete(transaction, &id).map(drop)
 }
 
@@ -60,7 +76,8 @@ pub(crate) fn compute_transfer_expiry(timer_seconds: Option<u32>, now: Timestamp
     compute_expiry(timer_seconds, now).map(|time| time.max(now + MIN_TRANSFER_TIME))
 }
 
-/// Restarts the timer of the entry to which the newly saved message `id` belongs. A chunk only postpones its expiry.
+/// Restarts the timer of the entry to which the newly saved message `id` belongs. A chunk only postpones its expiry,
+/// and so does a copy while another is pending.
 pub(crate) fn record_first_save(
     transaction: &mut dyn Transaction,
     id: MessageId,
@@ -69,8 +86,29 @@ pub(crate) fn record_first_save(
 ) -> Result<(), StoreError> {
     let key = (MessageDirection::Outgoing, find_entry_id(transaction, id)?);
     let Some(record) = history::get_record(transaction, key)? else { return Ok(()) };
-    match compute_expiry(record.timer_seconds, now).filter(|time| !is_chunk || Some(*time) > record.expires_at) {
-        Some(time) => history::set_expiry(transaction, key, record, time),
-        None => Ok(()),
+    let Some(time) = compute_expiry(record.timer_seconds, now) else { return Ok(()) };
+    if Some(time) > record.expires_at {
+        history::set_expiry(transaction, key, record, time)?;
     }
+    if !is_chunk {
+        DEFERRED_EXPIRIES.put(transaction, &key.1, &time)?;
+        apply_deferred_expiry(transaction, id)?;
+    }
+    Ok(())
+}
+
+/// Starts the timer of the entry to which the message `id` belongs, if a copy is saved and none is pending. Call it when
+/// `id` has left the outbox.
+pub(crate) fn apply_deferred_expiry(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    let key @ (_, entry_id) = (MessageDirection::Outgoing, find_entry_id(transaction, id)?);
+    let Some(time) = DEFERRED_EXPIRIES.get(transaction, &entry_id)? else { return Ok(()) };
+    for copy_id in list_child_ids(transaction, entry_id)? {
+        if OutboxRecord::load(transaction, copy_id)?
+            .is_some_and(|copy| matches!(copy.payload, Payload::Content { written_at: Some(_) }))
+        {
+            return Ok(());
+        }
+    }
+    DEFERRED_EXPIRIES.delete(transaction, &entry_id)?;
+    history::get_record(transaction, key)?.map_or(Ok(()), |record| history::set_expiry(transaction, key, record, time))
 }

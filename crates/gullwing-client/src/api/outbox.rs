@@ -75,6 +75,7 @@ impl Client {
     /// Until then, polls and [`Client::follow`] send only to the contacts to which the user has written since.
     pub fn confirm_contact_list(&self) -> Result<(), ClientError> {
         if self.has_unchecked_contacts()? {
+            synchronize_groups(self, true)?;
             self.store().write(|transaction| confirm_contact_list(self.router(), transaction))?;
         }
         Ok(())

@@ -12,7 +12,7 @@ use crate::contacts::find_contact;
 use crate::messaging::drafts::Draft;
 use crate::messaging::group_changes::list_queued_instructions;
 use crate::messaging::lifecycle::{confirm_conversation, is_unchecked};
-use crate::messaging::link_vouchers::find_queued_announcement;
+use crate::messaging::outbox::shared_values::list_queued_values;
 use crate::messaging::outbox::{OutboxRecord, withdraw_message};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::submission::{QueuedMessage, has_submission, queue_message, requeue_message, submit_message};
@@ -78,15 +78,16 @@ impl Client {
         self.run_send(id, compute_deadline(timeout), &Notify::new()).await
     }
 
-    /// Sends the message `id`, and then the voucher with which its recipient can answer, if that has been replaced.
+    /// Sends the message `id`, and then the timer and the voucher with which its recipient answers, if it lacks them.
     async fn run_send(&self, id: MessageId, deadline: Instant, progress: &Notify) -> Result<SendReport, ClientError> {
         let report = run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, progress).await?;
-        if report.status == SendStatus::Saved
-            && let Ok(Some(id)) = self.store().read(|transaction| find_queued_announcement(transaction, id))
-            && let Err(error) =
-                Box::pin(run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, progress)).await
-        {
-            tracing::warn!(%error, "the link's new voucher stays in the outbox");
+        if report.status == SendStatus::Saved {
+            for id in self.store().read(|transaction| list_queued_values(transaction, id)).unwrap_or_default() {
+                let attempts = run_attempts(self, id, RetryPolicy::Send, Duration::ZERO, deadline, progress);
+                if let Err(error) = Box::pin(attempts).await {
+                    tracing::warn!(%error, "the conversation's timer or new voucher stays in the outbox");
+                }
+            }
         }
         Ok(report)
     }

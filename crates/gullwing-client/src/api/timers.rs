@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use gullwing_protocol::message::Instruction;
-
 use super::groups::get_administration;
 use crate::contacts::find_contact;
-use crate::messaging::content::queue_instruction;
+use crate::messaging::outbox::shared_values::{SharedValue, reconcile_value};
 use crate::messaging::routes::check_conversation;
 use crate::{Client, ClientError, SendReport, groups, timers};
 
@@ -31,15 +29,11 @@ impl Client {
         }
         let (router, now) = (self.router(), self.router().now());
         let id = self.store().write(|transaction| {
-            let contact = find_contact(transaction, name)?;
-            let reply_id = contact.get_reply_conversation().id;
+            let reply_id = find_contact(transaction, name)?.get_reply_conversation().id;
             check_conversation(router, transaction, reply_id)?;
-            for conversation in contact.conversations.iter().filter(|other| other.id != reply_id && other.is_used) {
-                timers::set_timer(transaction, conversation.id, seconds, now)?;
-            }
-            let instruction = Instruction::Timer(timers::set_timer(transaction, reply_id, seconds, now)?);
-            Ok::<_, ClientError>(queue_instruction(router, transaction, (reply_id, None), &instruction, None)?)
+            timers::set_timer(transaction, reply_id, seconds, now)?;
+            Ok::<_, ClientError>(reconcile_value(router, transaction, (reply_id, SharedValue::Timer), None)?)
         })?;
-        self.transmit_instructions(vec![id], timeout).await
+        self.transmit_instructions(Vec::from_iter(id), timeout).await
     }
 }

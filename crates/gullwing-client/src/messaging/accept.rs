@@ -6,6 +6,7 @@ use gullwing_protocol::message::MessageKind;
 
 use super::attribution::{IdentifiedSender, Relation, identify_sender};
 use super::messages::CompletedMessage;
+use super::outbox::shared_values;
 use super::reassembly::PartialMessage;
 use super::{
     announcements, contact_changes, content, file_reception, headers, legacy_moves, moves, reassembly, routes,
@@ -105,6 +106,9 @@ pub(crate) fn accept_envelope(
             true => content::report_refused_file(router, transaction, &message, events)?,
             false => content::apply_content(router, transaction, message, events)?,
         }
+    }
+    if let Some(id) = attributed.conversation_id.filter(|_| attribution.is_verified()) {
+        shared_values::record_peer_part(router, transaction, id, part)?;
     }
     // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
     let conversation =

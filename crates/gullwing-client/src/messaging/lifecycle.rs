@@ -6,10 +6,12 @@ use gullwing_protocol::time::Epoch;
 
 use super::announcements::schedule_repeat_check;
 use super::content::delete_unlisted_messages;
+use super::outbox::shared_values::reconcile_timer;
 use super::outbox::{
-    OutboxRecord, Payload, fork_stream, list_conversation_records, open_stream, queue_control, withdraw_message,
+    OutboxRecord, Payload, fork_stream, list_conversation_records, open_stream, postpone_reactions, queue_control,
+    withdraw_message,
 };
-use super::reports::{defer_former_mailbox_events, queue_report};
+use super::reports::{defer_former_mailbox_events, is_reporting, queue_report};
 use super::routes::get_local_identity;
 use super::submission::assign_position;
 use crate::contacts::SenderKey;
@@ -220,6 +222,10 @@ pub(crate) fn confirm_contact_list(router: &Router, transaction: &mut dyn Transa
         let mut log = ConversationLog::load(transaction, id)?;
         let has_queries = !log.list_queries(transaction)?.is_empty();
         queue_report(router, transaction, &mut log, has_queries)?;
+        reconcile_timer(router, transaction, id)?;
+        if !is_reporting(transaction, id)? {
+            postpone_reactions(router, transaction, id)?;
+        }
     }
     Ok(())
 }

@@ -3,6 +3,8 @@
 //! It has the user's messages, automatic repeats of them, and at most one control message per conversation. Whether
 //! one may be sealed is decided only by [`super::compose::prepare_message`].
 
+pub(crate) mod shared_values;
+
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +19,7 @@ use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
 use crate::store::{Index, StoreError, Table, Transaction};
+use crate::timers;
 use crate::unlisted::{UnlistedMessage, list_child_ids};
 
 pub(crate) const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
@@ -159,6 +162,18 @@ fn sample_due_time(router: &Router) -> Timestamp {
     router.now() + sample_reaction_delay(router, Duration::MAX)
 }
 
+/// Gives each automatic message of the conversation `id` a new random delay, so that it does not coincide with those of
+/// another identity.
+pub(crate) fn postpone_reactions(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    let mut records = list_conversation_records(transaction, id)?.into_iter().filter(|record| record.due_at.is_some());
+    let due_at = Some(sample_due_time(router));
+    records.try_for_each(|record| OutboxRecord { due_at, ..record }.save(transaction))
+}
+
 /// Leaves the streams of `log` to another copy of the store, and starts one of its own.
 pub(crate) fn fork_stream(
     router: &Router,
@@ -248,5 +263,6 @@ pub(crate) fn withdraw_message(transaction: &mut dyn Transaction, id: MessageId)
             log.save(transaction)?;
         }
     }
-    record.delete(transaction).map(|()| true)
+    record.delete(transaction)?;
+    timers::apply_deferred_expiry(transaction, id).map(|()| true)
 }

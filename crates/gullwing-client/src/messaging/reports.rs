@@ -38,7 +38,7 @@ pub(crate) fn set_automatic_reports(
 
 /// Returns whether the identity of the conversation `id` reports by itself. The reports of two identities would
 /// coincide, and so link them, which is why only the default identity does unless the user decides otherwise.
-fn is_reporting(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
+pub(super) fn is_reporting(transaction: &mut dyn Transaction, id: ConversationId) -> Result<bool, StoreError> {
     let Some(identity_id) = get_local_identity(transaction, id)? else { return Ok(false) };
     REPORT_SETTINGS.get(transaction, &identity_id)?.map_or_else(|| is_default_identity(transaction, id), Ok)
 }

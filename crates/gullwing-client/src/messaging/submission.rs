@@ -8,8 +8,8 @@ use gullwing_protocol::time::Epoch;
 use super::drafts::Draft;
 use super::file_sending::{list_unconfirmed_chunks, restart_transfer};
 use super::lifecycle::confirm_conversation;
-use super::link_vouchers::announce_voucher;
 use super::members::has_ended_membership;
+use super::outbox::shared_values::reconcile_values;
 use super::outbox::{ClockReadings, OutboxRecord, Payload, open_stream, withdraw_message};
 use super::recipients::find_recipients;
 use super::routes::check_conversation;
@@ -174,7 +174,7 @@ pub(crate) fn queue_message(
         Some(_) => {}
         None => {
             check_conversation(router, transaction, message.conversation_id)?;
-            announce_voucher(router, transaction, message.conversation_id)?;
+            reconcile_values(router, transaction, message.conversation_id)?;
         }
     }
     confirm_conversation(transaction, message.conversation_id)?;

@@ -1,8 +1,10 @@
 //! Who gets the messages that a client sends by itself, and which identity a message leaves from.
 
+use std::time::Duration;
+
 use gullwing_client::PollMode::Full;
 use gullwing_client::{ClientError, GroupState, RecoveryOptions, Retirement, SendOptions, SendStatus};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::groups::{
     create_team, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
@@ -51,7 +53,9 @@ async fn a_declined_invitation_of_a_stranger_is_answered_once() {
     stranger.create_group("team", &["bob"], TIMEOUT).await.unwrap();
     bob.run_poll(Full).await;
     bob.leave_group("team", TIMEOUT).await.unwrap();
-    exchange_messages(&[&restore_backup(&stranger, 3), &bob]).await;
+    let backup = stranger.copy_identity(3);
+    stranger.run_poll(Full).await;
+    exchange_messages(&[&restore_backup(&backup, 4), &bob]).await;
     assert_eq!(bob.count_tokens().unwrap(), 9);
 }
 
@@ -207,4 +211,24 @@ async fn the_pending_and_resent_messages_for_a_replaced_link_leave_from_its_new_
     let [first_contacts, second_contacts] = [&first, &second].map(|user| user.list_contacts().unwrap());
     assert_eq!((second.list_received_texts().len(), second_contacts.len()), (2, 1));
     assert_ne!(first_contacts[0].link, second_contacts[0].link);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_delays_the_group_reports_of_all_but_the_default_identity() {
+    let network = TestNetwork::new();
+    let [gusta, device] = create_team(&network).await;
+    let carol = User::new(&network, 20);
+    carol.mint_tokens(10);
+    carol.add_contact("bob", &device.create_mailbox("cover").unwrap()).unwrap();
+    carol.create_group("other", &["bob"], TIMEOUT).await.unwrap();
+    device.run_poll(Full).await;
+    device.accept_group("other", TIMEOUT).await.unwrap();
+    exchange_messages(&[&carol, &device]).await;
+    let list_links = || [&gusta, &carol].map(|user| get_contact(user, "bob").link);
+    let (previous_links, bob) = (list_links(), restore_backup(&device, 21));
+    for (duration, is_changed) in [(Duration::from_secs(30), [true, false]), (HOUR, [true, true])] {
+        timeout(duration, bob.follow()).await.unwrap_err();
+        poll_users(&[&gusta, &carol]).await;
+        assert_eq!([0, 1].map(|index| list_links()[index] != previous_links[index]), is_changed);
+    }
 }

@@ -8,6 +8,7 @@ mod chains;
 mod compact;
 mod connectivity;
 mod consent;
+mod consent_order;
 mod contact_changes;
 mod contacts;
 mod convergence;

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
-use gullwing_client::{Client, ClientError, ClientOptions, Notice, RecipientReport, SendOptions, SendStatus};
+use gullwing_client::{
+    Client, ClientError, ClientOptions, Notice, RecipientReport, RecoveryOptions, SendOptions, SendStatus,
+};
 use tokio::time::{sleep, timeout};
 
+use crate::consent::{exchange_messages, restore_backup};
 use crate::files::{build_file, count_records, save_file};
-use crate::groups::{create_team, create_users, list_team_texts, poll_users, write_to_team};
-use crate::moves::{deliver_envelopes, get_contact, pad_text, take_envelopes};
+use crate::groups::{create_team, create_users, get_code, list_team_texts, poll_users, write_to_team};
+use crate::moves::{create_tip_line, deliver_envelopes, get_contact, pad_text, take_envelopes};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::store::PASSPHRASE;
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
@@ -149,4 +152,105 @@ async fn a_repeated_send_reports_the_save_of_a_message_that_has_disappeared_and_
         assert_eq!((send_text(name).await.unwrap(), gusta.count_tokens().unwrap()), (reports, token_count));
         assert!(matches!(send_text(other_name).await, Err(ClientError::IdempotencyKeyConflict(_))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timer_of_a_group_starts_once_no_copy_is_pending() {
+    for is_withdrawn in [false, true] {
+        let network = TestNetwork::new();
+        let [gusta, _bob, lost_device] = create_team(&network).await;
+        set_timer(&gusta, "team", Some(60)).await;
+        poll_users(&[&lost_device]).await;
+        User::new(&network, 20).run_recovery(&get_code(2), &RecoveryOptions::default()).await;
+        sleep(HOUR).await;
+        assert_eq!(write_to_team(&gusta, "secret").await, 1);
+        sleep(HOUR).await;
+        assert_eq!(list_texts(&gusta), ["secret"]);
+        if is_withdrawn {
+            gusta.block_contact("carol").unwrap();
+        } else {
+            let carol = lost_device.recover_identity(&get_code(2), 21).await;
+            carol.mint_tokens(10);
+            poll_users(&[&gusta, &carol]).await;
+            assert_eq!(list_team_texts(&carol), ["secret"]);
+            sleep(Duration::from_secs(60)).await;
+        }
+        assert_eq!(list_texts(&gusta), [""; 0], "is_withdrawn={is_withdrawn}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_applies_only_to_the_identity_that_has_set_it() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    for (name, is_set) in [("tip-line", false), ("alice", true), ("tip-line", false)] {
+        bob.save_text(name, "text").await;
+        alice.run_poll(Full).await;
+        if is_set {
+            set_timer(&alice, "bob", TIMER_SECONDS).await;
+        }
+        assert_eq!(get_contact(&alice, "bob").timer_seconds.is_some(), is_set);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_ends_agree_on_the_timer_again_after_either_has_lost_it() {
+    for fault in ["own recovery", "restore", "old disk", "recovery without a backup", "block", "replaced link"] {
+        let network = TestNetwork::new();
+        let [mut gusta, mut bob] = create_users(&network);
+        let backup = bob.copy_without_tokens(20);
+        network.lock().faults.is_device_offline = fault == "block";
+        gusta.set_timer("bob", TIMER_SECONDS, TIMEOUT).await.unwrap();
+        network.lock().faults.is_device_offline = false;
+        if !["own recovery", "block"].contains(&fault) {
+            bob.run_poll(Full).await;
+            bob.save_text("gusta", "confirms the timer").await;
+            gusta.run_poll(Full).await;
+        }
+        sleep(HOUR).await;
+        match fault {
+            "own recovery" => gusta = gusta.recover_identity(&get_code(0), 21).await,
+            "restore" => bob = restore_backup(&backup, 21),
+            "old disk" => bob = backup,
+            "block" => gusta.block_contact("bob").and_then(|()| gusta.unblock_contact("bob")).unwrap(),
+            _ => {
+                bob = User::new(&network, 21);
+                match fault {
+                    "replaced link" => gusta.add_contact("bob", &bob.get_link(None).unwrap()).unwrap(),
+                    _ => bob.run_recovery(&get_code(1), &RecoveryOptions::default()).await,
+                }
+                bob.add_contact("gusta", &gusta.get_link(None).unwrap()).unwrap();
+            }
+        }
+        gusta.mint_tokens(10);
+        if !["own recovery", "restore"].contains(&fault) {
+            bob.save_text("gusta", "has no timer").await;
+        }
+        exchange_messages(&[&bob, &gusta]).await;
+        exchange_messages(&[&bob, &gusta]).await;
+        assert_eq!(get_contact(&bob, "gusta").timer_seconds, TIMER_SECONDS, "fault={fault}");
+        let token_count = gusta.count_tokens().unwrap();
+        bob.save_text("gusta", "has the timer").await;
+        exchange_messages(&[&gusta]).await;
+        assert_eq!(gusta.count_tokens().unwrap(), token_count, "fault={fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_that_has_lost_the_timer_gets_it_only_with_the_next_reply() {
+    let (_network, alice, bob) = crate::user::create_conversation();
+    let backup = alice.copy_identity(3);
+    alice.save_text("bob", "tip").await;
+    let name = bob.run_poll(Full).await.delivered.remove(0).message.contact;
+    set_timer(&bob, &name, TIMER_SECONDS).await;
+    alice.run_poll(Full).await;
+    alice.save_text("bob", "confirms the timer").await;
+    bob.run_poll(Full).await;
+    let alice = restore_backup(&backup, 4);
+    alice.save_text("bob", "has no timer").await;
+    exchange_messages(&[&bob, &alice]).await;
+    assert_eq!((get_contact(&alice, "bob").timer_seconds, bob.list_outbox().unwrap()), (None, vec![]));
+    bob.save_text(&name, "reply").await;
+    alice.run_poll(Full).await;
+    assert_eq!(get_contact(&alice, "bob").timer_seconds, TIMER_SECONDS);
 }

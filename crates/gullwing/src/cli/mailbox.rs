@@ -92,7 +92,8 @@ pub(super) async fn run_mailbox_command(
         MailboxCommand::Reports { name, is_enabled } => client.set_automatic_reports(&name, is_enabled)?,
         MailboxCommand::Move { contact, mailbox } => {
             client.move_contact(&contact, &mailbox)?;
-            return send_notices(context.output, &client).await;
+            let name = client.list_recipients(&contact)?.pop().map(|contact| contact.name);
+            return send_notices(context.output, &client, name).await;
         }
         MailboxCommand::Retire { name, move_to, immediately } => {
             let retirement = if immediately { Retirement::Immediate } else { Retirement::Graceful };
@@ -102,7 +103,7 @@ pub(super) async fn run_mailbox_command(
             }
             client.retire_mailbox(&name, move_to.as_deref(), retirement)?;
             if move_to.is_some() {
-                return send_notices(context.output, &client).await;
+                return send_notices(context.output, &client, None).await;
             }
         }
     }
@@ -126,10 +127,14 @@ fn print_mailbox(output: Output, mailbox: &Mailbox) -> io::Result<()> {
     output.print_record(&build_mailbox_record(mailbox), format!("{}: {visibility}{state}", format_name(&mailbox.name)))
 }
 
-async fn send_notices(output: Output, client: &Client) -> anyhow::Result<ExitCode> {
+/// Sends the queued notices. If `contact` is given, those that stay pending for others are not reported.
+async fn send_notices(output: Output, client: &Client, contact: Option<String>) -> anyhow::Result<ExitCode> {
     let progress = show_progress("Notifying contacts");
-    let reports = client.send_move_notices(NOTICE_TIMEOUT).await?;
+    let mut reports = client.send_move_notices(NOTICE_TIMEOUT).await?;
     drop(progress);
+    for entry in client.list_outbox()? {
+        reports.retain(|report| report.id != entry.id || contact.as_ref().is_none_or(|name| *name == entry.contact));
+    }
     reports.iter().try_for_each(|report| output.print_record(&build_send_record(report), describe_report(report)))?;
     if !reports.is_empty() {
         eprintln!("A saved notice may not arrive. `gullwing contact list` shows who may still have your old link.");

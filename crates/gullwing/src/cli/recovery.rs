@@ -1,5 +1,6 @@
 //! The `recovery` and `recover` commands.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io::{self, IsTerminal as _};
 use std::path::PathBuf;
@@ -268,6 +269,9 @@ async fn announce_link(client: &Client) -> anyhow::Result<()> {
     let pending_count = reports.iter().filter(|report| report.status == SendStatus::Pending).count();
     if pending_count > 0 {
         eprintln!("warning: {pending_count} contact(s) are not told yet: `gullwing receive` retries that");
+        for reason in BTreeSet::from_iter(reports.into_iter().filter_map(|report| report.pending_reason)) {
+            eprintln!("warning: {reason}");
+        }
     }
     Ok(())
 }

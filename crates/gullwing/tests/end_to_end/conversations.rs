@@ -48,6 +48,7 @@ fn shows_which_members_have_an_alert_and_flags_a_stolen_identity() {
     );
 
     let thief = restore_copy(&network, &bob);
+    thief.run_command(&["contact", "list"]);
     thief.run_command(&["mailbox", "create", "new"]);
     // Bob has no recovery code, so the thief can be first.
     for (mover, arguments, expected_reason) in
