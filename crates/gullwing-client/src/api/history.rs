@@ -47,7 +47,13 @@ impl Client {
     /// Returns the messages of `query` in the order in which this device wrote and received them. One that arrived
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
-        erase_expired_messages(self, false)?;
+        // A full disk or a suspended writer prevents the erasure, and must not prevent the read.
+        let result = erase_expired_messages(self, false);
+        let hiding_time = result
+            .inspect_err(|error| tracing::debug!(%error, "expired messages are only hidden"))
+            .err()
+            .map(|_| self.router().now());
+        let is_shown = |message: &Message| message.expires_at.zip(hiding_time).is_none_or(|(expiry, now)| now < expiry);
         let (contact_id, mut range) = self.store().read(|transaction| {
             let contact_id = query.contact.as_ref().map(|name| find_thread_id(transaction, name)).transpose()?;
             let mut find_bound = |id: Option<MessageId>| match id {
@@ -73,7 +79,7 @@ impl Client {
                 if Some(id) != query.after
                     && search_text.as_ref().map_or(Ok(true), |text| is_match(transaction, key, text))?
                 {
-                    messages.extend(load_message(self.router(), transaction, key, names)?);
+                    messages.extend(load_message(self.router(), transaction, key, names)?.filter(is_shown));
                 }
             }
             Ok::<_, StoreError>(if entries.len() == batch_length { entries.pop() } else { None })

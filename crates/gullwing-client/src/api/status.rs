@@ -1,6 +1,11 @@
 //! A summary of whether an identity can send and is up to date.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::time::Timestamp;
+use tokio::time::{Instant, sleep};
 
 use crate::messaging::{revocations, routes};
 use crate::scheduler::get_last_complete_poll;
@@ -10,6 +15,11 @@ use crate::{Client, ClientError, identities};
 /// With fewer tokens than this, held or still to be redeemed, the user should get a voucher: about a day of typical
 /// use.
 const LOW_TOKEN_COUNT: u64 = 64;
+
+/// How often the revocation log that the directory certifies is compared with the previous one.
+const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Exceeds the 90 s for which a guard's earlier response confirms the log without a request.
+const LOG_CONFIRMATION_PERIOD: Duration = Duration::from_secs(95);
 
 /// The result of [`Client::get_status`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -62,6 +72,27 @@ impl Client {
                 has_pending_revocations: revocations::has_pending_revocations(transaction)?,
             })
         })
+    }
+
+    /// Keeps `is_revoked` of the status and of each contact current beside an idle [`Client::follow`], which needs the
+    /// revocation log only for its next message. Run it while they are on a screen.
+    ///
+    /// It asks a guard at most every 90 s, and only after a directory has certified a new entry of anyone.
+    pub async fn follow_revocations(&self) -> Infallible {
+        let get_log_end = || self.router().get_directory().directory().revocations.as_ref().map(|summary| summary.end);
+        let (mut log_end, mut period_end) = (get_log_end(), None);
+        loop {
+            sleep(LOG_CHECK_INTERVAL).await;
+            if std::mem::replace(&mut log_end, get_log_end()) != log_end {
+                period_end = Some(Instant::now() + LOG_CONFIRMATION_PERIOD);
+            }
+            let Some(end_time) = period_end.filter(|_| self.is_connected() == Some(true)) else { continue };
+            let is_last_check = Instant::now() >= end_time;
+            match Box::pin(self.router().confirm_revocations(Direction::Receive)).await {
+                Ok(()) => _ = period_end.take_if(|_| is_last_check),
+                Err(error) => tracing::debug!(%error, "the new entries of the revocation log are not fetched yet"),
+            }
+        }
     }
 
     /// Returns whether relays answered the last fetch of this client's [`Client::follow`], if there was one.

@@ -16,6 +16,7 @@ use itertools::Itertools as _;
 
 use super::future_epochs::{record_save_epoch, verify_epoch_opening};
 use crate::conversations::SentMessage;
+use crate::message_options::find_options_mismatch;
 use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
 use crate::messaging::file_sending::list_unsent_chunks;
 use crate::messaging::lifecycle::is_unchecked;
@@ -50,9 +51,13 @@ pub(super) struct UnsentChunks {
 /// Connects to the guards that the messages which are due now would use. Sends nothing, and returns
 /// whether any connected.
 pub(super) async fn connect_outbox_guards(client: &Client) -> Result<bool, StoreError> {
+    let mut records = Vec::new();
+    for (id, record) in client.store().read(OutboxRecord::list)? {
+        records.extend((record.due_at.is_none() && find_options_mismatch(client, id)?.is_none()).then_some(record));
+    }
     let halves = client.store().read(|transaction| {
         let mut halves = Vec::new();
-        for (_, record) in OutboxRecord::list(transaction)?.into_iter().filter(|(_, record)| record.due_at.is_none()) {
+        for record in records {
             if !is_unchecked(transaction, record.conversation_id)? {
                 match resolve_destination(transaction, record.conversation_id)? {
                     Ok(destination) => halves.push(destination.derive_guard_half()),

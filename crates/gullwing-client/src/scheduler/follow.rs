@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use gullwing_delivery::receive::Follower;
-use gullwing_protocol::directory::Direction;
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,11 +21,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often a follower submits this identity's uncertified revocations.
 const SUBMISSION_INTERVAL: Duration = Duration::from_secs(30);
-
-/// How often a follower compares the revocation log that the directory certifies with the previous one.
-const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Exceeds the 90 s for which a guard's earlier response confirms the log without a request.
-const LOG_CONFIRMATION_PERIOD: Duration = Duration::from_secs(95);
 
 /// How often a follower looks for gaps. Pushes that overtook each other fill a gap much sooner.
 const GAP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -76,7 +70,6 @@ async fn follow_until_error(client: &Client) -> Result<Infallible, StoreError> {
         biased;
         result = run_revocation_task(client) => result,
         result = follower.run() => result,
-        never = run_log_task(client) => match never {},
         result = run_outbox_task(client) => result,
         result = run_maintenance_task(client) => result,
         result = run_search_task(client) => result,
@@ -89,25 +82,6 @@ async fn run_revocation_task(client: &Client) -> Result<Infallible, StoreError> 
         Box::pin(retry_revocations(client)).await;
         if timeout(SUBMISSION_INTERVAL, client.router().wait_for_new_revocations()).await.is_ok() {
             client.store().write(apply_new_revocations)?;
-        }
-    }
-}
-
-/// Fetches the entries that the revocation log gains, which an idle follower would otherwise get only with its next
-/// message. The requests depend only on the public directory, and an unchanged log causes none.
-async fn run_log_task(client: &Client) -> Infallible {
-    let get_log_end = || client.router().get_directory().directory().revocations.as_ref().map(|summary| summary.end);
-    let (mut log_end, mut period_end) = (get_log_end(), None);
-    loop {
-        sleep(LOG_CHECK_INTERVAL).await;
-        if std::mem::replace(&mut log_end, get_log_end()) != log_end {
-            period_end = Some(Instant::now() + LOG_CONFIRMATION_PERIOD);
-        }
-        let Some(end_time) = period_end.filter(|_| client.is_connected() == Some(true)) else { continue };
-        let is_last_check = Instant::now() >= end_time;
-        match Box::pin(client.router().confirm_revocations(Direction::Receive)).await {
-            Ok(()) => _ = period_end.take_if(|_| is_last_check),
-            Err(error) => tracing::debug!(%error, "the new entries of the revocation log are not fetched yet"),
         }
     }
 }

@@ -178,6 +178,7 @@ test("a coordinator's week", async (t) => {
 
   await gusta.findRow("Unknown").getByRole("img", { name: "Tip line: Border desk" }).waitFor(LONG_TIMEOUT);
   await gusta.findRow("Unknown").click();
+  await gusta.checkScreen("tip");
   await gusta.sendText("Tell me more");
   await source.findMessage("Tell me more").waitFor();
   await gusta.clickButton("Block");

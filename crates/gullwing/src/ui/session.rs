@@ -120,12 +120,42 @@ async fn receive_messages(client: &Client) -> Result<(), ClientError> {
     while client.has_unchecked_contacts()? || client.get_unfinished_setup()? == Some(UnfinishedSetup::Restore) {
         sleep(RESTORE_CHECK_INTERVAL).await;
     }
-    client.follow().await
+    tokio::select! {
+        result = client.follow() => result,
+        never = client.follow_revocations() => match never {},
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
+    use gullwing_client::Genesis;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn locks_a_session_that_starts_without_a_page() {
+        let genesis = Genesis::from_toml(include_str!("../../../gullwing-validator/tests/fixtures/v1/network.toml"));
+        let (directory, silent_proxy) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let socks5_proxy = Some(silent_proxy.local_addr().unwrap().to_string());
+        let options = ClientOptions { socks5_proxy, is_tcp_only: false };
+        let client = Client::create(directory.path(), "passphrase", genesis.unwrap(), options).await.unwrap();
+        let app = App::new(directory.path(), ClientOptions::default(), CancellationToken::new());
+        let start_late = async {
+            app.page_count.send_replace(0);
+            sleep(2 * UNATTENDED_TIMEOUT).await;
+            app.start_session(client).unwrap();
+            sleep(UNATTENDED_TIMEOUT / 2).await;
+            assert!(app.get_session().is_some());
+            sleep(UNATTENDED_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            never = app.lock_while_unattended() => match never {},
+            () = start_late => assert!(app.get_session().is_none()),
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn locks_only_after_the_last_page_has_stayed_closed() {

@@ -91,3 +91,20 @@ fn an_open_client_returns_neither_an_expired_message_nor_a_wiped_one() {
         assert_eq!(client.enqueue_message("alice", b"lost").unwrap_err().kind(), ErrorKind::NotFound);
     });
 }
+
+#[test]
+fn the_history_omits_an_expired_message_that_a_suspended_writer_keeps_from_being_erased() {
+    use gullwing_client::store::{AccessMode, SqliteStore, Store as _};
+
+    let network = TestNetwork::start(&[]);
+    let (alice, _bob) = network.create_contacts();
+    let store = SqliteStore::open(&alice.data_directory, crate::harness::PASSPHRASE).unwrap();
+    alice.use_library(async |client| {
+        client.send("bob", b"kept", WAIT_TIMEOUT).await.unwrap();
+        client.set_timer("bob", Some(1), WAIT_TIMEOUT).await.unwrap();
+        client.send("bob", b"secret", WAIT_TIMEOUT).await.unwrap();
+        let _transaction = store.begin_transaction(AccessMode::Write).unwrap();
+        let list_bodies = || Vec::from_iter(client.list_history(None).unwrap().into_iter().map(|message| message.body));
+        wait_until("the history lacks the expired message", || list_bodies() == [b"kept"]);
+    });
+}

@@ -79,10 +79,9 @@ fn mailbox_commands_leave_pending_messages_to_a_poll_and_report_a_new_default() 
     bob.add_contact(&carol);
     let silent_proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = silent_proxy.local_addr().unwrap().to_string();
-    assert_eq!(
-        bob.get_output(&["--socks5", &address, "send", "alice", "secret", "--timeout", "1"]).status.code(),
-        Some(3)
-    );
+    bob.run_command(&["proxy", "set", &address]);
+    assert_eq!(bob.get_output(&["send", "alice", "secret", "--timeout", "1"]).status.code(), Some(3));
+    bob.run_command(&["proxy", "clear"]);
     for (client, contact) in [(&alice, "bob"), (&bob, "carol")] {
         client.run_command(&["mailbox", "create", "new"]);
         client.run_command(&["mailbox", "move", contact, "new"]);

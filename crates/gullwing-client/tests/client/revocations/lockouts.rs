@@ -20,6 +20,8 @@ async fn an_idle_follower_learns_of_a_revocation_which_ends_the_verification() {
         };
         tokio::select! {
             results = async { tokio::join!(alice.follow(), bob.follow()) } => panic!("{results:?}"),
+            never = alice.follow_revocations() => match never {},
+            never = bob.follow_revocations() => match never {},
             () = recover => {}
         }
         let contact = alice.list_contacts().unwrap().remove(0);

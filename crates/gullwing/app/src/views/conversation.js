@@ -135,7 +135,13 @@ function createTitle(conversation) {
         {},
         verification,
         timer,
-        tipLine && createElement("span", {}, createIcon("inbox"), translate("tipLines.via", { name: tipLine })),
+        tipLine &&
+          createElement(
+            "span",
+            { class: "tip-line" },
+            createIcon("inbox"),
+            createElement("bdi", {}, translate("tipLines.via", { name: tipLine })),
+          ),
       ),
     ),
   );

@@ -16,8 +16,11 @@ const TYPING_PAUSE_MS = 150;
 const SNIPPET_PREFIX_LENGTH = 16;
 const SNIPPET_SUFFIX_LENGTH = 100;
 
-/** @param {() => void} onChange */
-export function createSearch(onChange) {
+/**
+ * @param {() => void} onChange
+ * @param {() => boolean} isOrderHeld Whether a new result must wait, because it would move the others.
+ */
+export function createSearch(onChange, isOrderHeld) {
   /** @type {{text: string, messages: Message[], hasMore: boolean, error?: unknown}} */
   let result = { text: "", messages: [], hasMore: false };
   let [limit, timer] = [PAGE_LENGTH, 0];
@@ -59,6 +62,7 @@ export function createSearch(onChange) {
   // A search can read the whole history, so it is repeated only when a conversation has a new last message.
   let lastIds = "";
   storeEvents.addEventListener("change", () => {
+    if (isOrderHeld()) return;
     const previousIds = lastIds;
     lastIds = store.conversations.map(({ last_message }) => last_message?.id).join();
     if (lastIds !== previousIds && getText()) void loadMessages();

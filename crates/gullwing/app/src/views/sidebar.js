@@ -35,7 +35,7 @@ export function createSidebar() {
   const notices = createElement("div", { class: "sidebar-notices", "aria-live": "polite" });
   const scroller = createElement("div", { class: "sidebar-scroller" }, list);
   const setTabStop = enableArrowNavigation(list, ".row");
-  const search = createSearch(notifyChange);
+  const search = createSearch(notifyChange, () => isOrderHeld());
   const pageButtons = [
     createPageButton("tip-lines", "inbox", translate("tipLines.title")),
     createPageButton("settings", "settings", translate("settings.title")),

@@ -1,0 +1,57 @@
+// The open defects of docs/known-issues.md. Each test passes while its last assertion fails.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+
+import { openUnlockedApp } from "./browser.js";
+import { createContacts, createUser, createVoucher } from "./programs.js";
+
+/** @param {() => Promise<unknown>} check */
+function expectFailure(check) {
+  return assert.rejects(check, assert.AssertionError, "the defect is fixed: remove it from the known issues");
+}
+
+describe("known issues", { concurrency: true }, () => {
+  test("warns the owner of a tip line whose voucher is used up", async (t) => {
+    const [owner, source] = await Promise.all([createUser(), createUser({ voucher: null })]);
+    await owner.run("mailbox", "create", "Desk");
+    const [{ link }] = await owner.run("mailbox", "publish", "Desk", "--voucher", await createVoucher(1));
+    await source.run("contact", "add", "Desk", link);
+    await source.run("send", "Desk", "first tip");
+    await assert.rejects(source.run("send", "Desk", "second tip"), /exhausted/);
+    const page = await openUnlockedApp(t, owner.directory);
+    await page.clickButton("Tip lines");
+    const text = await page.locator(".card-row").textContent();
+    await expectFailure(async () => assert.match(text, /used up/));
+  });
+
+  test("lists the user's own change of a timer", async () => {
+    const { alice } = await createContacts();
+    await alice.run("timer", "set", "Bob", "3600");
+    const history = await alice.run("history");
+    await expectFailure(async () => assert.equal(history.length, 1));
+  });
+
+  test("refuses names that differ only in case", async () => {
+    const { alice } = await createContacts();
+    await expectFailure(() => assert.rejects(alice.run("group", "create", "bob", "Bob")));
+  });
+
+  test("keeps the confirmations of a removed member", async () => {
+    const { alice, bob } = await createContacts();
+    await alice.run("group", "create", "Convoy", "Bob");
+    await bob.run("receive");
+    await bob.run("group", "accept", "Convoy");
+    await alice.run("receive");
+    await alice.run("send", "Convoy", "alert");
+    await bob.run("receive");
+    await bob.run("send", "Convoy", "seen");
+    await alice.run("receive");
+    const readDelivery = async () =>
+      (await alice.run("history")).find(({ text }) => text === "alert").recipients[0].delivery;
+    assert.equal(await readDelivery(), "confirmed");
+    await alice.run("group", "remove", "Convoy", "Bob");
+    const delivery = await readDelivery();
+    await expectFailure(async () => assert.equal(delivery, "confirmed"));
+  });
+});
