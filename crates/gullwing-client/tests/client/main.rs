@@ -37,7 +37,6 @@ mod late_responses;
 mod long_messages;
 mod lost_devices;
 mod mailbox_polls;
-mod model;
 mod move_backlogs;
 mod moves;
 mod network;

@@ -1,6 +1,8 @@
 //! The update of the revocation log that precedes the opening of an envelope.
 
-use gullwing_client::PollMode::Routine;
+use std::time::Duration;
+
+use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::Transaction;
 use gullwing_client::{RecoveryCode, RecoveryOptions};
 use gullwing_protocol::identity::RevocationId;
@@ -32,6 +34,54 @@ async fn a_poll_after_a_long_absence_looks_up_the_sender_before_it_opens_an_enve
     thief.save_text("alice", "forged").await;
     let [delivery] = alice.run_poll(Routine).await.delivered.try_into().unwrap();
     assert_eq!(delivery.message.revoked_contact.as_deref(), Some("bob"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_envelope_is_opened_before_the_lookups_however_short_the_polls_are() {
+    for (timeout_s, has_wrong_proofs) in [(1, false), (2, false), (5, false), (20, true)] {
+        let (network, alice, thief, code) = create_recoverable_contacts();
+        for seed in 10..70 {
+            let contact = User::new(&network, seed);
+            contact.set_first_recovery_code(&RecoveryCode::generate(&mut StdRng::seed_from_u64(seed))).unwrap();
+            alice.add_contact(&format!("contact {seed}"), &contact.get_link(None).unwrap()).unwrap();
+        }
+        alice.run_poll(Routine).await;
+        alice.suspend();
+        thief.recover_identity(&code, 3).await;
+        take_envelopes(&network);
+        network.certify_revocations(&Vec::from_iter((0..5000_u128).map(|index| RevocationId(index.to_le_bytes()))));
+        network.lock().nodes.chunk_length = 1000;
+        sleep(REVOCATION_DELAY).await;
+        thief.save_text("alice", "forged").await;
+        if has_wrong_proofs {
+            network.set_fault_everywhere(&LogFault::WrongProof);
+            let report = alice.run_poll(Full).await;
+            assert!(report.delivered.is_empty() && !report.is_complete, "{report:?}");
+            network.lock().nodes.log.faults.clear();
+        }
+        for _ in 0..10 {
+            alice.poll(Routine, Duration::from_secs(timeout_s)).await.ok();
+        }
+        let senders = alice.list_history(None).unwrap().into_iter().map(|message| message.revoked_contact);
+        assert_eq!(Vec::from_iter(senders), [Some("bob".to_owned())], "timeout_s={timeout_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_with_an_older_certificate_of_the_same_entries_is_accepted() {
+    let (network, alice, _bob, _) = create_long_log().await;
+    let replica = Box::new(network.lock().nodes.log.replica.clone());
+    let carol = User::new(&network, 3);
+    carol.set_first_recovery_code(&RecoveryCode::generate(&mut StdRng::seed_from_u64(3))).unwrap();
+    sleep(REVOCATION_DELAY).await;
+    network.publish_directory(&[]);
+    let sender = User::new(&network, 4);
+    sender.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    sender.save_text("alice", "stores the newer certificate").await;
+    // A relay that restarts has saved only the first certificate of its entries.
+    network.set_fault_everywhere(&LogFault::Stale(replica));
+    sender.add_contact("carol", &carol.get_link(None).unwrap()).unwrap();
+    sender.save_text("carol", "needs a lookup").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -57,7 +57,7 @@ impl TestNetwork {
         state.faults.stale_directories.insert(guard, directory);
     }
 
-    fn set_fault_everywhere(&self, fault: &LogFault) {
+    pub fn set_fault_everywhere(&self, fault: &LogFault) {
         let relays = self.genesis.directory.relays.iter().map(|relay| (relay.index, fault.clone()));
         self.lock().nodes.log.faults = relays.collect();
     }

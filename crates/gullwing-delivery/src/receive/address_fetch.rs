@@ -37,6 +37,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
 use self::interrupted_searches::InterruptedSearches;
+use self::revocations::LogUpdate;
 use self::source::{FetchSource, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
@@ -235,7 +236,14 @@ impl<'a> AddressFetch<'a> {
             self.verify_compact_fragments().await?;
             self.verify_proofs();
             if !has_update_failed && self.has_complete_envelope() {
-                has_update_failed = !Box::pin(self.update_revocations(limit.deadline)).await;
+                match Box::pin(self.update_revocations(limit.deadline)).await {
+                    LogUpdate::Complete => {}
+                    LogUpdate::Unconfirmed => has_update_failed = true,
+                    LogUpdate::LacksProofs => {
+                        self.abandon_complete_envelopes();
+                        break;
+                    }
+                }
             }
             if self.commit_changes()? || self.active_relays.len() >= self.plan.coding().required_count.into() {
                 self.active_relays.clear();

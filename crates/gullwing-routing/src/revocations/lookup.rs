@@ -113,7 +113,7 @@ pub(super) fn record_proof(
     is_present: bool,
 ) -> Result<bool, StoreError> {
     let cursor = CURSOR.get(transaction, &())?.unwrap_or_default();
-    let is_valid = is_present || head.timestamp >= cursor.timestamp;
+    let is_valid = is_present || head.timestamp >= cursor.timestamp || head.end == cursor.end;
     if is_valid {
         set_status(transaction, id, RevocationStatus::from_presence(is_present))?;
     }
