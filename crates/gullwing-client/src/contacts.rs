@@ -12,7 +12,7 @@ use gullwing_routing::revocations::{RevocationStatus, get_revocation_status, unw
 pub(crate) use self::record::{Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId, MailboxId};
 use crate::model::peer_state::PeerState;
-use crate::store::{StoreError, Table, Transaction};
+use crate::store::{Index, StoreError, Table, Transaction};
 use crate::{ClientError, files, groups, identities, names};
 
 pub(crate) const STRANGER_PREFIX: &str = "stranger-";
@@ -25,8 +25,8 @@ const CONTACTS_BY_REVOCATION: Table<RevocationId, ContactId> = Table::backed_up(
 const CONTACTS_BY_CONVERSATION: Table<ConversationId, ContactId> = Table::backed_up("contacts_by_conversation");
 /// The safety numbers that the user has compared.
 const VERIFIED_NUMBERS: Table<ContactId, String> = Table::backed_up("verified_safety_numbers");
-/// The contacts whose confirmations have no random delay.
-const IMMEDIATE_CONFIRMATIONS: Table<ContactId, ()> = Table::backed_up("immediate_confirmations");
+/// The local identities whose confirmations to each contact have no random delay. One setting for all would relate them.
+const IMMEDIATE_CONFIRMATIONS: Index<ContactId, LocalIdentityId> = Index::backed_up("immediate_confirmations_v5");
 /// The senders of the contacts that were removed while they were blocked.
 const BLOCKED_SENDERS: Table<SenderKey, ()> = Table::backed_up("blocked_senders");
 /// The same from earlier releases, which kept only a hash from which no [`SenderKey`] derives.
@@ -245,7 +245,7 @@ pub(crate) fn delete_contact(transaction: &mut dyn Transaction, id: ContactId) -
     get_contact(transaction, id)?.map_or(Ok(()), |contact| delete_index_entries(transaction, &contact, &[]))?;
     set_verified_number(transaction, id, None)?;
     suggestions::delete_suggestion(transaction, id)?;
-    IMMEDIATE_CONFIRMATIONS.delete(transaction, &id)?;
+    set_immediate_confirmations(transaction, id, false)?;
     files::end_stranger_share(transaction, id)?;
     groups::request_synchronization(transaction, Epoch(0))?;
     CONTACTS.delete(transaction, &id).map(drop)
@@ -269,18 +269,25 @@ pub(crate) fn set_verified_number(
     }
 }
 
-pub(crate) fn confirms_immediately(transaction: &mut dyn Transaction, id: ContactId) -> Result<bool, StoreError> {
-    IMMEDIATE_CONFIRMATIONS.contains(transaction, &id)
+pub(crate) fn confirms_immediately(
+    transaction: &mut dyn Transaction,
+    id: ContactId,
+    identity_id: LocalIdentityId,
+) -> Result<bool, StoreError> {
+    IMMEDIATE_CONFIRMATIONS.contains(transaction, &id, &identity_id)
 }
 
+/// Turns the immediate confirmations of the contact `id` on for the identity of its replies, or off for all.
 pub(crate) fn set_immediate_confirmations(
     transaction: &mut dyn Transaction,
     id: ContactId,
     is_immediate: bool,
 ) -> Result<(), StoreError> {
-    match is_immediate {
-        true => IMMEDIATE_CONFIRMATIONS.put(transaction, &id, &()),
-        false => IMMEDIATE_CONFIRMATIONS.delete(transaction, &id).map(drop),
+    match get_contact(transaction, id)?.filter(|_| is_immediate) {
+        Some(contact) => {
+            IMMEDIATE_CONFIRMATIONS.insert(transaction, &id, &contact.get_reply_conversation().identity_id).map(drop)
+        }
+        None => IMMEDIATE_CONFIRMATIONS.delete_partition(transaction, &id).map(drop),
     }
 }
 

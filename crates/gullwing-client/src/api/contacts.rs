@@ -73,7 +73,11 @@ pub(crate) fn build_contacts(
             is_revoked: routes::is_contact_revoked(transaction, &record)?,
             revoked_contact: contacts::find_device_owner(transaction, &record)?,
             suggested_name: contacts::suggestions::get_suggested_name(transaction, &record)?,
-            confirms_immediately: contacts::confirms_immediately(transaction, record.id)?,
+            confirms_immediately: contacts::confirms_immediately(
+                transaction,
+                record.id,
+                reply_conversation.identity_id,
+            )?,
             timer_seconds: timers::get_setting(transaction, reply_conversation.id)?.seconds,
             name: record.name,
         })

@@ -116,7 +116,7 @@ pub(crate) struct Conversation {
     pub awaits_successor: bool,
     /// When the peer wrote its latest message here. The user's choice of this conversation also advances it.
     pub last_written_at: Timestamp,
-    /// The time of the local mailbox's last replaced voucher that was queued here, and that instruction.
+    /// Unused. It keeps the encoding of release 0.4.0.
     pub voucher_announcement: Option<(Timestamp, MessageId)>,
 }
 

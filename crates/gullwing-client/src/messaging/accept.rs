@@ -244,4 +244,4 @@ fn record_envelope(
 }
 
 #[cfg(test)]
-pub(super) mod tests;
+pub(crate) mod tests;

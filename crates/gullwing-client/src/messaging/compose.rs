@@ -12,7 +12,7 @@ use gullwing_protocol::token::SpendableToken;
 use parking_lot::Mutex;
 
 use super::announcements::{compute_route_hash, record_route_save};
-use super::consent::check_message;
+use super::consent::{check_message, is_permitted};
 use super::content::{self, Content};
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_route};
@@ -65,6 +65,9 @@ fn resolve_message(
             Some(_) => {}
         }
     }
+    if !is_permitted(transaction, &record, unlisted.as_ref())? {
+        return Ok(Err(Preparation::Obsolete));
+    }
     let ends_membership = unlisted.as_ref().is_some_and(UnlistedMessage::ends_membership);
     let mut result = resolve_route(transaction, record.conversation_id, ends_membership && !is_repeat)?;
     if let Ok(destination) = &result {
@@ -75,7 +78,7 @@ fn resolve_message(
     }
     Ok(match result {
         Ok(destination) => Ok((record, message, destination)),
-        Err(Hold::Removed | Hold::Blocked | Hold::NoConsent) => Err(Preparation::Obsolete),
+        Err(Hold::Removed | Hold::Blocked) => Err(Preparation::Obsolete),
         Err(Hold::Revoked) if is_repeat => Err(Preparation::Obsolete),
         // Only the user's own messages wait for another mailbox.
         Err(Hold::NoLocalMailbox) if ends_membership || !matches!(record.payload, Payload::Content { .. }) => {

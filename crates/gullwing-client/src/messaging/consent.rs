@@ -1,4 +1,4 @@
-//! Whom the client may write to. [`check_message`] decides that for each seal, so a caller may queue without a check.
+//! Whom the client may write to. [`is_permitted`] and [`check_message`] decide that for each seal.
 //!
 //! A message that the user has not requested shows its recipient when the user is online, and gives it the local route.
 //! It is therefore sealed only for a peer with [`has_consent`], or as the repeat of a requested one.
@@ -71,9 +71,6 @@ pub(super) fn check_message(
     if is_unchecked(transaction, id)? {
         return Ok(Some(Hold::Unchecked));
     }
-    if !is_permitted(transaction, record, unlisted, destination)? {
-        return Ok(Some(Hold::NoConsent));
-    }
     if destination.is_moved
         && let Some(name) = find_disclosing_group(transaction, id)?
     {
@@ -98,11 +95,10 @@ pub(super) fn check_message(
 }
 
 /// Returns whether the user has requested `record`, or its recipient needs no request.
-fn is_permitted(
+pub(super) fn is_permitted(
     transaction: &mut dyn Transaction,
     record: &OutboxRecord,
     unlisted: Option<&UnlistedMessage>,
-    destination: &Destination,
 ) -> Result<bool, StoreError> {
     let is_requested = match record.payload {
         Payload::Repeat { .. } => true,
@@ -110,9 +106,10 @@ fn is_permitted(
         Payload::Content { .. } => record.due_at.is_none() || unlisted.is_some_and(|other| other.audience.is_some()),
         // A move is announced until it is acknowledged. That of a group's member ends with its membership.
         Payload::Control { purpose, .. } => {
-            (record.due_at.is_none() || (purpose.is_announcement && destination.is_moved))
-                && find_conversation(transaction, record.conversation_id)?
-                    .is_some_and(|(contact, conversation)| conversation.is_accepted || !contact.is_stranger)
+            find_conversation(transaction, record.conversation_id)?.is_some_and(|(contact, conversation)| {
+                (record.due_at.is_none() || (purpose.is_announcement && conversation.is_moved()))
+                    && (conversation.is_accepted || !contact.is_stranger)
+            })
         }
     };
     Ok(is_requested || has_consent(transaction, record.conversation_id)?)

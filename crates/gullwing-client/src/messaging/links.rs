@@ -5,7 +5,7 @@ use gullwing_protocol::mailbox::MailboxSecret;
 use itertools::Itertools as _;
 
 use super::contact_changes::{describe_change, merge_stranger, save_changes};
-use super::{lifecycle, moves, recipients, routes};
+use super::{lifecycle, link_vouchers, moves, recipients, routes};
 use crate::contacts::{self, ClaimStatus, ContactRecord, RouteStatus, SenderKey};
 use crate::conversations::{ConversationLog, FIRST_RECOVERY_GENERATION, is_disowned};
 use crate::model::event::{ContactChangeReason, Event};
@@ -80,7 +80,7 @@ pub(crate) fn add_contact(
         contact.predecessor = contact.predecessor.or(route.endorsement().map(|endorsement| endorsement.predecessor()));
         contact.claims.iter_mut().for_each(|claim| claim.status = ClaimStatus::Resolved);
     }
-    contact.voucher = link.voucher.or(contact.voucher);
+    link_vouchers::adopt_link_voucher(transaction, &mut contact, link.voucher)?;
     let reply_index = contact.get_reply_index();
     let index = match mailbox_id {
         Some(mailbox_id) => select_mailbox(router, transaction, &mut contact, mailbox_id)?,
@@ -195,7 +195,7 @@ fn replace_link(
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     replace_identity(transaction, contact, link, events)?;
-    (contact.voucher, contact.is_published) = (link.voucher, link.is_published);
+    (contact.voucher, contact.voucher_time, contact.is_published) = (link.voucher, None, link.is_published);
     contact.former_mailboxes.clear();
     // The streams from which the flags are computed end with the former identity.
     history::mark_forgeable_messages(transaction, contact.id, is_disowned)?;

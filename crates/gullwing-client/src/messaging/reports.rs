@@ -146,7 +146,7 @@ pub(crate) fn record_search(
     for conversation_id in PEER_CHANGES.delete_partition(transaction, &())? {
         let version = get_peer_version(transaction, conversation_id)?;
         for sent in ConversationLog::load(transaction, conversation_id)?.sent {
-            for (sequence, _) in sent.stream.list_repeatable_messages().filter(|(_, epoch)| *epoch >= oldest_epoch) {
+            for (sequence, _) in sent.stream.list_repeatable_messages() {
                 if let Some((id, mut message)) = sent.load_message(transaction, sequence)?
                     && message.confirmation == Confirmation::Unconfirmed
                     && let Some(save) = message.last_save.as_mut()

@@ -79,8 +79,6 @@ pub(crate) enum Hold {
     RestoredGroup,
     #[error("the identity was restored: check the contact list before anything is sent")]
     Unchecked,
-    #[error("the recipient gets only the messages that you request")]
-    NoConsent,
     #[error("the device of the group's administrator is revoked: wait for the member list of its new one")]
     RevokedAdministrator,
     #[error(

@@ -112,9 +112,9 @@ fn compute_delivery(
         (_, None) => DeliveryState::Unconfirmed,
         // Version 1 did not number its messages, so the lack of a confirmation says nothing.
         _ if sent.seed.is_none() => DeliveryState::Unconfirmed,
+        _ if !sent.is_repeatable(get_peer_version(transaction, sent.conversation_id)?) => DeliveryState::FormerMailbox,
         (_, Some(save)) if save.epoch < get_oldest_retained_epoch(router) => DeliveryState::Expired,
-        _ if sent.is_repeatable(get_peer_version(transaction, sent.conversation_id)?) => DeliveryState::Unconfirmed,
-        _ => DeliveryState::FormerMailbox,
+        _ => DeliveryState::Unconfirmed,
     })
 }
 

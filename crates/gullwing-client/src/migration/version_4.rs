@@ -1,5 +1,6 @@
 //! The conversion of the records of release 0.4.0, in place. Each submodule has the frozen types of its tables.
 
+mod confirmations;
 mod groups;
 mod issued_routes;
 
@@ -9,8 +10,12 @@ use crate::store::{StoreError, Transaction};
 type Conversion = fn(&Router, &mut dyn Transaction) -> Result<(), StoreError>;
 
 /// In the order in which they run. Those that change an encoding precede those that read today's records.
-const CONVERSIONS: &[Conversion] =
-    &[groups::convert_groups, issued_routes::write_issued_routes, groups::record_sent_reports];
+const CONVERSIONS: &[Conversion] = &[
+    groups::convert_groups,
+    issued_routes::write_issued_routes,
+    groups::record_sent_reports,
+    confirmations::convert_immediate_confirmations,
+];
 
 pub(super) fn convert_records(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     CONVERSIONS.iter().try_for_each(|convert| convert(router, transaction))

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use gullwing_client::DeliveryState::{Confirmed, Expired};
+use gullwing_client::DeliveryState::{Confirmed, FormerMailbox};
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::{Event, SendStatus};
 use gullwing_protocol::genesis::Parameters;
@@ -272,7 +272,7 @@ async fn an_expired_message_is_not_repeated_to_another_route_or_generation() {
         alice.run_poll(Full).await;
         skip_days(&network, 10).await;
         exchange_messages(&network, [&bob, &alice]).await;
-        assert_eq!((bob.list_received_texts().len(), list_delivery_states(&alice)), (0, vec![Expired]));
+        assert_eq!((bob.list_received_texts().len(), list_delivery_states(&alice)), (0, vec![FormerMailbox]));
     }
 }
 

@@ -7,10 +7,12 @@ use gullwing_client::{ClientError, GroupState, RecoveryOptions, Retirement, Send
 use tokio::time::{sleep, timeout};
 
 use crate::groups::{
-    create_team, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
+    CONFIRMED, create_team, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
 };
 use crate::identity::receive_message;
-use crate::moves::{deliver_envelopes, find_sender, flush_outbox, get_contact, has_mailbox, take_envelopes};
+use crate::moves::{
+    create_tip_line, deliver_envelopes, find_sender, flush_outbox, get_contact, has_mailbox, take_envelopes,
+};
 use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
@@ -231,4 +233,30 @@ async fn a_restore_delays_the_group_reports_of_all_but_the_default_identity() {
         poll_users(&[&gusta, &carol]).await;
         assert_eq!([0, 1].map(|index| list_links()[index] != previous_links[index]), is_changed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn immediate_confirmations_apply_only_to_the_identity_that_has_chosen_them() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    create_tip_line(&alice, &bob);
+    alice.set_immediate_confirmations("bob", true).unwrap();
+    alice.add_contact_to_mailbox("bob", &bob.get_link(None).unwrap(), Some("tips")).unwrap();
+    [&alice, &bob].iter().for_each(|user| user.mint_tokens(2));
+    bob.send_message("tip-line", b"text", &CONFIRMED, TIMEOUT).await.unwrap();
+    alice.poll(Full, HOUR / 180).await.unwrap();
+    assert_eq!((alice.list_outbox().unwrap().len(), get_contact(&alice, "bob").confirms_immediately), (1, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmation_for_a_revoked_member_leaves_the_outbox_with_its_removal() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    carol.send_message("team", b"text", &CONFIRMED, TIMEOUT).await.unwrap();
+    bob.poll(Full, HOUR / 180).await.unwrap();
+    assert_eq!(bob.list_outbox().unwrap().len(), 1);
+    User::new(&network, 20).run_recovery(&get_code(2), &RecoveryOptions::default()).await;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    sleep(HOUR).await;
+    exchange_messages(&[&bob]).await;
+    assert_eq!(bob.list_outbox().unwrap(), []);
 }

@@ -396,3 +396,28 @@ async fn a_refill_that_is_running_during_a_suspension_opens_no_connection() {
         assert_eq!(alice.get_status().unwrap().token_count, 32, "write_count={write_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_source_keeps_the_replaced_voucher_of_a_link_after_an_absence_and_after_adding_the_link_again() {
+    let network = TestNetwork::new();
+    let (owner, source) = (User::new(&network, 1), User::new(&network, 2));
+    let vouchers = [(); 3].map(|()| Some(generate_voucher(&network)));
+    let link = owner.check_and_publish_mailbox("default", vouchers[0]).await.unwrap();
+    source.add_contact("desk", &link).unwrap();
+    assert_saved(&source, "desk").await;
+    let name = crate::identity::receive_message(&owner).await.contact;
+    owner.check_and_publish_mailbox("default", vouchers[1]).await.unwrap();
+    for day_count in [0, 10] {
+        crate::absences::skip_days(&network, day_count).await;
+        owner.run_poll(gullwing_client::PollMode::Full).await;
+        crate::absences::refill_tokens(&network, &owner, 2);
+        assert_saved(&owner, &name).await;
+    }
+    source.run_poll(gullwing_client::PollMode::Full).await;
+    let get_voucher = || crate::moves::get_contact(&source, "desk").link.unwrap().voucher;
+    assert!(get_voucher() == vouchers[1]);
+    for (added_index, expected_index) in [(0, 1), (2, 2)] {
+        source.add_contact("desk", &ContactLink { voucher: vouchers[added_index], ..link }).unwrap();
+        assert!(get_voucher() == vouchers[expected_index], "added_index={added_index}");
+    }
+}

@@ -51,7 +51,7 @@ fn derive_keys(index: u8) -> MailboxKeys {
 }
 
 /// Returns a client that has the mailbox 0 as `bob`, on a network that is upgraded in the next epoch.
-pub(in crate::messaging) fn create_client(revoked_ids: &[RevocationId]) -> Client {
+pub(crate) fn create_client(revoked_ids: &[RevocationId]) -> Client {
     let genesis =
         Genesis::from_toml(include_str!("../../../../gullwing-ledger/tests/fixtures/network-v1.toml")).unwrap();
     let client = Client::new(Environment {

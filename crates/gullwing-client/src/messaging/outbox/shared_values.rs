@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{Instruction, MessageId, MessageKind, MessagePart, StreamId};
 
-use super::{OutboxRecord, sample_reaction_delay};
+use super::{OutboxRecord, get_oldest_retained_epoch, sample_reaction_delay};
 use crate::conversations::SentMessage;
 use crate::messaging::content::queue_instruction;
 use crate::messaging::routes::{find_conversation, get_peer_version, is_accepted};
@@ -74,13 +74,19 @@ fn build_instruction(
 }
 
 /// Returns whether the instruction of `agreement` will reach the peer, or `None` if it needs no further delivery.
-fn find_transit_state(transaction: &mut dyn Transaction, agreement: &Agreement) -> Result<Option<bool>, StoreError> {
+fn find_transit_state(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    agreement: &Agreement,
+) -> Result<Option<bool>, StoreError> {
     let Some(id) = agreement.message_id else { return Ok(None) };
     let Some(message) = SentMessage::load(transaction, id)?.filter(|message| !message.is_confirmed()) else {
         return Ok(None);
     };
     let version = get_peer_version(transaction, message.conversation_id)?;
-    Ok(Some(OutboxRecord::load(transaction, id)?.is_some() || message.is_repeatable(version)))
+    // An expired one is repeated only at the peer's request, for which a peer without the voucher cannot pay.
+    let is_retained = message.last_save.as_ref().is_some_and(|save| save.epoch >= get_oldest_retained_epoch(router));
+    Ok(Some(OutboxRecord::load(transaction, id)?.is_some() || (is_retained && message.is_repeatable(version))))
 }
 
 /// Queues `value` in the conversation `id` after `delay` if it is due, and returns the id of that instruction.
@@ -92,7 +98,7 @@ pub(crate) fn reconcile_value(
 ) -> Result<Option<MessageId>, StoreError> {
     let Some((instruction, hash)) = build_instruction(transaction, key)? else { return Ok(None) };
     let agreement = AGREEMENTS.get(transaction, &key)?.unwrap_or_default();
-    if agreement.hash == Some(hash) && find_transit_state(transaction, &agreement)? != Some(false) {
+    if agreement.hash == Some(hash) && find_transit_state(router, transaction, &agreement)? != Some(false) {
         return Ok(None);
     }
     // The deletion of a saved instruction would make it missing.
@@ -146,7 +152,7 @@ pub(crate) fn record_peer_part(
         let is_restored = header.predecessor.is_some()
             && agreement.restored_stream_id.replace(header.stream_id) != Some(header.stream_id);
         if is_restored || has_other_value {
-            if find_transit_state(transaction, &agreement)?.is_none() {
+            if find_transit_state(router, transaction, &agreement)?.is_none() {
                 agreement.hash = None;
             }
             AGREEMENTS.put(transaction, &(id, value), &agreement)?;
