@@ -36,22 +36,4 @@ describe("known issues", { concurrency: true }, () => {
     const { alice } = await createContacts();
     await expectFailure(() => assert.rejects(alice.run("group", "create", "bob", "Bob")));
   });
-
-  test("keeps the confirmations of a removed member", async () => {
-    const { alice, bob } = await createContacts();
-    await alice.run("group", "create", "Convoy", "Bob");
-    await bob.run("receive");
-    await bob.run("group", "accept", "Convoy");
-    await alice.run("receive");
-    await alice.run("send", "Convoy", "alert");
-    await bob.run("receive");
-    await bob.run("send", "Convoy", "seen");
-    await alice.run("receive");
-    const readDelivery = async () =>
-      (await alice.run("history")).find(({ text }) => text === "alert").recipients[0].delivery;
-    assert.equal(await readDelivery(), "confirmed");
-    await alice.run("group", "remove", "Convoy", "Bob");
-    const delivery = await readDelivery();
-    await expectFailure(async () => assert.equal(delivery, "confirmed"));
-  });
 });

@@ -492,6 +492,7 @@ export const ENGLISH = {
   "group.emptyText": "Only the members can read what you write here.",
   "group.noMembers": "This group has no other member to write to.",
   "group.waiting": "Waiting to be sent to {names}",
+  "group.waitingForMembers": "Waiting for the member list. The others get this once the administrator has answered.",
   "group.confirmed": "{count} of {total} confirmed",
   "group.confirmedExcept": "{count} of {total} confirmed. Not yet: {names}",
   "group.resendWarning":

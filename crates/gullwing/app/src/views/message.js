@@ -58,7 +58,8 @@ const FEW_EMOJI = /^(?:\p{RGI_Emoji}\s?){1,3}$/v;
  */
 function getSendState({ status, delivery, recipients }) {
   if (recipients?.length) {
-    const states = recipients.map(getSendState);
+    // The message itself is pending or has failed while members may lack a copy.
+    const states = [status, ...recipients.map(getSendState)];
     return /** @type {SendState[]} */ (Object.keys(SEND_STATES)).find((state) => states.includes(state));
   }
   if (status === "delivered" || status === "notice") return undefined;
@@ -223,14 +224,16 @@ function createStateFooter(message, state, { isLast, hasNext }) {
     const waitingNames = message.recipients
       .filter((copy) => copy.status === "pending")
       .map((copy) => getDisplayName(copy.to ?? ""));
-    const text =
-      waitingNames.length && !counts.count
+    const lacksMemberList = message.status === "pending" && !waitingNames.length;
+    const text = lacksMemberList
+      ? translate("group.waitingForMembers")
+      : waitingNames.length && !counts.count
         ? translate("group.waiting", { names: formatNames(waitingNames) })
         : translate(hasNames ? "group.confirmedExcept" : "group.confirmed", { ...counts, names: formatNames(names) });
     const button = createElement("button", { onclick: () => openDetailsDialog(message) }, text);
     const { needsAction } = SEND_STATES[state];
     return (
-      (isLast || needsAction || (names.length > 0 && !hasNext)) &&
+      (isLast || needsAction || lacksMemberList || (names.length > 0 && !hasNext)) &&
       createElement("p", { class: needsAction ? "message-footer danger" : "message-footer" }, button)
     );
   }

@@ -1,0 +1,47 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { openUnlockedApp, waitUntil } from "./browser.js";
+import { createContacts, createUser, listTexts } from "./programs.js";
+
+test("a message written just after joining reaches every member once the administrator returns", async (t) => {
+  const [{ alice, bob }, carol] = await Promise.all([createContacts(), createUser()]);
+  await alice.run("contact", "add", "Carol", carol.link);
+  await carol.run("contact", "add", "Alice", alice.link);
+  await alice.run("group", "create", "Convoy", "Bob", "Carol");
+  await carol.run("receive");
+  await carol.run("group", "accept", "Convoy");
+  await alice.run("receive");
+
+  const page = await openUnlockedApp(t, bob.directory);
+  await page.findRow("Convoy").click();
+  await page.clickButton("Join group");
+  await page.sendText("the bridge is mined");
+  await page.findMessage("the bridge is mined").getByText("Waiting for the member list").waitFor();
+  await page.checkScreen("message before the member list");
+  await waitUntil(async () => {
+    for (const user of [alice, carol]) await user.run("receive");
+    for (const user of [alice, carol]) assert.deepEqual(listTexts(await user.run("history")), ["the bridge is mined"]);
+  });
+  await page.getByText("Waiting for the member list").waitFor({ state: "detached" });
+  await page.findMessage("the bridge is mined").getByRole("button", { name: "Message options" }).click();
+  await page.getByRole("menuitem", { name: "Details" }).click();
+  assert.equal(await page.getByRole("dialog").getByRole("listitem").count(), 2);
+});
+
+test("keeps the confirmations of a removed member", async () => {
+  const { alice, bob } = await createContacts();
+  await alice.run("group", "create", "Convoy", "Bob");
+  await bob.run("receive");
+  await bob.run("group", "accept", "Convoy");
+  await alice.run("receive");
+  await alice.run("send", "Convoy", "alert");
+  await bob.run("receive");
+  await bob.run("send", "Convoy", "seen");
+  await alice.run("receive");
+  const readDelivery = async () =>
+    (await alice.run("history")).find(({ text }) => text === "alert").recipients[0].delivery;
+  assert.equal(await readDelivery(), "confirmed");
+  await alice.run("group", "remove", "Convoy", "Bob");
+  assert.equal(await readDelivery(), "confirmed");
+});
