@@ -5,7 +5,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{GroupId, MembershipId};
 use gullwing_protocol::time::{Epoch, Timestamp};
 
-use crate::model::group::{Party, Role};
+use crate::model::group::{GroupState, Party, Role};
 use crate::model::ids::{ContactId, LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{ClientError, names};
@@ -16,8 +16,9 @@ const IDS_BY_NAME: Table<String, GroupId> = Table::backed_up("groups_by_name");
 const NAMES: Table<GroupId, String> = Table::backed_up("group_names");
 /// The memberships of [`Role::list_recipients`].
 const RECIPIENTS: Table<(GroupId, MembershipId), Recipient> = Table::backed_up("group_recipients");
-/// The hashes of the deleted groups and of the user's memberships in them, so that a late update restores none.
-const DELETED_HASHES: Table<[u8; 32], ()> = Table::backed_up("deleted_group_hashes");
+/// The hashes of the deleted groups and of the user's memberships in them, so that a late update restores none. Each
+/// has whether the user had answered the invitation.
+const DELETED_HASHES: Table<[u8; 32], bool> = Table::backed_up("deleted_group_hashes");
 /// The new generations of administrators since the last complete poll. Their predecessors' updates may still be waiting.
 const RECENT_TAKEOVERS: Table<(GroupId, u16), ()> = Table::local("recent_group_takeovers");
 /// The epoch from which the groups must be compared with the contacts and mailboxes.
@@ -90,13 +91,14 @@ fn compute_deletion_hash(group: (LocalIdentityId, GroupId), membership_id: Optio
     compute_hash("gullwing/v5/deleted-group", &(group, membership_id))
 }
 
-/// Returns whether the user has ever deleted the `group` of an identity, after it had `membership_id` if that is given.
-pub(crate) fn is_deleted(
+/// If the user has ever deleted the `group` of an identity, after it had `membership_id` if that is given, returns whether it
+/// had answered the invitation.
+pub(crate) fn find_deletion(
     transaction: &mut dyn Transaction,
     group: (LocalIdentityId, GroupId),
     membership_id: Option<MembershipId>,
-) -> Result<bool, StoreError> {
-    DELETED_HASHES.contains(transaction, &compute_deletion_hash(group, membership_id))
+) -> Result<Option<bool>, StoreError> {
+    DELETED_HASHES.get(transaction, &compute_deletion_hash(group, membership_id))
 }
 
 pub(crate) fn delete_group(transaction: &mut dyn Transaction, group: &GroupRecord) -> Result<(), StoreError> {
@@ -104,8 +106,15 @@ pub(crate) fn delete_group(transaction: &mut dyn Transaction, group: &GroupRecor
     if let Role::Member(participation) = &group.role {
         membership_ids.extend(participation.list_own_ids().map(Some));
     }
+    let state = group.role.get_state();
+    let is_answered =
+        state == GroupState::Left || (state == GroupState::Removed && group.role.get_reading_end().is_some());
     for membership_id in membership_ids {
-        DELETED_HASHES.put(transaction, &compute_deletion_hash((group.identity_id, id), membership_id), &())?;
+        DELETED_HASHES.put(
+            transaction,
+            &compute_deletion_hash((group.identity_id, id), membership_id),
+            &is_answered,
+        )?;
     }
     replace_group(transaction, id, None)?;
     NAMES.delete(transaction, &id)?;

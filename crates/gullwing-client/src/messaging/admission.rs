@@ -41,7 +41,7 @@ pub(crate) fn decide_admission(
         return Ok(if is_applicable { Admission::Admitted } else { Admission::Awaited });
     }
     let Some(group) = group else {
-        return Ok(if groups::is_deleted(transaction, (identity_id, group_id), None)? {
+        return Ok(if groups::find_deletion(transaction, (identity_id, group_id), None)?.is_some() {
             ended
         } else {
             Admission::Awaited

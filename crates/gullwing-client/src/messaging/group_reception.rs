@@ -1,14 +1,18 @@
 //! The effects of a group's received instructions, and the notices that tell the user of them.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::{compute_truncated_hash, encode_value};
 use gullwing_protocol::identity::{Certificate, SignedRoute};
 use gullwing_protocol::message::{GroupId, GroupSettings, GroupUpdate, Instruction, MemberReport, MessageId};
 use gullwing_protocol::time::Epoch;
 
-use super::content::insert_notice;
+use super::consent::admit_ending;
+use super::content::{insert_notice, queue_instruction};
 use super::group_changes::GroupChanges;
 use super::members::{find_member, is_administrator_revoked, is_party, open_member};
+use super::outbox::sample_reaction_delay;
 use super::{recipients, release, routes};
 use crate::contacts::{self, ContactRecord, SenderKey, suggestions};
 use crate::groups::{self, GroupRecord};
@@ -21,6 +25,7 @@ use crate::model::ids::{ConversationId, MailboxId};
 use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
+use crate::unlisted::Audience;
 use crate::withheld::WithheldMessage;
 
 /// What the envelope of a group's message has shown, beside the fields of a [`WithheldMessage`].
@@ -177,13 +182,12 @@ fn apply_update(
     let Provenance { certificate, mailbox_id, .. } = message.provenance;
     let stored = groups::get_group(transaction, id)?;
     let previous = stored.as_ref().map(|group| (group.role.get_state(), group.role.list_recipients()));
+    let deletion = groups::find_deletion(transaction, (identity_id, id), Some(update.membership_id))?;
     let mut group = match stored {
         Some(group) => group,
-        None if is_revoked
-            || update.ends_membership()
-            || groups::is_deleted(transaction, (identity_id, id), Some(update.membership_id))? =>
-        {
-            return Ok(Vec::new());
+        None if is_revoked || update.ends_membership() || deletion == Some(false) => return Ok(Vec::new()),
+        None if deletion == Some(true) => {
+            return repeat_leave(router, transaction, &update, message).map(|()| Vec::new());
         }
         None => GroupRecord {
             id,
@@ -230,6 +234,29 @@ fn apply_update(
         _ => [None, None],
     };
     Ok(notices.into_iter().flatten().collect())
+}
+
+/// Tells an administrator whose `update` is for a deleted group that the user has left, which a restore of hers or a
+/// recovery of the user may have lost. One answer serves an epoch, unless either has happened in between.
+fn repeat_leave(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    &GroupUpdate { membership_id, era_start, .. }: &GroupUpdate,
+    message: &GroupMessage<'_>,
+) -> Result<(), StoreError> {
+    let key = (membership_id, era_start, message.message.arrival.1, message.provenance.mailbox_id);
+    let answer_id = MessageId(compute_truncated_hash("gullwing/v5/repeated-leave", &key));
+    if is_message_delivered(transaction, answer_id)?
+        || !admit_ending(transaction, message.conversation_id, (message.group_id, membership_id))?
+    {
+        return Ok(());
+    }
+    record_delivered_id(transaction, answer_id)?;
+    let (removals, requested_at, routes) = Default::default();
+    let report = MemberReport { membership_id, is_member: false, removals, era_start, requested_at, routes };
+    let target = (message.conversation_id, Some(Audience { group_id: message.group_id, membership_id: None }));
+    let delay = sample_reaction_delay(router, Duration::MAX);
+    queue_instruction(router, transaction, target, &Instruction::MemberReport(report), Some(delay)).map(drop)
 }
 
 /// Applies the `report` in `message`, if its sender has the membership that it names in its group. The updates

@@ -21,6 +21,9 @@ use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
 const SEED_COUNT: u64 = 24;
+/// 174: Gusta's backup has answered a member that she has since invited again. 1099 and 1233: a member deletes the group,
+/// and a recovery loses its leave.
+const REGRESSION_SEEDS: [u64; 3] = [174, 1099, 1233];
 const STEP_COUNT: usize = 80;
 const USER_COUNT: usize = 5;
 /// This user is invited and removed like the others, and never accepts.
@@ -288,6 +291,13 @@ fn every_order_of_changes_and_recoveries_gives_all_members_one_list_and_their_te
     let (member_count, text_count) = results.iter().fold((0, 0), |sums, result| (sums.0 + result.0, sums.1 + result.1));
     eprintln!("member_count={member_count}, text_count={text_count}");
     assert!(member_count > 2 * results.len() && text_count > 2 * results.len(), "the scenarios check too little");
+}
+
+#[test]
+fn the_orders_that_once_failed_give_all_members_one_list_and_their_texts() {
+    for seed in REGRESSION_SEEDS {
+        run_seed(seed);
+    }
 }
 
 #[test]

@@ -348,3 +348,18 @@ async fn a_list_that_arrives_in_parts_reports_no_removal_and_loses_no_recipient(
     }
     assert_eq!(write_to_team(bob, "text").await, names.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_has_deleted_the_group_repeats_its_leave_to_a_restored_administrator() {
+    let network = TestNetwork::new();
+    let [old_device, bob, _carol] = create_team(&network).await;
+    let backup = old_device.copy_identity(20);
+    bob.leave_group("team", TIMEOUT).await.unwrap();
+    bob.delete_group("team").unwrap();
+    poll_users(&[&old_device]).await;
+    let gusta = restore_backup(&backup);
+    poll_users(&[&gusta, &bob]).await;
+    send_delayed_messages(&bob).await;
+    poll_users(&[&gusta]).await;
+    assert_eq!((list_members(&gusta), get_state(&bob)), (vec!["carol".into()], None));
+}
