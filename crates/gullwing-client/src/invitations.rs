@@ -45,20 +45,25 @@ pub(crate) fn insert_invitation(
     key: InvitationKey,
     name: String,
 ) -> Result<(), StoreError> {
-    INVITATIONS.delete_matching(transaction, |_, other| other.name == name || other.expires_at < router.now())?;
+    // The relays keep a timely use beyond the expiry.
+    let calendar = &router.genesis().parameters.calendar;
+    let oldest_epoch = calendar.get_oldest_retained_epoch(router.get_proven_time().timestamp());
+    let is_expired = |invitation: &InvitationRecord| invitation.expires_at < calendar.get_put_opening(oldest_epoch);
+    INVITATIONS.delete_matching(transaction, |_, other| other.name == name || is_expired(other))?;
     suggestions::withdraw_invited_name(transaction, &name)?;
     INVITATIONS.put(transaction, &key, &InvitationRecord { name, expires_at: router.now() + INVITATION_LIFETIME })
 }
 
-/// Uses up the invitation with `key`, whose name is then suggested for `contact`. A repeated join has no notice.
+/// Uses up the invitation with `key` at `used_at`. Its name is then suggested for `contact`. A repeated join has no notice.
 /// If one backlog has two uses, neither keeps the name: the fetch order is random, and timestamps are forgeable.
 pub(crate) fn redeem_invitation(
     router: &Router,
     transaction: &mut dyn Transaction,
     key: InvitationKey,
     contact: &ContactRecord,
+    used_at: Timestamp,
 ) -> Result<Option<Notice>, StoreError> {
-    let invitation = INVITATIONS.get(transaction, &key)?.filter(|invitation| router.now() <= invitation.expires_at);
+    let invitation = INVITATIONS.get(transaction, &key)?.filter(|invitation| used_at <= invitation.expires_at);
     INVITATIONS.delete(transaction, &key)?;
     let last_poll_time = get_last_complete_poll(transaction)?;
     RECENT_USES.delete_matching(transaction, |_, (_, time)| Some(*time) <= last_poll_time)?;

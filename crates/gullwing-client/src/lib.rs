@@ -50,6 +50,7 @@ mod model;
 mod names;
 mod options;
 mod passphrase;
+mod provisional_times;
 mod received_ids;
 mod scheduler;
 mod search;

@@ -38,3 +38,4 @@ pub(crate) mod revocations;
 pub(crate) mod routes;
 pub(crate) mod sent_messages;
 pub(crate) mod submission;
+pub(crate) mod time_corrections;

@@ -1,6 +1,7 @@
 //! The order of polls, retries and reports.
 
 mod attempt;
+mod erasure;
 mod file_attempt;
 mod follow;
 mod future_epochs;
@@ -13,9 +14,10 @@ mod reports;
 mod retry;
 
 pub(crate) use self::attempt::read_clocks;
+pub(crate) use self::erasure::{erase_by_proven_time, erase_expired_messages};
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;
-pub(crate) use self::maintenance::{erase_expired_messages, synchronize_groups};
+pub(crate) use self::maintenance::synchronize_groups;
 pub(crate) use self::poll::{PollTarget, run_poll};
 pub use self::poll_report::PollReport;
 pub(crate) use self::reports::get_last_complete_poll;

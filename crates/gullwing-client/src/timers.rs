@@ -10,6 +10,8 @@ use crate::messaging::outbox::shared_values::{SharedValue, delete_agreements, re
 use crate::messaging::outbox::{OutboxRecord, Payload};
 use crate::model::ids::ConversationId;
 use crate::model::message::MessageDirection;
+use crate::provisional_times::{TimeKind, take_later_time};
+use crate::routing::{CheckedTime, Router};
 use crate::store::{StoreError, Table, Transaction};
 use crate::unlisted::{find_entry_id, list_child_ids};
 
@@ -36,13 +38,26 @@ pub(crate) fn get_setting(transaction: &mut dyn Transaction, id: ConversationId)
 
 /// Replaces the setting of the conversation `id`.
 pub(crate) fn set_timer(
+    router: &Router,
     transaction: &mut dyn Transaction,
     id: ConversationId,
     seconds: Option<u32>,
-    now: Timestamp,
 ) -> Result<(), StoreError> {
-    let setting = TimerSetting { time: now.max(Timestamp(get_setting(transaction, id)?.time.0 + 1)), seconds };
-    SETTINGS.put(transaction, &id, &setting)
+    let min_time = Timestamp(get_setting(transaction, id)?.time.0.saturating_add(1));
+    let time = take_later_time(router, transaction, TimeKind::Choice, min_time)?;
+    SETTINGS.put(transaction, &id, &TimerSetting { time, seconds })
+}
+
+/// Applies `correct_time` to the time of each setting.
+pub(crate) fn correct_settings(
+    transaction: &mut dyn Transaction,
+    correct_time: &dyn Fn(&mut Timestamp),
+) -> Result<(), StoreError> {
+    for (id, mut setting) in SETTINGS.list(transaction)? {
+        correct_time(&mut setting.time);
+        SETTINGS.put(transaction, &id, &setting)?;
+    }
+    Ok(())
 }
 
 /// Keeps the later of the peer's `setting` and that of the conversation `id`. Returns whether its timer has changed.
@@ -50,11 +65,13 @@ pub(crate) fn merge_setting(
     transaction: &mut dyn Transaction,
     id: ConversationId,
     setting: TimerSetting,
-    now: Timestamp,
+    now: Option<CheckedTime>,
 ) -> Result<bool, StoreError> {
     let previous = get_setting(transaction, id)?;
-    let setting = TimerSetting { time: setting.time.min(now + MAX_SETTING_LEAD), ..setting };
-    if setting <= previous {
+    let max_time = now.map_or(Timestamp(u64::MAX), |now| now.timestamp() + MAX_SETTING_LEAD);
+    let setting = TimerSetting { time: setting.time.min(max_time), ..setting };
+    // A stored setting beyond that limit is from a fast clock, and has no rank.
+    if setting <= previous && previous.time <= max_time {
         return Ok(false);
     }
     SETTINGS.put(transaction, &id, &setting)?;

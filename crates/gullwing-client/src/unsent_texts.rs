@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Timestamp;
 
 use crate::model::ids::ContactId;
+use crate::provisional_times::{TimeKind, delete_time, take_time};
+use crate::routing::Router;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{contacts, groups, timers};
 
@@ -24,14 +26,29 @@ pub(crate) fn get_text(transaction: &mut dyn Transaction, id: ContactId) -> Resu
 }
 
 pub(crate) fn save_text(
+    router: &Router,
     transaction: &mut dyn Transaction,
     id: ContactId,
     text: &String,
-    now: Timestamp,
 ) -> Result<(), StoreError> {
     let timer_seconds = find_timer(transaction, id)?;
-    EDITS.put(transaction, &id, &Edit { time: now, timer_seconds })?;
+    if let Some(edit) = EDITS.get(transaction, &id)? {
+        delete_time(transaction, TimeKind::Edit, edit.time)?;
+    }
+    let time = take_time(router, transaction, TimeKind::Edit)?;
+    EDITS.put(transaction, &id, &Edit { time, timer_seconds })?;
     UNSENT_TEXTS.put(transaction, &id, text)
+}
+
+/// Replaces the time of each edit for which `find_correction` has another.
+pub(crate) fn correct_edit_times(
+    transaction: &mut dyn Transaction,
+    find_correction: impl Fn(Timestamp) -> Option<Timestamp>,
+) -> Result<(), StoreError> {
+    for (id, edit) in EDITS.list(transaction)? {
+        find_correction(edit.time).map(|time| EDITS.put(transaction, &id, &Edit { time, ..edit })).transpose()?;
+    }
+    Ok(())
 }
 
 pub(crate) fn delete_text(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {

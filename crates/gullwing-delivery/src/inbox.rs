@@ -12,6 +12,7 @@ use gullwing_protocol::key_chain::KeyChain;
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_routing::CheckedTime;
 use gullwing_runtime::store::{StoreError, Transaction};
 
 /// The owner of the mailboxes. A method without a `transaction` is called outside of any.
@@ -136,8 +137,8 @@ pub enum ReceiveEvent {
     Pending(PendingMessage),
     /// A poll waits for its deferred relays.
     Waiting(OverlapWait),
-    /// A relay has answered a round, so its guard has had the chance to correct the clock.
-    ClockCorrected,
+    /// A round has ended at this time.
+    ClockChecked(CheckedTime),
     /// A follower's round has reached the network, or failed to.
     ConnectionTested {
         /// Whether a relay answered.
@@ -147,6 +148,8 @@ pub enum ReceiveEvent {
     RoundAnswered,
     /// A follower's round has ended, and the last round of each mailbox has missed no envelope.
     MailboxesListed {
+        /// The end of that round, during which the device's clock has not jumped.
+        time: CheckedTime,
         /// Whether an envelope may be at relays that the directory lacks.
         is_directory_overdue: bool,
         /// Whether no mailbox was due for its next round when this one started.

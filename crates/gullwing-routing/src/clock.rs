@@ -46,14 +46,16 @@ impl ClockOffset {
 
 /// The device's calendar and monotonic clocks at one moment.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct ClockReading {
+pub struct ClockReading {
+    /// The calendar time, without correction.
     pub device_time: Timestamp,
+    /// The monotonic time, which stops while the device sleeps.
     pub instant: Instant,
 }
 
 impl ClockReading {
     /// Returns whether the calendar was set, or the device slept, between `earlier` and this reading.
-    pub fn has_jumped_since(&self, earlier: &Self, calendar: &Calendar) -> bool {
+    pub(crate) fn has_jumped_since(&self, earlier: &Self, calendar: &Calendar) -> bool {
         let expected_time = earlier.device_time + self.instant.saturating_duration_since(earlier.instant);
         Duration::from_millis(expected_time.0.abs_diff(self.device_time.0)) > get_tolerance(calendar)
     }
@@ -76,6 +78,13 @@ impl ClockSample {
         let uncertainty = round_trip_time / 2;
         let offset_ms = (guard_time + uncertainty).0.checked_signed_diff(device_time.0).unwrap_or(i64::MAX);
         Self { offset: ClockOffset(offset_ms), uncertainty }
+    }
+
+    /// Returns the size of the largest subset of `samples` that agrees with one of them.
+    pub fn count_agreeing(samples: &[Self], calendar: &Calendar) -> usize {
+        let count_votes =
+            |sample: &Self| samples.iter().filter(|other| other.agrees_with(sample.offset, calendar)).count();
+        samples.iter().map(count_votes).max().unwrap_or_default()
     }
 
     pub fn agrees_with(&self, offset: ClockOffset, calendar: &Calendar) -> bool {

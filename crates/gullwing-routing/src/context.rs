@@ -70,6 +70,10 @@ pub(crate) struct Context {
     pub clock_offset: ClockOffset,
     /// When a guard last sent its time.
     pub clock_checked_at: Option<ClockReading>,
+    /// When a guard or a comparison last verified the offset, unless a guard has disputed it since.
+    pub clock_verified_at: Option<ClockReading>,
+    /// When a guard last disputed it.
+    pub clock_disputed_at: Option<Instant>,
     /// When several guards last agreed with the clock.
     pub clock_confirmed_at: Option<ClockReading>,
     pub samples: Samples,
@@ -181,6 +185,11 @@ impl Context {
     pub fn handle_status(&mut self, status: GuardStatus) {
         self.clock_checked_at = Some(status.received_at);
         self.may_seal_early = !self.is_clock_disputed(&status);
+        if self.is_clock_disputed(&status) {
+            (self.clock_verified_at, self.clock_disputed_at) = (None, Some(status.received_at.instant));
+        } else if self.clock_task.is_none() {
+            self.clock_verified_at = Some(status.received_at);
+        }
         if !self.is_directory_stale() {
             let min_budget_ms = MIN_DIAL_COUNT * self.get_dial_interval_ms();
             (self.dial_budget_start, self.recovery_task) =
@@ -237,15 +246,18 @@ impl Context {
     /// Sets the clock to the median of `statuses`, which come from distinct operators. Returns the offset if it
     /// changed.
     pub fn correct_clock(&mut self, statuses: &[GuardStatus]) -> Option<ClockOffset> {
-        let samples: Vec<_> = statuses.iter().map(|status| status.clock_sample).collect();
+        // A sample describes the device's clock only until that is set.
+        let statuses = statuses.iter().filter(|status| !self.has_clock_jumped_since(&status.received_at));
+        let samples: Vec<_> = statuses.map(|status| status.clock_sample).collect();
         let offset = self.clock_offset.compute_median(&samples, self.calendar());
-        if std::mem::replace(&mut self.clock_offset, offset) != offset {
-            // That was for the old offset, and would apply again if the device's clock were set back to its old time.
-            self.clock_confirmed_at = None;
-            return Some(offset);
+        let is_confirmed = samples.iter().filter(|sample| sample.agrees_with(offset, self.calendar())).count() > 1;
+        let confirmed_at = is_confirmed.then(|| self.get_clock_reading());
+        let has_changed = std::mem::replace(&mut self.clock_offset, offset) != offset;
+        if is_confirmed || has_changed {
+            self.clock_verified_at = confirmed_at;
         }
-        let is_confirmed = statuses.iter().filter(|status| self.agrees_with_clock(status)).count() > 1;
-        self.clock_confirmed_at = is_confirmed.then(|| self.get_clock_reading());
-        None
+        // One for the old offset would apply again if the device's clock were set back to its old time.
+        self.clock_confirmed_at = confirmed_at.filter(|_| !has_changed);
+        has_changed.then_some(offset)
     }
 }

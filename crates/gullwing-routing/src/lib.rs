@@ -15,6 +15,7 @@
 //! All but the last layer are synchronous: they take an event and the time, and queue cells, events and tasks.
 
 mod budget;
+mod checked_time;
 mod circuit;
 mod circuit_id;
 mod clock;
@@ -48,7 +49,9 @@ mod timers;
 mod window;
 
 pub use self::budget::Priority;
+pub use self::checked_time::CheckedTime;
 pub use self::circuit_id::CircuitKey;
+pub use self::clock::ClockReading;
 pub use self::directory::DirectoryCache;
 pub use self::error::RoutingError;
 pub use self::exchange::Exchange;

@@ -77,6 +77,8 @@ impl Router {
                 options: options.clone(),
                 clock_offset,
                 clock_checked_at: None,
+                clock_verified_at: None,
+                clock_disputed_at: None,
                 clock_confirmed_at: None,
                 samples,
                 guard_half: GuardHalf(rng.random()),
@@ -120,7 +122,8 @@ impl Router {
         &self.0
     }
 
-    /// Returns the corrected calendar time, which is never before the directory's timestamp.
+    /// Returns the corrected calendar time, which is never before the directory's timestamp. It may be wrong by any
+    /// amount, so an irreversible step needs [`Self::get_checked_time`].
     pub fn now(&self) -> Timestamp {
         self.0.read_context(|context| context.correct_time(self.0.clock.now()))
     }

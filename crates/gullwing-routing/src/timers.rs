@@ -132,6 +132,8 @@ impl Timers {
     pub const CLOCK_TOLERANCE: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(10);
     /// For how long a status that was lost can follow the responses that it preceded.
     pub const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+    /// The least time for which a comparison waits for the other guards after two have agreed.
+    pub const CLOCK_COMPARISON_DELAY: Duration = Duration::from_secs(1);
     /// For how long after several guards agreed with the clock one guard cannot make the client ask them again.
     pub const CLOCK_CONFIRMATION: Duration = Duration::from_secs(60);
     /// The time allowed for the next chunk of an update, in addition to the link's probe timeout. Links are reliable,

@@ -41,7 +41,7 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, CommandFactory as _, FromArgMatches as _, Parser, Subcommand};
 use gullwing_client::ClientOptions;
 
-use self::context::{Context, block_on, parse_address};
+use self::context::{Context, parse_address};
 use self::output::{Output, format_error};
 
 /// Private messaging over untrusted relays.
@@ -247,39 +247,39 @@ fn find_ignored_option(matches: &ArgMatches) -> Option<String> {
 fn run_command(context: &Context, command: Command) -> anyhow::Result<ExitCode> {
     crate::process::disable_core_dumps()?;
     match command {
-        Command::Ui(arguments) => block_on(ui::run_app(context, arguments))?,
-        Command::Demo(arguments) => block_on(demo::run_demo(context.output, arguments))?,
-        Command::Localnet(command) => block_on(localnet::run_localnet_command(command))?,
-        Command::Init(arguments) => block_on(identity::init_identity(context, arguments))?,
-        Command::Invite(arguments) => block_on(contacts::print_invitation(context, arguments))?,
-        Command::Join(arguments) => return block_on(join::join_network(context, arguments)),
-        Command::Contact(command) => block_on(contacts::run_contact_command(context, command))?,
-        Command::Send(arguments) => return block_on(send::send_message(context, arguments)),
-        Command::Receive(arguments) => return block_on(receive::receive_messages(context, arguments)),
-        Command::History(arguments) => block_on(history::run_history_command(context, arguments))?,
-        Command::Group(command) => return block_on(groups::run_group_command(context, command)),
-        Command::Confirmations(arguments) => block_on(groups::set_confirmations(context, arguments))?,
-        Command::Timer(command) => return block_on(erasure::run_timer_command(context, command)),
+        Command::Ui(arguments) => context.run_command(ui::run_app(context, arguments))?,
+        Command::Demo(arguments) => context.run_command(demo::run_demo(context.output, arguments))?,
+        Command::Localnet(command) => context.run_command(localnet::run_localnet_command(command))?,
+        Command::Init(arguments) => context.run_command(identity::init_identity(context, arguments))?,
+        Command::Invite(arguments) => context.run_command(contacts::print_invitation(context, arguments))?,
+        Command::Join(arguments) => return context.run_command(join::join_network(context, arguments)),
+        Command::Contact(command) => context.run_command(contacts::run_contact_command(context, command))?,
+        Command::Send(arguments) => return context.run_command(send::send_message(context, arguments)),
+        Command::Receive(arguments) => return context.run_command(receive::receive_messages(context, arguments)),
+        Command::History(arguments) => context.run_command(history::run_history_command(context, arguments))?,
+        Command::Group(command) => return context.run_command(groups::run_group_command(context, command)),
+        Command::Confirmations(arguments) => context.run_command(groups::set_confirmations(context, arguments))?,
+        Command::Timer(command) => return context.run_command(erasure::run_timer_command(context, command)),
         Command::Wipe(_) => erasure::wipe_identity(context)?,
-        Command::List(command) => block_on(lists::run_list_command(context, command))?,
-        Command::Resend(arguments) => return block_on(send::resend_message(context, arguments)),
-        Command::Status => block_on(status::print_status(context))?,
-        Command::Passphrase(command) => block_on(settings::run_passphrase_command(context, command))?,
-        Command::Proxy(command) => block_on(settings::run_proxy_command(context, command))?,
-        Command::Outbox => block_on(send::print_outbox(context))?,
-        Command::Mailbox { command } => return block_on(mailbox::run_mailbox_command(context, command)),
-        Command::Backup { file } => block_on(backup::write_backup(context, &file))?,
-        Command::Restore { file } => block_on(backup::restore_backup(context, &file))?,
-        Command::Recovery(command) => block_on(recovery::run_recovery_command(context, command))?,
-        Command::Recover(arguments) => return block_on(recovery::recover_identity(context, arguments)),
-        Command::Daemon(arguments) => block_on(daemon::run_daemon(context, arguments))?,
-        Command::Voucher(command) => block_on(voucher::run_voucher_command(context, command))?,
-        Command::Directory(command) => block_on(directory::run_directory_command(context, command))?,
+        Command::List(command) => context.run_command(lists::run_list_command(context, command))?,
+        Command::Resend(arguments) => return context.run_command(send::resend_message(context, arguments)),
+        Command::Status => context.run_command(status::print_status(context))?,
+        Command::Passphrase(command) => context.run_command(settings::run_passphrase_command(context, command))?,
+        Command::Proxy(command) => context.run_command(settings::run_proxy_command(context, command))?,
+        Command::Outbox => context.run_command(send::print_outbox(context))?,
+        Command::Mailbox { command } => return context.run_command(mailbox::run_mailbox_command(context, command)),
+        Command::Backup { file } => context.run_command(backup::write_backup(context, &file))?,
+        Command::Restore { file } => context.run_command(backup::restore_backup(context, &file))?,
+        Command::Recovery(command) => context.run_command(recovery::run_recovery_command(context, command))?,
+        Command::Recover(arguments) => return context.run_command(recovery::recover_identity(context, arguments)),
+        Command::Daemon(arguments) => context.run_command(daemon::run_daemon(context, arguments))?,
+        Command::Voucher(command) => context.run_command(voucher::run_voucher_command(context, command))?,
+        Command::Directory(command) => context.run_command(directory::run_directory_command(context, command))?,
         Command::Relay(command) => relay::run_relay_command(context, command)?,
         Command::Issuer(command) => issuer::run_issuer_command(context, command)?,
         Command::Validator(command) => validator::run_validator_command(context, command)?,
         Command::Network(command) => network::run_network_command(context, command)?,
-        Command::Ledger(command) => block_on(ledger::run_ledger_command(context, command))?,
+        Command::Ledger(command) => context.run_command(ledger::run_ledger_command(context, command))?,
         Command::Completions { shell } => print_completions(shell)?,
     }
     Ok(ExitCode::SUCCESS)

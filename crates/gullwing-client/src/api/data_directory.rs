@@ -13,7 +13,7 @@ use crate::cipher::run_key_derivation;
 use crate::configured_sockets::ConfiguredSockets;
 use crate::message_options::{RecordingStore, clear_required_options};
 use crate::routing::{DirectoryCache, Environment, RoutingOptions};
-use crate::scheduler::erase_expired_messages;
+use crate::scheduler::erase_by_proven_time;
 use crate::store::{FILE_NAME, SqliteStore, Store, StoreError, Table, wipe_directory};
 use crate::{Client, ClientError, ClientOptions, StoreKey};
 
@@ -142,7 +142,7 @@ impl Client {
             directory_cache: DirectoryCache::new(Arc::new(genesis)),
         };
         let client = Self::load_environment(environment, Some(sockets), MailboxSecret::generate)?;
-        if let Err(error) = erase_expired_messages(&client, false) {
+        if let Err(error) = erase_by_proven_time(&client) {
             tracing::warn!(%error, "the expired messages are not erased yet");
         }
         Ok(client)

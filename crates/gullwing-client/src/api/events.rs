@@ -34,7 +34,7 @@ impl Client {
     pub fn read_event_log(&self, cursor: Option<u64>, limit: u32) -> Result<EventPage, ClientError> {
         // A follower erases them itself, and leaves its consumers up to a second for a message with a short timer.
         if !self.receive_state().is_following() {
-            erase_expired_messages(self, false)?;
+            erase_expired_messages(self)?;
         }
         self.store().read(|transaction| {
             let last_cursor = event_log::get_last_cursor(transaction)?.unwrap_or(0);

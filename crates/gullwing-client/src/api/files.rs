@@ -194,7 +194,7 @@ impl Client {
 
     /// Returns the content of the file of the received or sent message `id`.
     pub fn read_file(&self, id: MessageId) -> Result<Vec<u8>, ClientError> {
-        erase_expired_messages(self, false)?;
+        erase_expired_messages(self)?;
         self.store().read(|transaction| {
             let id = unlisted::find_entry_id(transaction, id)?;
             let record = match history::get_record(transaction, (MessageDirection::Incoming, id))? {

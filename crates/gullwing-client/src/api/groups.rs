@@ -14,6 +14,7 @@ use crate::messaging::members::{find_member, is_administrator_revoked, is_party}
 use crate::messaging::{recipients, routes};
 use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Role};
 use crate::names::{self, Namespace};
+use crate::provisional_times::{TimeKind, take_time};
 use crate::scheduler::{build_pending_report, synchronize_groups};
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::list_group_instruction_ids;
@@ -140,8 +141,8 @@ impl Client {
             let (parties, administration) = (group.role.list_recipients(), get_administration(group)?);
             let contact = find_contact(transaction, contact)?;
             let party = parties.iter().find(|party| is_party(&contact, party));
-            administration
-                .remove_member(party.ok_or(ClientError::UnknownMember(contact.name))?.id, self.router().now());
+            let id = party.ok_or(ClientError::UnknownMember(contact.name))?.id;
+            administration.remove_member(id, take_time(self.router(), transaction, TimeKind::Choice)?);
             Ok(())
         };
         self.change_group(name, remove_member, timeout).await
@@ -172,10 +173,11 @@ impl Client {
     /// Leaves the group `name`, or declines its invitation. If the administrator leaves, all members are removed.
     /// The history stays.
     pub async fn leave_group(&self, name: &str, timeout: Duration) -> Result<Vec<SendReport>, ClientError> {
-        let end_membership = |_: &mut dyn Transaction, group: &mut GroupRecord| {
+        let end_membership = |transaction: &mut dyn Transaction, group: &mut GroupRecord| {
+            let now = take_time(self.router(), transaction, TimeKind::Choice)?;
             match &mut group.role {
-                Role::Administrator(administration) => administration.close_group(self.router().now()),
-                Role::Member(participation) => participation.leave_group(self.router().now()),
+                Role::Administrator(administration) => administration.close_group(now),
+                Role::Member(participation) => participation.leave_group(now),
             }
             Ok(())
         };

@@ -39,6 +39,12 @@ pub struct HistoryQuery {
 }
 
 impl Client {
+    /// Erases the disappearing messages whose time has passed, as a poll and each read of the history do. Unless a guard
+    /// has checked the time, the device's clock decides.
+    pub fn erase_expired_messages(&self) -> Result<(), ClientError> {
+        Ok(erase_expired_messages(self)?)
+    }
+
     /// Returns the messages exchanged with `contact`, or with everyone, oldest first.
     pub fn list_history(&self, contact: Option<&str>) -> Result<Vec<Message>, ClientError> {
         self.query_history(&HistoryQuery { contact: contact.map(str::to_owned), ..HistoryQuery::default() })
@@ -48,7 +54,7 @@ impl Client {
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
         // A full disk or a suspended writer prevents the erasure, and must not prevent the read.
-        let result = erase_expired_messages(self, false);
+        let result = erase_expired_messages(self);
         let hiding_time = result
             .inspect_err(|error| tracing::debug!(%error, "expired messages are only hidden"))
             .err()

@@ -83,7 +83,7 @@ type ThreadSummary = (Option<Message>, usize, Option<MessageId>, Option<String>)
 impl Client {
     /// Returns a summary per contact, in the order in which they were added.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, ClientError> {
-        erase_expired_messages(self, false)?;
+        erase_expired_messages(self)?;
         Ok(self.store().read(|transaction| {
             let records = contacts::list_contacts(transaction)?;
             let threads = self.summarize_threads(transaction, records.iter().map(|record| record.id))?;
@@ -102,7 +102,7 @@ impl Client {
 
     /// Returns a summary per group, oldest first.
     pub fn list_group_conversations(&self) -> Result<Vec<GroupSummary>, ClientError> {
-        erase_expired_messages(self, false)?;
+        erase_expired_messages(self)?;
         synchronize_groups(self, true)?;
         self.store().read(|transaction| {
             let records = groups::list_groups(transaction)?;
@@ -147,7 +147,7 @@ impl Client {
             let id = find_thread_id(transaction, name)?;
             Ok::<_, ClientError>(match text.is_empty() {
                 true => unsent_texts::delete_text(transaction, id),
-                false => unsent_texts::save_text(transaction, id, &text, self.router().now()),
+                false => unsent_texts::save_text(self.router(), transaction, id, &text),
             }?)
         })?;
         if text.is_empty() {

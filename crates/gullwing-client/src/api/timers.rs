@@ -27,11 +27,11 @@ impl Client {
                 .change_group(name, |_, group| get_administration(group).map(|state| state.set_timer(seconds)), timeout)
                 .await;
         }
-        let (router, now) = (self.router(), self.router().now());
+        let router = self.router();
         let id = self.store().write(|transaction| {
             let reply_id = find_contact(transaction, name)?.get_reply_conversation().id;
             check_conversation(router, transaction, reply_id)?;
-            timers::set_timer(transaction, reply_id, seconds, now)?;
+            timers::set_timer(router, transaction, reply_id, seconds)?;
             Ok::<_, ClientError>(reconcile_value(router, transaction, (reply_id, SharedValue::Timer), None)?)
         })?;
         self.transmit_instructions(Vec::from_iter(id), timeout).await

@@ -20,6 +20,7 @@ use crate::model::content::Notice;
 use crate::model::event::Event;
 use crate::model::ids::{ConversationId, FileKey};
 use crate::model::message::MessageDirection;
+use crate::provisional_times::{TimeKind, record_time};
 use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -149,6 +150,7 @@ pub(super) fn apply_content(
             && received.attribution.is_verified(),
         expires_at: transfer_expiry.into_iter().fold(router.now() + MAX_WITHHOLDING_TIME, Timestamp::min),
     };
+    record_time(router, transaction, TimeKind::IncomingExpiry, withheld.expires_at)?;
     match withheld.record.kind {
         MessageKind::FILE_CHUNK => return apply_chunk(router, transaction, (message.contact, withheld), events),
         MessageKind::FILE => attach_file(transaction, message.id, &mut withheld)?,
@@ -208,10 +210,20 @@ fn apply_instruction(
     let received = &message.received;
     match borsh::from_slice(body).ok().filter(|_| received.attribution.is_verified()) {
         Some(Instruction::Join(secret)) => {
-            invitations::redeem_invitation(router, transaction, (received.identity_id, secret), message.contact)
+            // A timestamp is forgeable, but not the epoch in which relays have accepted it.
+            let epoch_start = router.genesis().parameters.calendar.get_put_opening(received.epoch);
+            let used_at = received.envelope.part.sent_at.min(router.now()).max(epoch_start);
+            invitations::redeem_invitation(
+                router,
+                transaction,
+                (received.identity_id, secret),
+                message.contact,
+                used_at,
+            )
         }
         Some(Instruction::Timer(setting)) => {
-            let is_changed = timers::merge_setting(transaction, message.conversation_id, setting, router.now())?;
+            let is_changed =
+                timers::merge_setting(transaction, message.conversation_id, setting, router.get_checked_time())?;
             Ok(is_changed.then_some(Notice::TimerChanged { seconds: setting.seconds }))
         }
         Some(Instruction::LinkVoucher { time, voucher }) => {

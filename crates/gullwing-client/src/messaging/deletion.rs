@@ -11,7 +11,7 @@ use crate::history::{self, HistoryKey};
 use crate::model::event::{Event, MissingMessage};
 use crate::model::ids::ContactId;
 use crate::model::message::MessageDirection;
-use crate::routing::Router;
+use crate::routing::{CheckedTime, Router};
 use crate::store::{StoreError, Transaction};
 use crate::withheld::{self, WithheldMessage};
 use crate::{contacts, event_log, unsent_texts};
@@ -67,26 +67,27 @@ pub(crate) struct ExpiredMessages {
 }
 
 impl ExpiredMessages {
-    /// Returns those that expire until `time`. Only a corrected clock may select withheld ones without a timer.
-    pub(crate) fn find(
-        transaction: &mut dyn Transaction,
-        time: Timestamp,
-        is_clock_corrected: bool,
-    ) -> Result<Self, StoreError> {
+    /// Returns those whose timer runs out until `time`.
+    pub(crate) fn find(transaction: &mut dyn Transaction, time: Timestamp) -> Result<Self, StoreError> {
         let mut expired = Self { keys: history::list_expired_keys(transaction, time)?, ..Self::default() };
         expired.draft_ids = unsent_texts::list_expired_ids(transaction, time)?;
         for id in withheld::list_expired_ids(transaction, time)? {
             let has_timer = |message: WithheldMessage| message.record.timer_seconds.is_some();
-            if is_clock_corrected || WithheldMessage::load(transaction, id)?.is_some_and(has_timer) {
+            if WithheldMessage::load(transaction, id)?.is_some_and(has_timer) {
                 expired.withheld_ids.push(id);
             }
         }
         Ok(expired)
     }
 
+    /// Returns the withheld ones that expire until `time`, with or without a timer.
+    pub(crate) fn find_withheld(transaction: &mut dyn Transaction, time: CheckedTime) -> Result<Self, StoreError> {
+        Ok(Self { withheld_ids: withheld::list_expired_ids(transaction, time.timestamp())?, ..Self::default() })
+    }
+
     /// Returns all that have a timer, also the incomplete ones.
     pub(crate) fn find_timed(transaction: &mut dyn Transaction) -> Result<Self, StoreError> {
-        Ok(Self { partial_ids: list_timed_ids(transaction)?, ..Self::find(transaction, Timestamp(u64::MAX), false)? })
+        Ok(Self { partial_ids: list_timed_ids(transaction)?, ..Self::find(transaction, Timestamp(u64::MAX))? })
     }
 
     pub(crate) fn is_empty(&self) -> bool {

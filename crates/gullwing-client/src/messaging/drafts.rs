@@ -12,6 +12,7 @@ use crate::conversations::SentMessage;
 use crate::groups::{self, GroupRecord};
 use crate::history::{self, HistoryRecord};
 use crate::model::ids::FileKey;
+use crate::provisional_times::{TimeKind, record_time};
 use crate::routing::Router;
 use crate::store::Transaction;
 use crate::unlisted::{Audience, BodySource, UnlistedMessage};
@@ -33,6 +34,7 @@ impl<'a> Draft<'a> {
     /// Stores this as the sent message `id`, with the other fields of `record`.
     fn insert_entry(
         self,
+        router: &Router,
         transaction: &mut dyn Transaction,
         id: MessageId,
         mut record: HistoryRecord,
@@ -46,6 +48,7 @@ impl<'a> Draft<'a> {
             files::add_reference(transaction, key)?;
         }
         record.expires_at = timers::compute_transfer_expiry(record.timer_seconds, record.timestamp);
+        record.expires_at.map(|time| record_time(router, transaction, TimeKind::OutgoingExpiry, time)).transpose()?;
         Ok(history::insert_message(transaction, id, record, &self.body.to_vec()).map(drop)?)
     }
 
@@ -61,7 +64,7 @@ impl<'a> Draft<'a> {
             timer_seconds: timers::get_setting(transaction, conversation_id)?.seconds,
             ..HistoryRecord::new(contact.id, get_mailbox_name(transaction, conversation_id)?, router.now())
         };
-        self.insert_entry(transaction, seed.derive_id(), record)?;
+        self.insert_entry(router, transaction, seed.derive_id(), record)?;
         Ok((seed.derive_id(), SentMessage::new(conversation_id, seed)))
     }
 
@@ -80,7 +83,7 @@ impl<'a> Draft<'a> {
             timer_seconds: group.role.settings().timer_seconds,
             ..HistoryRecord::new(groups::derive_thread_id(group.id), mailbox.unwrap_or_default(), timestamp)
         };
-        self.insert_entry(transaction, entry_id, record)?;
+        self.insert_entry(router, transaction, entry_id, record)?;
         late_copies::record_entry(router, transaction, group, entry_id)?;
         let insert_copy = |(membership_id, contact, index): (_, ContactRecord, usize)| {
             let seed = MessageSeed(rng.random());

@@ -23,6 +23,7 @@ use crate::identities;
 use crate::model::event::Event;
 use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role};
 use crate::model::ids::ConversationId;
+use crate::provisional_times::{TimeKind, take_time};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{Audience, UnlistedMessage};
@@ -69,7 +70,7 @@ impl<'a> GroupChanges<'a> {
         group: &mut GroupRecord,
     ) -> Result<(), StoreError> {
         follow_replaced_administrator(transaction, group, self.router.now())?;
-        end_lost_memberships(transaction, group, self.router.now())?;
+        end_lost_memberships(self.router, transaction, group)?;
         group.mailbox_id = moves::find_successor(transaction, group.mailbox_id)?.unwrap_or(group.mailbox_id);
         match group.role {
             Role::Administrator(_) => self.queue_updates(transaction, group)?,
@@ -190,7 +191,7 @@ impl<'a> GroupChanges<'a> {
         self.queue_message(transaction, conversation_id, (group_id, None), Instruction::GroupUpdate(update))
     }
 
-    fn queue_message(
+    pub(super) fn queue_message(
         &mut self,
         transaction: &mut dyn Transaction,
         conversation_id: ConversationId,
@@ -258,9 +259,9 @@ fn follow_replaced_administrator(
 
 /// Ends the memberships in `group` that a blocked or missing contact rules out. Returns whether the caller must save it.
 fn end_lost_memberships(
+    router: &Router,
     transaction: &mut dyn Transaction,
     group: &mut GroupRecord,
-    now: Timestamp,
 ) -> Result<bool, StoreError> {
     let mut is_changed = false;
     for party in group.role.list_parties().into_iter().filter(|party| party.removed_at.is_none()) {
@@ -269,10 +270,12 @@ fn end_lost_memberships(
             matches!(group.role, Role::Administrator(_)) && find_member(transaction, group, &party)?.is_none();
         match &mut group.role {
             Role::Administrator(administration) if is_blocked || is_missing => {
-                administration.remove_member(party.id, now)
+                administration.remove_member(party.id, take_time(router, transaction, TimeKind::Choice)?)
             }
             // Without the administrator's removals, the user would keep writing to former members.
-            Role::Member(participation) if is_blocked && party.id == ADMINISTRATOR_ID => participation.leave_group(now),
+            Role::Member(participation) if is_blocked && party.id == ADMINISTRATOR_ID => {
+                participation.leave_group(take_time(router, transaction, TimeKind::Choice)?)
+            }
             _ => continue,
         }
         is_changed = true;
@@ -284,7 +287,7 @@ fn end_lost_memberships(
 /// transaction, because an unblock or that contact's next message would hide the change.
 pub(crate) fn update_memberships(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for mut group in groups::list_groups(transaction)? {
-        if end_lost_memberships(transaction, &mut group, router.now())? {
+        if end_lost_memberships(router, transaction, &mut group)? {
             groups::save_group(transaction, &group)?;
             groups::request_synchronization(transaction, Epoch(0))?;
         }

@@ -171,7 +171,7 @@ pub(crate) fn merge_conversations(
     }
     UNCHECKED_IDS.remove(transaction, &(), &source_id)?;
     let timer = timers::get_setting(transaction, source_id)?;
-    timers::merge_setting(transaction, target_id, timer, router.now())?;
+    timers::merge_setting(transaction, target_id, timer, router.get_checked_time())?;
     timers::delete_setting(transaction, source_id)?;
     log.save(transaction)
 }

@@ -12,6 +12,7 @@ use crate::model::event::Delivery;
 use crate::model::ids::{ContactId, ConversationId};
 use crate::model::message::{Message, MessageDirection};
 use crate::model::order::{Position, SenderOrder};
+use crate::provisional_times::{TimeKind, record_time};
 use crate::routing::Router;
 use crate::scheduler::get_last_complete_poll;
 use crate::store::{Store, StoreError, Transaction};
@@ -119,6 +120,7 @@ pub(crate) fn insert_received_message(
     body: &[u8],
 ) -> Result<Delivery, StoreError> {
     let expires_at = timers::compute_expiry(record.timer_seconds, router.now());
+    expires_at.map(|time| record_time(router, transaction, TimeKind::IncomingExpiry, time)).transpose()?;
     let (written_at, last_poll_time) = (record.timestamp.min(router.now()), get_last_complete_poll(transaction)?);
     let anchor = history::select_backlog_commit(transaction, written_at, router.now(), last_poll_time)?;
     let position = Position { anchor, rank: None };

@@ -15,6 +15,7 @@ use crate::contacts::{self, ContactRecord, RouteStatus, SenderKey};
 use crate::identities::{self, Binding, IdentityRecord, MailboxRecord, Retirement};
 use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::names::{self, Namespace};
+use crate::provisional_times::{TimeKind, record_time};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 
@@ -125,6 +126,7 @@ pub(crate) fn record_restore(router: &Router, transaction: &mut dyn Transaction)
     }
     let identity_ids = identities::list_identities(transaction)?.into_iter().map(|identity| identity.id);
     moves::renew_routes(router, transaction, identity_ids)?;
+    record_time(router, transaction, TimeKind::Restore, router.now())?;
     for mut contact in contacts::list_contacts(transaction)? {
         for conversation in &mut contact.conversations {
             if conversation.route_status == RouteStatus::Acknowledged {

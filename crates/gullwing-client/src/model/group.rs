@@ -85,6 +85,16 @@ impl Role {
         }
     }
 
+    /// Returns the ends of memberships whose time this device has chosen.
+    pub(crate) fn list_end_times(&mut self) -> Vec<&mut Timestamp> {
+        match self {
+            Self::Administrator(administration) => {
+                administration.memberships.values_mut().filter_map(|other| other.removed_at.as_mut()).collect()
+            }
+            Self::Member(participation) => participation.list_leaving_times(),
+        }
+    }
+
     /// Returns the parties to which the user writes now.
     pub(crate) fn list_recipients(&self) -> Vec<Party> {
         let mut parties = if self.get_state() == GroupState::Member { self.list_parties() } else { Vec::new() };

@@ -14,6 +14,7 @@ use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::SpendableToken;
 use itertools::Itertools as _;
 
+use super::erasure::{erase_outgoing_messages, is_clock_check_due};
 use super::future_epochs::{record_save_epoch, verify_epoch_opening};
 use crate::conversations::SentMessage;
 use crate::message_options::find_options_mismatch;
@@ -25,8 +26,9 @@ use crate::messaging::moves::complete_retirements;
 use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
 use crate::messaging::routes::{Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
+use crate::messaging::time_corrections::correct_times;
 use crate::model::peer_state::PeerVersion;
-use crate::routing::Router;
+use crate::routing::{Router, RoutingError};
 use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
 use crate::tokens::TokenError;
@@ -93,6 +95,11 @@ pub(super) async fn attempt_message(
                 return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));
             }
         };
+        if is_clock_check_due(client)? {
+            Box::pin(check_clock(router, message.destination.derive_guard_half())).await?;
+            erase_outgoing_messages(client)?;
+            continue;
+        }
         if let chunk_count @ 1.. = message.count_chunks() {
             let (file, version) = ((message.record.seed, chunk_count), message.destination.version);
             let indexes = client.store().read(|transaction| list_unsent_chunks(router, transaction, file, version))?;
@@ -118,6 +125,7 @@ pub(super) async fn attempt_message(
         let report = SendReport::new(id, SendStatus::Saved, Some(saved.clone()));
         let result = client.store().write(|transaction| {
             let Some(record) = message.find_record(transaction)? else { return Ok(None) };
+            correct_times(router, transaction)?;
             let announcement_id = message.record_save(router, transaction, &record, &saved)?;
             record_save_epoch(client, transaction, saved.epoch)?;
             if record.is_announcement() {
@@ -134,6 +142,18 @@ pub(super) async fn attempt_message(
             return Ok(Break(AttemptOutcome::Saved { report, announcement_id }));
         }
     }
+}
+
+/// Waits until the clock is checked, on the connection that a send through `guard_half` needs anyway.
+async fn check_clock(router: &Router, guard_half: GuardHalf) -> Result<(), SendError> {
+    router.set_default_guard_half(guard_half);
+    if router.get_checked_time().is_none() {
+        router.connect_for_send(guard_half, false).await?;
+    }
+    if router.get_checked_time().is_none() {
+        router.synchronize_through(Direction::Send).await?;
+    }
+    Ok(router.get_checked_time().map(drop).ok_or(RoutingError::NoGuard)?)
 }
 
 /// Learns whether the device `id` is revoked, on the connection that its send needs anyway. Returns early if a new

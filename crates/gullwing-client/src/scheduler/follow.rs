@@ -7,8 +7,9 @@ use gullwing_delivery::receive::Follower;
 use gullwing_runtime::backoff::Backoff;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::erasure::erase_after_check;
 use super::inbox::ClientInbox;
-use super::maintenance::{erase_expired_messages, synchronize_groups};
+use super::maintenance::synchronize_groups;
 use super::outbox_task::run_outbox_task;
 use super::poll::{receive_messages, retry_revocations};
 use crate::messaging::reports::count_due_conclusions;
@@ -53,12 +54,13 @@ pub(crate) async fn run_follower(client: &Client) -> Result<(), ClientError> {
 /// Logs the deliveries that another process committed just before it was killed, or whose entries failed, answers
 /// the pushed changes of groups, and erases the expired messages.
 async fn run_maintenance_task(client: &Client) -> Result<Infallible, StoreError> {
+    let mut failed_check = None;
     loop {
         sleep(CHECK_INTERVAL).await;
         client.store().check_existence()?;
         client.log_released_deliveries()?;
         synchronize_groups(client, true)?;
-        erase_expired_messages(client, false)?;
+        erase_after_check(client, &mut failed_check).await?;
     }
 }
 

@@ -7,15 +7,16 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::Client;
 use crate::conversations::ConversationLog;
 use crate::messaging::outbox::queue_repeat;
+use crate::routing::CheckedTime;
 use crate::send::SendError;
 use crate::store::{StoreError, Table, Transaction};
 
-/// By how many milliseconds the device's clock was behind the directory, at the last save with a current one.
+/// By how many milliseconds the device's clock is behind, as far as a directory has shown at a save.
 const CERTIFIED_CLOCK_LAG: Table<(), u64> = Table::local("certified_clock_lag");
 /// The greatest epoch of a save.
 const NEWEST_SAVE_EPOCH: Table<(), Epoch> = Table::local("newest_save_epoch");
@@ -43,22 +44,24 @@ pub(super) fn record_save_epoch(
     if NEWEST_SAVE_EPOCH.get(transaction, &())? < Some(epoch) {
         NEWEST_SAVE_EPOCH.put(transaction, &(), &epoch)?;
     }
-    let lag_ms = client.router().get_directory().timestamp().0.saturating_sub(client.clock().now().0);
-    if !client.router().is_directory_stale() && CERTIFIED_CLOCK_LAG.get(transaction, &())?.unwrap_or_default() != lag_ms
-    {
+    let Some(now) = client.router().get_checked_time() else { return Ok(()) };
+    let compute_lag_ms = |time: Timestamp| time.0.saturating_sub(client.clock().now().0);
+    // The directory's age makes its lag too small, so a greater one stays while the guards bear it out.
+    let stored_lag_ms = CERTIFIED_CLOCK_LAG.get(transaction, &())?.unwrap_or_default();
+    let lag_ms = stored_lag_ms
+        .min(compute_lag_ms(now.timestamp()))
+        .max(compute_lag_ms(client.router().get_directory().timestamp()));
+    if lag_ms != stored_lag_ms {
         CERTIFIED_CLOCK_LAG.put(transaction, &(), &lag_ms)?;
     }
     Ok(())
 }
 
 /// Queues the messages again whose epoch has still not opened, because the device shared the relays' wrong clock.
-/// Call it only after a relay has answered, so that the clock is corrected.
-pub(super) fn repeat_future_saves(client: &Client) -> Result<(), StoreError> {
+pub(super) fn repeat_future_saves(client: &Client, now: CheckedTime) -> Result<(), StoreError> {
     let router = client.router();
-    let newest_epoch = client.parameters().calendar.get_newest_saveable_epoch(router.now());
-    if client.store().read(|transaction| NEWEST_SAVE_EPOCH.get(transaction, &()))? <= Some(newest_epoch)
-        || router.is_correcting_clock()
-    {
+    let newest_epoch = client.parameters().calendar.get_newest_saveable_epoch(now.timestamp());
+    if client.store().read(|transaction| NEWEST_SAVE_EPOCH.get(transaction, &()))? <= Some(newest_epoch) {
         return Ok(());
     }
     client.store().write(|transaction| {

@@ -11,6 +11,7 @@ use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use parking_lot::Mutex;
 
+use super::erasure::settle_times;
 use super::future_epochs::repeat_future_saves;
 use super::poll_report::PollReport;
 use super::reports::{record_answered_poll, record_complete_fetch, record_connection_state, report_lost_envelopes};
@@ -123,16 +124,19 @@ impl Inbox for ClientInbox<'_> {
         match event {
             ReceiveEvent::Pending(message) => client.emit_events([Event::Pending(message)]),
             ReceiveEvent::Waiting(wait) => client.emit_events([Event::Waiting(wait)]),
-            ReceiveEvent::ClockCorrected => repeat_future_saves(client)?,
+            ReceiveEvent::ClockChecked(now) => {
+                settle_times(client)?;
+                repeat_future_saves(client, now)?;
+            }
             ReceiveEvent::ConnectionTested { is_connected } => record_connection_state(client, is_connected),
             ReceiveEvent::RoundAnswered => record_answered_poll(client, None)?,
-            ReceiveEvent::MailboxesListed { is_directory_overdue, is_current } => {
+            ReceiveEvent::MailboxesListed { time, is_directory_overdue, is_current } => {
                 if !is_directory_overdue {
-                    record_complete_fetch(client)?;
+                    record_complete_fetch(client, time)?;
                 }
                 if is_current {
                     let max_age = MAX_ROUND_AGE.min(client.router().genesis().parameters.calendar.epoch_duration());
-                    record_answered_poll(client, Some(client.router().now() - max_age))?;
+                    record_answered_poll(client, Some(time - max_age))?;
                     report_lost_envelopes(client)?;
                 }
             }

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::attempt::connect_outbox_guards;
+use super::erasure::{erase_by_proven_time, erase_timed_messages};
 use super::inbox::ClientInbox;
-use super::maintenance::erase_expired_messages;
 use super::poll_report::PollReport;
 use super::reports::{record_answered_poll, record_complete_poll, report_lost_envelopes};
 use super::retry::{attempt_messages, list_released_records};
@@ -52,7 +52,8 @@ pub(crate) async fn run_poll(
     target @ PollTarget { mode, .. }: PollTarget,
     timeout: Duration,
 ) -> Result<PollReport, ClientError> {
-    erase_expired_messages(client, false)?;
+    erase_by_proven_time(client)?;
+    let (started_at, earliest_start_time) = (client.router().read_clocks(), client.router().estimate_earliest_time());
     let (deadline, reception_end, should_send) = (compute_deadline(timeout), CancellationToken::new(), SetOnce::new());
     let reception = async {
         let _end_guard = reception_end.drop_guard_ref();
@@ -97,6 +98,15 @@ pub(crate) async fn run_poll(
             .0
             .inspect_err(log_error)
             .ok();
+    }
+    // The caller has not seen the deliveries yet, so beside any, only what had expired at the start is erased.
+    let idle_time = client.router().get_checked_time().filter(|_| report.delivered.is_empty());
+    let erasure_time = match idle_time.or(client.router().get_checked_time_at(&started_at)) {
+        Some(start_time) => Some(start_time.timestamp()),
+        None => (report.answer_count == 0 && !client.receive_state().is_following()).then_some(earliest_start_time),
+    };
+    if let Some(Err(error)) = erasure_time.map(|time| erase_timed_messages(client, time)) {
+        tracing::warn!(%error, "the expired messages are not erased yet");
     }
     if let Err(error) = client.log_released_deliveries() {
         tracing::warn!(%error, "a delivery was not added to the event log yet");

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use gullwing_delivery::receive::{PollOutcome, count_lost_envelopes, take_lost_envelopes};
 use gullwing_protocol::time::Timestamp;
+use gullwing_routing::CheckedTime;
 use gullwing_routing::revocations::has_new_revocations;
 
-use super::maintenance::{erase_expired_messages, settle_groups, synchronize_groups};
+use super::erasure::erase_withheld_messages;
+use super::maintenance::{settle_groups, synchronize_groups};
 use super::poll_report::PollReport;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
 use crate::messaging::reassembly::{has_expired_messages, take_expired_messages};
@@ -27,9 +29,9 @@ pub(crate) fn get_last_complete_poll(transaction: &mut dyn Transaction) -> Resul
     LAST_COMPLETE_POLL.get(transaction, &())
 }
 
-/// Records that [`Client::follow`] or a routine poll has fetched every waiting message.
-pub(super) fn record_complete_fetch(client: &Client) -> Result<(), StoreError> {
-    let (now, last_time) = (client.router().now(), client.store().read(get_last_complete_poll)?);
+/// Records that [`Client::follow`] or a routine poll has fetched every waiting message at `time`.
+pub(super) fn record_complete_fetch(client: &Client, time: CheckedTime) -> Result<(), StoreError> {
+    let (now, last_time) = (time.timestamp(), client.store().read(get_last_complete_poll)?);
     if last_time.is_some_and(|time| (time..time + FETCH_RECORD_INTERVAL).contains(&now)) {
         return Ok(());
     }
@@ -44,13 +46,13 @@ pub(super) fn record_connection_state(client: &Client, is_connected: bool) {
     }
 }
 
-/// Ends a poll or round that a relay has answered, so that the clock is corrected. It was complete if it has a
-/// `start_time`.
-pub(super) fn record_answered_poll(client: &Client, start_time: Option<Timestamp>) -> Result<(), StoreError> {
+/// Ends a poll or round that a relay has answered, if the clock is checked. It was complete if it has a `start_time`.
+pub(super) fn record_answered_poll(client: &Client, start_time: Option<CheckedTime>) -> Result<(), StoreError> {
+    let Some(now) = client.router().get_checked_time() else { return Ok(()) };
     synchronize_groups(client, true)?;
-    erase_expired_messages(client, true)?;
+    erase_withheld_messages(client, now)?;
     start_time.map_or(Ok(()), |time| settle_groups(client, time))?;
-    let router = client.router();
+    let (router, start_time) = (client.router(), start_time.map(CheckedTime::timestamp));
     let has_work = client.store().read(|transaction| {
         Ok::<_, StoreError>(
             has_pending_retirements(transaction)? || has_automatic_messages(router, transaction, start_time)?,
@@ -73,22 +75,26 @@ pub(super) fn record_complete_poll(
     outcome: &PollOutcome,
     report: &mut PollReport,
 ) -> Result<(), StoreError> {
-    let (router, now) = (client.router(), client.router().now());
+    let router = client.router();
     // Like a pending envelope, one at relays that an overdue directory lacks can still fill a gap.
     let has_pending_envelopes = !report.pending.is_empty() || report.is_directory_overdue;
-    let search = Search { start_time: now - outcome.search_time.elapsed(), has_pending_envelopes };
-    record_answered_poll(client, Some(now - outcome.start_time.elapsed()))?;
+    let search = Search { start_time: outcome.search_time.timestamp(), has_pending_envelopes };
+    record_answered_poll(client, Some(outcome.start_time))?;
     let has_conclusions = |transaction: &mut dyn Transaction| {
         Ok::<_, StoreError>(has_new_revocations(transaction)? || count_due_conclusions(router, transaction)? > 0)
     };
     if mode == PollMode::Routine && !client.store().read(has_conclusions)? {
-        return if report.is_directory_overdue { Ok(()) } else { record_complete_fetch(client) };
+        return if report.is_directory_overdue { Ok(()) } else { record_complete_fetch(client, outcome.end_time) };
     }
     let events = client.store().write(|transaction| {
         if !report.is_directory_overdue {
-            LAST_COMPLETE_POLL.put(transaction, &(), &now)?;
+            LAST_COMPLETE_POLL.put(transaction, &(), &outcome.end_time.timestamp())?;
         }
         apply_new_revocations(transaction)?;
+        // The clock may have been set since the listings, and the expiry of a sent message is final.
+        if router.get_checked_time().is_none() {
+            return Ok(Vec::new());
+        }
         let events = record_search(router, transaction, search)?;
         client.log_events(transaction, events)
     })?;

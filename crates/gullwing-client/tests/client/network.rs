@@ -22,6 +22,8 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_runtime::clock::Clock as _;
+use gullwing_testnet::clock::WorldClock;
 use gullwing_transport::cell::{Cell, Congestion, STATUS_LIFETIME};
 use gullwing_transport::datagram::Ticket;
 use gullwing_transport::link::{
@@ -143,7 +145,7 @@ pub struct NetworkState {
 pub struct TestNetwork {
     pub genesis: Arc<Genesis>,
     state: Arc<Mutex<NetworkState>>,
-    started_at: Instant,
+    clock: Arc<WorldClock>,
 }
 
 /// Returns the secret of the group key after `recovery_count` recoveries.
@@ -214,7 +216,11 @@ impl TestNetwork {
             token_rng: StdRng::seed_from_u64(u64::MAX),
             rng: StdRng::seed_from_u64(0),
         };
-        Self { genesis, state: Arc::new(Mutex::new(state)), started_at: Instant::now() }
+        Self {
+            clock: Arc::new(WorldClock::new(genesis.directory.timestamp)),
+            genesis,
+            state: Arc::new(Mutex::new(state)),
+        }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, NetworkState> {
@@ -222,7 +228,12 @@ impl TestNetwork {
     }
 
     pub fn get_time(&self) -> Timestamp {
-        self.genesis.directory.timestamp + self.started_at.elapsed()
+        self.clock.now()
+    }
+
+    /// Lets `duration` pass while the monotonic clocks stand still, as those of sleeping devices do.
+    pub fn advance_calendar(&self, duration: Duration) {
+        self.clock.advance_calendar(duration);
     }
 
     /// Certifies the next directory version, in which the activity of `changed_relays` is inverted.

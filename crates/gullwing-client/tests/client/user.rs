@@ -181,7 +181,7 @@ impl User {
         events
     }
 
-    fn with_clock(
+    pub fn with_clock(
         network: &TestNetwork,
         store: Arc<dyn Store>,
         seed: u64,

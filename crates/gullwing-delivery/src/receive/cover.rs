@@ -64,12 +64,16 @@ pub(super) fn plan_cover(receiver: &Receiver<'_>, plan: &Plan) -> Result<CoverRe
     let push_duration = plan.push_duration.unwrap_or_default();
     let progress =
         receiver.store().read(|transaction| COVER_PROGRESS.get(transaction, &plan.address))?.unwrap_or_default();
-    let first_use = plan.mailbox.created_at.max(plan.directory.parameters().calendar.get_start(plan.address.epoch));
+    // A stored time in the future is from a fast clock, and must not suspend the cover until its date.
+    let created_at = Some(plan.mailbox.created_at).filter(|&time| time <= plan.now).unwrap_or_default();
+    let covered_until =
+        if progress.covered_until <= plan.now { progress.covered_until } else { plan.now - mean_interval };
+    let first_use = created_at.max(plan.directory.parameters().calendar.get_start(plan.address.epoch));
     let expected_count = plan.now.saturating_duration_since(first_use).div_duration_f64(mean_interval);
     let budget = BUDGET_MARGIN.saturating_add(expected_count as usize);
     let (due_times, push_times): (Vec<_>, Vec<_>) = list_arrivals(plan, mean_interval)
         .take_while(|&time| time <= plan.now + push_duration)
-        .filter(|&time| time > progress.covered_until.max(first_use))
+        .filter(|&time| time > covered_until.max(first_use))
         .take(budget.saturating_sub(progress.envelope_count as usize))
         .partition(|&time| time <= plan.now);
     Ok(CoverRequest::new(due_times.len(), push_times.iter().map(|time| time.saturating_duration_since(plan.now))))

@@ -273,7 +273,7 @@ impl Receiver<'_> {
         mode: PollMode,
         timeout: Duration,
     ) -> Result<FetchReport, StoreError> {
-        let address = fetch.address;
+        let (address, scheduled_at) = (fetch.address, self.router().read_clocks());
         wait_for_start(Instant::now() + fetch.delay, || sample_delay(self, address.epoch)).await;
         let is_routine = mode == PollMode::Routine;
         let limit = TimeLimit::new(timeout, !is_routine);
@@ -296,8 +296,15 @@ impl Receiver<'_> {
             fetches.retain(|_, sender| !sender.is_closed());
             fetches.entry(address).or_default().subscribe()
         };
-        let start_time = Instant::now();
+        // By a clock that was set during the wait, the address may have expired, and no guard would be asked.
+        if self.router().get_checked_time().is_none() {
+            Box::pin(self.synchronize_router(limit.get_remaining_time() / 2)).await;
+        }
+        let (start_time, is_time_checked) = (self.router().now(), self.router().get_checked_time().is_some());
         let mut report = FetchRound::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
+        let has_expired_in_sleep = self.router().get_checked_time_at(&scheduled_at).is_none()
+            && address.epoch < self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
+        report.is_complete &= !fetch.may_hide_messages || (is_time_checked && !has_expired_in_sleep);
         if !is_routine && report.is_complete {
             // A search of the same mailbox at the same time relates it to no other, and so needs no delay of its own.
             let mut addresses = self.list_unsearched_addresses(start_time)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt as _, TryFutureExt as _};
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_routing::Priority;
+use gullwing_routing::{CheckedTime, Priority};
 use gullwing_runtime::store::StoreError;
 use parking_lot::Mutex;
 use rand::RngExt as _;
@@ -162,7 +162,7 @@ impl<'a> Follower<'a> {
     ) -> Result<bool, StoreError> {
         let receiver = self.receiver;
         receiver.erase_expired_state()?;
-        let (start_time, started_at) = (receiver.router().now(), Instant::now());
+        let started_at = Instant::now();
         if let Some(Some(period)) = self.round_periods.lock().get_mut(&id) {
             period.end = period.start;
         }
@@ -176,17 +176,21 @@ impl<'a> Follower<'a> {
         } else {
             round.pause_old_addresses()?;
         }
+        receiver.report_checked_time()?;
         if report.answer_count > 0 {
-            receiver.inbox.handle_event(ReceiveEvent::ClockCorrected)?;
             let is_urgent = |fetch: &DeferredFetch| fetch.may_hide_messages && Instant::now() < self.urgency_end;
             report = report.merge(receiver.run_urgent_fetches(is_urgent, FETCH_TIMEOUT).await?);
             receiver.inbox.handle_event(ReceiveEvent::RoundAnswered)?;
         }
-        let period = (report.is_complete && !is_stale).then_some(start_time..start_time + interval);
-        self.round_periods.lock().insert(id, period);
-        if let Some(period) = self.find_complete_period()? {
+        let start_time =
+            round.get_listing_time().filter(|_| report.is_complete && !is_stale).map(CheckedTime::timestamp);
+        self.round_periods.lock().insert(id, start_time.map(|time| time..time + interval));
+        if let (Some(start_time), Some(time)) = (start_time, receiver.router().get_checked_time())
+            && let Some(period) = self.find_complete_period()?
+        {
             let is_directory_overdue = receiver.may_have_unknown_holders(started_at)?;
             receiver.inbox.handle_event(ReceiveEvent::MailboxesListed {
+                time,
                 is_directory_overdue,
                 is_current: period.end > start_time,
             })?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_routing::{CheckedTime, ClockReading};
 use gullwing_runtime::store::{StoreError, Transaction};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -46,6 +47,17 @@ impl PollAttempt {
     }
 }
 
+/// The result of [`Receiver::poll_through_gate`].
+struct Listing {
+    report: FetchReport,
+    /// Whether it may have been [narrow](FetchRound::is_narrow).
+    is_narrow: bool,
+    /// Its start if it is complete, and otherwise an earlier time.
+    start_time: CheckedTime,
+    /// The start of its last round.
+    listed_at: ClockReading,
+}
+
 impl Receiver<'_> {
     /// Returns an exponentially distributed delay with mean `mean_interval`, or the time until a deferred relay or the
     /// retry of a failed fetch is due if that is shorter.
@@ -53,6 +65,8 @@ impl Receiver<'_> {
         // The next poll reports a failure of the store.
         let fetch_delays = self.list_deferred_fetches().unwrap_or_default().into_iter().map(|fetch| fetch.delay);
         let mut failures = self.store().read(|transaction| FAILURES.list(transaction)).unwrap_or_default();
+        // A period that a fast clock has started would have no age until its date.
+        failures.retain(|(_, period)| period.start <= self.router().now());
         // A sender must not set the time at which the relays of another mailbox are asked.
         failures.retain(|(_, period)| {
             !period.lacks_only_fragments || self.list_mailboxes().is_ok_and(|all| all.len() == 1)
@@ -66,14 +80,15 @@ impl Receiver<'_> {
     /// Asks the relays that `mode` selects about every address, and commits their envelopes to the inbox. An explicit
     /// poll is complete only if it has searched the gaps that it found.
     pub async fn poll(&self, mode: PollMode, timeout: Duration) -> Result<PollOutcome, StoreError> {
-        let outcome = self.run_attempt(mode, timeout, PollAttempt::First).await?;
+        let (started_at, outcome) = (Instant::now(), self.run_attempt(mode, timeout, PollAttempt::First).await?);
         if mode == PollMode::Routine || !outcome.is_complete {
             return Ok(outcome);
         }
-        if self.list_unsearched_addresses(outcome.start_time)?.is_empty() {
-            return Ok(PollOutcome { search_time: Instant::now(), ..outcome });
+        let search_time = self.router().get_checked_time().unwrap_or(outcome.search_time);
+        if self.list_unsearched_addresses(outcome.start_time.timestamp())?.is_empty() {
+            return Ok(PollOutcome { search_time, ..outcome });
         }
-        let max_delay = self.router().options().max_deferral_delay.saturating_sub(outcome.start_time.elapsed());
+        let max_delay = self.router().options().max_deferral_delay.saturating_sub(started_at.elapsed());
         resample_due_times(self)?;
         let attempt = PollAttempt::Second { max_delay };
         let search = Box::pin(self.run_attempt(mode, timeout.min(SEARCH_POLL_TIMEOUT), attempt)).await?;
@@ -87,37 +102,42 @@ impl Receiver<'_> {
         timeout: Duration,
         attempt: PollAttempt,
     ) -> Result<PollOutcome, StoreError> {
-        let (mut start_time, limit) = (Instant::now(), TimeLimit::new(timeout, mode != PollMode::Routine));
+        let limit = TimeLimit::new(timeout, mode != PollMode::Routine);
         let schedule = &FetchSchedule::default();
         let run_rounds = async {
-            let (mut report, is_narrow) = self.poll_through_gate(mode, limit, schedule).await?;
+            let mut listing = self.poll_through_gate(mode, limit, schedule).await?;
             // The search precedes the deferred fetches, so that one delay serves both rounds.
             if mode != PollMode::Routine
                 && attempt == PollAttempt::First
-                && report.is_complete
-                && !self.list_unsearched_addresses(start_time)?.is_empty()
+                && listing.report.is_complete
+                && !self.list_unsearched_addresses(listing.start_time.timestamp())?.is_empty()
             {
                 resample_due_times(self)?;
-                start_time = Instant::now();
                 let limit = TimeLimit::new(timeout.min(SEARCH_POLL_TIMEOUT), true);
-                report = report.merge(Box::pin(self.poll_through_gate(mode, limit, schedule)).await?.0);
+                let search = Box::pin(self.poll_through_gate(mode, limit, schedule)).await?;
+                listing =
+                    Listing { report: listing.report.merge(search.report), is_narrow: listing.is_narrow, ..search };
             }
+            let report = &listing.report;
             let (max_delay, fetch_timeout) = match mode {
                 _ if report.answer_count == 0 && !report.is_complete => (Duration::ZERO, timeout),
                 PollMode::Routine => [limit.get_remaining_time() / 2; 2].into(),
                 PollMode::Full => (attempt.get_max_delay(), timeout),
                 PollMode::Immediate => (Duration::MAX, timeout),
             };
-            if report.answer_count > 0 {
-                self.inbox.handle_event(ReceiveEvent::ClockCorrected)?;
-            }
-            Ok((report.merge(self.run_deferred_fetches(mode, max_delay, fetch_timeout, schedule).await?), is_narrow))
+            self.report_checked_time()?;
+            let report =
+                listing.report.merge(self.run_deferred_fetches(mode, max_delay, fetch_timeout, schedule).await?);
+            Ok(Listing { report, ..listing })
         };
-        let ((report, is_narrow), early_report) =
+        let (Listing { report, is_narrow, start_time, listed_at }, early_report) =
             try_join(run_rounds, self.run_early_fetches(mode, limit, schedule)).await?;
         let FetchReport { is_complete, is_directory_overdue, answer_count } = report.merge(early_report);
+        let end_time =
+            self.router().get_checked_time().filter(|_| self.router().get_checked_time_at(&listed_at).is_some());
         Ok(PollOutcome {
             start_time,
+            end_time: end_time.unwrap_or(start_time),
             search_time: start_time,
             is_complete,
             is_narrow,
@@ -126,19 +146,34 @@ impl Receiver<'_> {
         })
     }
 
-    /// Asks the relays that are not deferred, unless a concurrent poll does. Also returns whether it may have been
-    /// [narrow](Round::is_narrow).
+    /// Tells the inbox the time, if it is checked.
+    pub(super) fn report_checked_time(&self) -> Result<(), StoreError> {
+        self.router().get_checked_time().map_or(Ok(()), |now| self.inbox.handle_event(ReceiveEvent::ClockChecked(now)))
+    }
+
+    /// Asks the relays that are not deferred, unless a concurrent poll does.
     async fn poll_through_gate(
         &self,
         mode: PollMode,
         mut limit: TimeLimit,
         schedule: &FetchSchedule,
-    ) -> Result<(FetchReport, bool), StoreError> {
-        let is_routine = mode == PollMode::Routine;
-        let permit = match timeout_at(limit.deadline, self.poll_gate.acquire_permit(mode)).await {
-            Ok(Some(permit)) => permit,
-            Ok(None) => return Ok((FetchReport::new_complete(), is_routine)),
-            Err(_elapsed) => return Ok((FetchReport::default(), is_routine)),
+    ) -> Result<Listing, StoreError> {
+        let (is_routine, requested_at) = (mode == PollMode::Routine, Instant::now());
+        let (mut start_time, mut listed_at) = (self.router().get_proven_time(), self.router().read_clocks());
+        let permit = loop {
+            let report = match timeout_at(limit.deadline, self.poll_gate.acquire_permit(mode)).await {
+                Ok(Some(permit)) => break permit,
+                Ok(None) => {
+                    let Some(time) = self.router().get_checked_time_at(&listed_at) else {
+                        listed_at = self.router().read_clocks();
+                        continue;
+                    };
+                    start_time = time;
+                    FetchReport::new_complete()
+                }
+                Err(_elapsed) => FetchReport::default(),
+            };
+            return Ok(Listing { report, is_narrow: is_routine, start_time, listed_at });
         };
         // Responses and downloads extend `limit`, but leave no more time for retries.
         let (started_at, first_limit) = (Instant::now(), limit);
@@ -156,6 +191,7 @@ impl Receiver<'_> {
             limit.record_download_progress(self.router());
             let mut is_directory_overdue = self.may_have_unknown_holders(started_at)?;
             let stored_fetches = self.list_deferred_fetches()?;
+            listed_at = self.router().read_clocks();
             let mut round = FetchRound::open(self, Purpose::Poll(mode), |_| true)?;
             schedule.start_round(&round, stored_fetches);
             let mut round_report = round.fetch_messages(limit).await?;
@@ -177,7 +213,10 @@ impl Receiver<'_> {
             };
             // A directory that arrived during the round has added no relay to ask, unless the round is stale.
             is_directory_overdue &= is_stale || self.may_have_unknown_holders(started_at)?;
-            report = FetchReport { is_complete: is_synchronized || is_routine, is_directory_overdue, ..report };
+            let listing_time = round.get_listing_time();
+            start_time = listing_time.map_or(start_time, |time| time - (listed_at.instant - requested_at));
+            let is_complete = (is_synchronized || is_routine) && listing_time.is_some();
+            report = FetchReport { is_complete, is_directory_overdue, ..report };
             (report, is_narrow) = (report.merge(round_report), round.is_narrow());
             if !is_stale {
                 round.pause_old_addresses()?;
@@ -196,7 +235,7 @@ impl Receiver<'_> {
         {
             permit.record_completion();
         }
-        Ok((report, is_narrow))
+        Ok(Listing { report, is_narrow, start_time, listed_at })
     }
 
     /// Waits until the relays that `round` has missed may be asked again. Returns false if there are none, if `limit`

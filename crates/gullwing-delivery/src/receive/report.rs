@@ -1,6 +1,6 @@
 //! The argument and the result of a poll.
 
-use tokio::time::Instant;
+use gullwing_routing::CheckedTime;
 
 /// How many relays a poll asks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,10 +23,12 @@ pub enum PollMode {
 /// The result of [`super::Receiver::poll`].
 #[derive(Debug, Clone, Copy)]
 pub struct PollOutcome {
-    /// The start of its last round of all addresses.
-    pub start_time: Instant,
+    /// If it is complete, it has listed the messages that were saved by this time.
+    pub start_time: CheckedTime,
+    /// Its end, or `start_time` if the device's clock has jumped since the listings.
+    pub end_time: CheckedTime,
     /// If it is complete, it has made the searches that were due by this time.
-    pub search_time: Instant,
+    pub search_time: CheckedTime,
     /// Whether enough of the relays that it had to ask have answered.
     pub is_complete: bool,
     /// Whether it has relied on hints for an address, or omitted one that accepts puts.

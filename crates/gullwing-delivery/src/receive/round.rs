@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::time::Timestamp;
-use gullwing_routing::Priority;
+use gullwing_routing::{CheckedTime, ClockReading, Priority};
 use gullwing_runtime::store::StoreError;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -30,13 +30,16 @@ const STALE_COMPARISON_INTERVAL_COUNT: u32 = 60;
 /// The longest time by which a preparation can prolong its poll.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// By how much two readings of the same time differ.
+const MAX_READING_ERROR: Duration = Duration::from_millis(5);
+
 pub(super) struct FetchRound<'a> {
     receiver: &'a Receiver<'a>,
     purpose: Purpose,
     /// The directory and the time of the plans.
     directory: Arc<DirectoryView>,
     planned_at: Timestamp,
-    opened_at: Instant,
+    opened_at: ClockReading,
     /// Whether it omits the listing of an open address.
     has_paused_address: bool,
     fetches: Vec<AddressFetch<'a>>,
@@ -128,6 +131,7 @@ impl<'a> FetchRound<'a> {
         purpose: Purpose,
         is_selected: impl Fn(&AddressId) -> bool,
     ) -> Result<(Self, Vec<Plan>), StoreError> {
+        let opened_at = receiver.router().read_clocks();
         let (directory, planned_at) = (receiver.router().get_directory(), receiver.router().now());
         redirect_acknowledgements(receiver)?;
         let mut plans = load_plans(receiver, purpose, is_selected)?;
@@ -147,7 +151,7 @@ impl<'a> FetchRound<'a> {
                 purpose,
                 directory,
                 planned_at,
-                opened_at: Instant::now(),
+                opened_at,
                 has_paused_address,
                 fetches: Vec::with_capacity(plans.len()),
                 preparation: None,
@@ -258,17 +262,31 @@ impl<'a> FetchRound<'a> {
         self.fetches.iter().any(|fetch| fetch.plan.address == address)
     }
 
+    /// Returns the time of its start. `None` if that is unchecked, or if the plans lack an address of that time.
+    pub(super) fn get_listing_time(&self) -> Option<CheckedTime> {
+        let time = self.receiver.router().get_checked_time_at(&self.opened_at)?;
+        // The two clocks are read and rounded separately, which must not count as another epoch.
+        let error = Duration::from_millis(time.timestamp().0.abs_diff(self.planned_at.0));
+        (error <= MAX_READING_ERROR || !self.lacks_epochs(time.timestamp())).then_some(time)
+    }
+
+    /// Returns whether a round at `time` would ask an epoch that the plans have left out.
+    fn lacks_epochs(&self, time: Timestamp) -> bool {
+        let calendar = self.receiver.parameters().calendar;
+        self.purpose.get_newest_epoch(calendar, time) > self.purpose.get_newest_epoch(calendar, self.planned_at)
+            || calendar.get_oldest_retained_epoch(time) < calendar.get_oldest_retained_epoch(self.planned_at)
+    }
+
     /// Pauses the addresses whose last messages it has listed. Call it only if [`Self::check_staleness`] has returned false.
     pub(super) fn pause_old_addresses(&self) -> Result<(), StoreError> {
         let (router, calendar) = (self.receiver.router(), self.receiver.parameters().calendar);
-        // A guard may have set the clock back since the plans.
-        let listing_time = self.planned_at.min(router.now() - self.opened_at.elapsed());
+        let Some(listing_time) = self.get_listing_time().map(CheckedTime::timestamp) else { return Ok(()) };
         for fetch in &self.fetches {
             let Plan { address, scope, .. } = fetch.plan;
             if let Some(time) = draw_pause_end(calendar, address.epoch, listing_time, || router.fork_rng())
                 && scope != Scope::Top(0)
                 && fetch.is_complete()
-                && !(router.is_correcting_clock() || self.receiver.was_directory_overdue(self.opened_at))
+                && !self.receiver.was_directory_overdue(self.opened_at.instant)
             {
                 self.receiver.store().write(|transaction| PAUSE_ENDS.put(transaction, &address, &time))?;
             }
@@ -311,18 +329,17 @@ impl<'a> FetchRound<'a> {
     /// Waits until `deadline` for a running update of the clock and the directory, which a phone would otherwise abort
     /// by suspending. Returns whether another round may then find more than this one did.
     pub(super) async fn check_staleness(&self, deadline: Instant) -> Result<bool, StoreError> {
-        let (router, calendar) = (self.receiver.router(), self.receiver.parameters().calendar);
-        if self.fetches.iter().any(AddressFetch::has_response) {
+        let (router, has_response) = (self.receiver.router(), self.fetches.iter().any(AddressFetch::has_response));
+        if has_response {
             timeout_at(deadline, router.wait_for_clock_check()).await.ok();
         }
         timeout_at(deadline, router.wait_for_synchronization()).await.ok();
         if Instant::now() < deadline && self.start_directory_comparison() {
             timeout_at(deadline, router.compare_directories()).await.ok();
         }
-        let get_newest_epoch = |time| self.purpose.get_newest_epoch(calendar, time);
-        let now = router.now();
-        if get_newest_epoch(now) > get_newest_epoch(self.planned_at)
-            || calendar.get_oldest_retained_epoch(now) < calendar.get_oldest_retained_epoch(self.planned_at)
+        // A wrong clock can also leave a round with nothing to ask.
+        if ((has_response || self.fetches.is_empty()) && self.get_listing_time().is_none())
+            || self.lacks_epochs(router.now())
             || self.fetches.iter().any(AddressFetch::is_stale)
         {
             return Ok(true);

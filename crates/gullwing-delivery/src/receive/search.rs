@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::store::StoreError;
-use tokio::time::Instant;
 
 use super::address::AddressId;
 use super::plan::list_addresses;
@@ -16,9 +15,8 @@ use super::receiver::Receiver;
 
 impl Receiver<'_> {
     /// Returns the addresses that lack a full listing for a search that has become due since `start_time`.
-    pub(super) fn list_unsearched_addresses(&self, start_time: Instant) -> Result<BTreeSet<AddressId>, StoreError> {
+    pub(super) fn list_unsearched_addresses(&self, start_time: Timestamp) -> Result<BTreeSet<AddressId>, StoreError> {
         let (calendar, now) = (self.parameters().calendar, self.router().now());
-        let start_time: Timestamp = now - start_time.elapsed();
         self.store().read(|transaction| {
             let mut searches = self.inbox.list_due_searches(transaction, now)?;
             searches.retain(|&(_, due_time)| due_time >= start_time);

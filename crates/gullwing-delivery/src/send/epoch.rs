@@ -4,6 +4,7 @@
 //! also leave it a few minutes after its end. So a seal is made, repeated and reported only from the start of its epoch to
 //! its save deadline, by the corrected clock.
 
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::time::Epoch;
 use gullwing_routing::Router;
 
@@ -20,6 +21,10 @@ pub(super) fn is_epoch_usable(router: &Router, epoch: Epoch) -> bool {
 pub(super) async fn confirm_epoch(router: &Router, epoch: Epoch) -> bool {
     let calendar = &router.genesis().parameters.calendar;
     router.wait_for_clock_check().await;
+    if router.get_checked_time().is_none() {
+        // The device's clock was set during the puts, or no guard has confirmed it.
+        Box::pin(router.synchronize_through(Direction::Send)).await.ok();
+    }
     let certified_epoch = calendar.get_newest_saveable_epoch(router.get_directory().timestamp());
     epoch <= certified_epoch.max(calendar.get_epoch(router.now())) && router.now() < calendar.get_save_deadline(epoch)
 }

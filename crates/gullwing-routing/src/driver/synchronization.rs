@@ -1,15 +1,20 @@
 //! Directory updates and clock correction through guards. No request waits for either.
 
+use futures::StreamExt as _;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use gullwing_protocol::directory::{Direction, GuardHalf, OperatorClass, RelayIndex};
 use gullwing_runtime::store::Table;
+use tokio::time::{Instant, timeout_at};
 
 use super::shared::Shared;
 use crate::budget::Priority;
+use crate::clock::ClockSample;
 use crate::context::{Task, UpdateSources};
 use crate::error::RoutingError;
 use crate::guard_link::GuardStatus;
 use crate::guard_set::GuardSet;
+use crate::timers::Timers;
 
 /// The directory version with which the first spares were asked, unless the remaining ones were asked since.
 const OVERDUE_VERSION: Table<(), Option<u64>> = Table::local("overdue_directory_version");
@@ -126,8 +131,19 @@ impl Shared {
     async fn compare_clocks(&self) -> Result<Vec<GuardStatus>, RoutingError> {
         let storage_phase = self.update_context(|context| context.get_epoch().phase());
         let classes = OperatorClass::ALL.into_iter().filter(|class| class.phase != storage_phase);
-        let queries = classes.map(|class| self.query_status(class));
-        let statuses: Vec<GuardStatus> = join_all(queries).await.into_iter().flatten().collect();
+        let mut queries: FuturesUnordered<_> = classes.map(|class| self.query_status(class)).collect();
+        let (start_time, mut statuses, mut deadline) = (Instant::now(), Vec::new(), None);
+        // A silent class must not outlast a short poll, whose suspension would discard the samples.
+        while let Some(result) = match deadline {
+            Some(deadline) => timeout_at(deadline, queries.next()).await.unwrap_or_default(),
+            None => queries.next().await,
+        } {
+            statuses.extend(result);
+            let samples: Vec<_> = statuses.iter().map(|status: &GuardStatus| status.clock_sample).collect();
+            if self.read_context(|context| ClockSample::count_agreeing(&samples, context.calendar())) > 1 {
+                deadline.get_or_insert(Instant::now() + start_time.elapsed().max(Timers::CLOCK_COMPARISON_DELAY));
+            }
+        }
         if let Some(offset) = self.update_context(|context| context.correct_clock(&statuses)) {
             offset.save(&*self.store)?;
         }

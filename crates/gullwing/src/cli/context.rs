@@ -1,11 +1,12 @@
 //! The global options, and the runtimes on which commands execute.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use directories::ProjectDirs;
-use gullwing_client::ClientOptions;
+use gullwing_client::{Client, ClientOptions};
 use gullwing_runtime::config::{ADDRESS_SYNTAX, is_unambiguous_address};
 use gullwing_transport::host::Host;
 use tokio::runtime::Builder;
@@ -23,11 +24,25 @@ pub(super) struct Context {
     data_directory: Option<PathBuf>,
     pub(super) client_options: ClientOptions,
     pub(super) output: Output,
+    /// The identity that the command has opened.
+    pub(super) client: Cell<Option<Client>>,
 }
 
 impl Context {
     pub(super) fn new(data_directory: Option<PathBuf>, client_options: ClientOptions, output: Output) -> Self {
-        Self { data_directory, client_options, output }
+        Self { data_directory, client_options, output, client: Cell::default() }
+    }
+
+    /// Runs `command`, and then erases the expired messages of its identity. A command that has connected knows the right
+    /// time by then.
+    pub(super) fn run_command<T>(&self, command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        block_on(async {
+            let result = command.await;
+            if let Some(Err(error)) = self.client.take().map(|client| client.erase_expired_messages()) {
+                tracing::warn!(%error, "the expired messages are not erased yet");
+            }
+            result
+        })
     }
 
     /// Returns `--data-dir`, or else the subdirectory `role` of the platform's data directory.

@@ -43,7 +43,9 @@ pub(super) async fn unlock_client(context: &Context) -> anyhow::Result<(Client, 
     );
     let options = context.client_options.clone();
     let passphrase = read_passphrase(&data_directory)?;
-    Ok((Client::open(&data_directory, &passphrase, options).await?, passphrase))
+    let client = Client::open(&data_directory, &passphrase, options).await?;
+    context.client.set(Some(client.clone()));
+    Ok((client, passphrase))
 }
 
 /// Creates an identity in the data directory, on the network of `network_file`.

@@ -154,7 +154,9 @@ pub(super) fn describe_report(report: &SendReport) -> String {
 }
 
 pub(super) async fn print_outbox(context: &Context) -> anyhow::Result<()> {
-    for entry in open_client(context).await?.list_outbox()? {
+    let client = open_client(context).await?;
+    client.erase_expired_messages()?;
+    for entry in client.list_outbox()? {
         let text = format!(
             "{} to {}: pending, acknowledged by {} relays",
             entry.id,

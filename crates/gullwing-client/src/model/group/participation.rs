@@ -181,6 +181,10 @@ impl Participation {
         self.answers.entry(self.membership_id).or_default().is_accepted = true;
     }
 
+    pub(crate) fn list_leaving_times(&mut self) -> Vec<&mut Timestamp> {
+        self.answers.values_mut().filter_map(|answer| answer.left_at.as_mut()).collect()
+    }
+
     /// Leaves, or declines the current invitation.
     pub(crate) fn leave_group(&mut self, now: Timestamp) {
         self.answers.entry(self.membership_id).or_default().left_at.get_or_insert(now);

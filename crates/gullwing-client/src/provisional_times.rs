@@ -1,0 +1,160 @@
+//! The stored times that were read from an unchecked clock. Each is corrected once, when guards have checked the clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::time::Timestamp;
+
+use crate::routing::{CheckedTime, Router};
+use crate::store::{StoreError, Table, Transaction};
+
+/// By the stored time, so that no record names a message that has been erased since.
+const READINGS: Table<(TimeKind, Timestamp), Reading> = Table::local("provisional_times");
+
+/// A smaller error of a [`TimeKind::Choice`] is one that guards would not correct either.
+const MIN_CHOICE_CORRECTION: Duration = Duration::from_secs(10);
+
+/// What a stored time means.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum TimeKind {
+    /// The expiry of a received message. The check follows within the same poll, and restarts its timer.
+    IncomingExpiry,
+    /// The expiry of a message that the user has written.
+    OutgoingExpiry,
+    /// The last edit of an unsent text.
+    Edit,
+    /// The time of a timer's setting or of a membership's end, which the peers compare with others.
+    Choice,
+    /// The time from which the revisions of a restored store were derived.
+    Restore,
+}
+
+/// The clocks when a time was stored.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Reading {
+    device_time: Timestamp,
+    assumed_time: Timestamp,
+    /// The least value that the corrected time may have.
+    min_time: Timestamp,
+}
+
+/// Records that `time` was just derived from [`Router::now`], if that is unchecked.
+pub(crate) fn record_time(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    kind: TimeKind,
+    time: Timestamp,
+) -> Result<(), StoreError> {
+    record_reading(router, transaction, (kind, time), Timestamp(0))
+}
+
+fn record_reading(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    key: (TimeKind, Timestamp),
+    min_time: Timestamp,
+) -> Result<(), StoreError> {
+    if router.get_checked_time().is_some() {
+        return Ok(());
+    }
+    let reading = Reading { device_time: router.read_clocks().device_time, assumed_time: router.now(), min_time };
+    READINGS.put(transaction, &key, &reading)
+}
+
+/// Returns the current time for a record of `kind`, which is corrected later if it is unchecked.
+pub(crate) fn take_time(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    kind: TimeKind,
+) -> Result<Timestamp, StoreError> {
+    take_later_time(router, transaction, kind, Timestamp(0))
+}
+
+/// Like [`take_time`], but the result is at least `min_time`, also after its correction.
+pub(crate) fn take_later_time(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    kind: TimeKind,
+    min_time: Timestamp,
+) -> Result<Timestamp, StoreError> {
+    let time = router.now().max(min_time);
+    record_reading(router, transaction, (kind, time), min_time).map(|()| time)
+}
+
+/// Forgets the provisional `time`, which its record no longer has.
+pub(crate) fn delete_time(
+    transaction: &mut dyn Transaction,
+    kind: TimeKind,
+    time: Timestamp,
+) -> Result<(), StoreError> {
+    READINGS.delete(transaction, &(kind, time)).map(drop)
+}
+
+pub(crate) fn has_times(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(!READINGS.list_first(transaction, 1)?.is_empty())
+}
+
+/// Returns whether a message could tell a peer a provisional time.
+pub(crate) fn has_shared_times(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(READINGS.list(transaction)?.iter().any(|((kind, _), _)| matches!(kind, TimeKind::Choice | TimeKind::Restore)))
+}
+
+/// Limits `time` to what the device's clock has advanced since each provisional time. A later offset or directory would
+/// otherwise count the clock's error as time that has passed.
+pub(crate) fn limit_time(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    time: Timestamp,
+) -> Result<Timestamp, StoreError> {
+    let device_time = router.read_clocks().device_time;
+    let advance_time =
+        |reading: Reading| reading.assumed_time + device_time.saturating_duration_since(reading.device_time);
+    Ok(READINGS.list_values(transaction)?.into_iter().map(advance_time).fold(time, Timestamp::min))
+}
+
+/// The right value of each provisional time that was wrong.
+pub(crate) struct Corrections(BTreeMap<(TimeKind, Timestamp), Timestamp>);
+
+impl Corrections {
+    /// Ends all provisional times at `now`. The device's clock may have been set since a reading, so each gets the later of
+    /// its two possible times, and no timer is shortened.
+    pub(crate) fn take(
+        router: &Router,
+        transaction: &mut dyn Transaction,
+        now: CheckedTime,
+    ) -> Result<Self, StoreError> {
+        let (now, device_time, mut corrections) = (now.timestamp(), router.read_clocks().device_time, BTreeMap::new());
+        for (key @ (kind, time), reading) in READINGS.list(transaction)? {
+            READINGS.delete(transaction, &key)?;
+            let reading_time = match kind {
+                TimeKind::IncomingExpiry | TimeKind::Restore => now,
+                _ => (now - device_time.saturating_duration_since(reading.device_time))
+                    .max(reading.assumed_time)
+                    .min(now),
+            };
+            let corrected_time = match kind {
+                TimeKind::IncomingExpiry | TimeKind::OutgoingExpiry => {
+                    reading_time + time.saturating_duration_since(reading.assumed_time)
+                }
+                TimeKind::Edit | TimeKind::Choice | TimeKind::Restore => reading_time.max(reading.min_time),
+            };
+            let error = Duration::from_millis(corrected_time.0.abs_diff(time.0));
+            let tolerance = if kind == TimeKind::Choice { MIN_CHOICE_CORRECTION } else { Duration::ZERO };
+            if error > tolerance || kind == TimeKind::Restore {
+                corrections.insert(key, corrected_time);
+            }
+        }
+        Ok(Self(corrections))
+    }
+
+    /// Returns the right value of the stored `time`, if that was wrong.
+    pub(crate) fn get_time(&self, kind: TimeKind, time: Timestamp) -> Option<Timestamp> {
+        self.0.get(&(kind, time)).copied()
+    }
+
+    /// Returns the latest wrong time of one of `kinds`.
+    pub(crate) fn find_latest_time(&self, kinds: &[TimeKind]) -> Option<Timestamp> {
+        self.0.keys().filter(|(kind, _)| kinds.contains(kind)).map(|(_, time)| *time).max()
+    }
+}

@@ -1,0 +1,128 @@
+//! When the messages whose time has passed are erased.
+//!
+//! A checked time decides if there is one. An operation that connects waits for it. Only where no guard can be asked does
+//! the device's clock decide, and then only for the messages with a timer.
+
+use std::time::Duration;
+
+use gullwing_protocol::time::Timestamp;
+use tokio::time::timeout;
+
+use crate::messaging::deletion::ExpiredMessages;
+use crate::messaging::time_corrections::correct_times;
+use crate::model::message::MessageDirection;
+use crate::routing::{CheckedTime, ClockReading};
+use crate::store::{StoreError, Transaction};
+use crate::{Client, history, provisional_times};
+
+/// For how long a follower asks guards for the time before it erases by the device's clock.
+const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Corrects the provisional times, if the clock is checked.
+pub(super) fn settle_times(client: &Client) -> Result<(), StoreError> {
+    let router = client.router();
+    if router.get_checked_time().is_none() || !client.store().read(provisional_times::has_times)? {
+        return Ok(());
+    }
+    client.store().write(|transaction| correct_times(router, transaction))
+}
+
+/// Erases the expired messages for a call that asks no guard. A running follower asks one instead.
+pub(crate) fn erase_expired_messages(client: &Client) -> Result<(), StoreError> {
+    match client.receive_state().is_following() {
+        true => erase_by_proven_time(client),
+        false => erase_timed_messages(client, client.router().estimate_earliest_time()),
+    }
+}
+
+/// Erases the messages that have expired whatever the device's clock shows.
+pub(crate) fn erase_by_proven_time(client: &Client) -> Result<(), StoreError> {
+    erase_timed_messages(client, client.router().get_proven_time().timestamp())
+}
+
+/// Erases the messages with a timer that expire until `time`.
+pub(super) fn erase_timed_messages(client: &Client, time: Timestamp) -> Result<(), StoreError> {
+    erase_messages(client, |transaction| {
+        let mut messages = find_timed_messages(client, transaction, time)?;
+        if !messages.keys.is_empty() {
+            // A follower has not emitted their events yet.
+            let withheld_ids = client.delivery_queue().list_withheld_ids();
+            messages.keys.retain(|(_, id)| !withheld_ids.contains(id));
+        }
+        Ok(messages)
+    })
+}
+
+/// Erases the withheld messages that expire until `time`, with or without a timer.
+pub(super) fn erase_withheld_messages(client: &Client, time: CheckedTime) -> Result<(), StoreError> {
+    erase_messages(client, |transaction| ExpiredMessages::find_withheld(transaction, time))
+}
+
+/// Erases the user's own expired messages, which must not be sent any more, if the clock is checked.
+pub(super) fn erase_outgoing_messages(client: &Client) -> Result<(), StoreError> {
+    let Some(now) = client.router().get_checked_time() else { return Ok(()) };
+    erase_messages(client, |transaction| find_outgoing_messages(client, transaction, now.timestamp()))
+}
+
+/// Returns whether a message must wait for a check of the clock, because it may have expired or tell a provisional time.
+pub(super) fn is_clock_check_due(client: &Client) -> Result<bool, StoreError> {
+    client.store().read(|transaction| {
+        Ok(provisional_times::has_shared_times(transaction)?
+            || !find_outgoing_messages(client, transaction, client.router().now())?.is_empty())
+    })
+}
+
+/// Erases for a follower. If only the device's clock shows an expiry, it first asks guards, unless that has failed at
+/// `failed_check` and the clock has not jumped since.
+pub(super) async fn erase_after_check(
+    client: &Client,
+    failed_check: &mut Option<ClockReading>,
+) -> Result<(), StoreError> {
+    let (router, reading) = (client.router(), client.router().read_clocks());
+    let mut time = router.estimate_earliest_time();
+    if router.get_checked_time().is_none() && failed_check.is_none_or(|check| router.has_clock_jumped_since(&check)) {
+        erase_by_proven_time(client)?;
+        if client.store().read(|transaction| find_timed_messages(client, transaction, time))?.is_empty() {
+            return Ok(());
+        }
+        timeout(CLOCK_CHECK_TIMEOUT, Box::pin(router.synchronize_outside_storage(None))).await.ok();
+        *failed_check = router.get_checked_time().is_none().then_some(reading);
+        time = router.get_checked_time().map_or(time, CheckedTime::timestamp);
+    }
+    erase_timed_messages(client, time)
+}
+
+fn find_timed_messages(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    time: Timestamp,
+) -> Result<ExpiredMessages, StoreError> {
+    let time = provisional_times::limit_time(client.router(), transaction, time)?;
+    ExpiredMessages::find(transaction, time)
+}
+
+fn find_outgoing_messages(
+    client: &Client,
+    transaction: &mut dyn Transaction,
+    time: Timestamp,
+) -> Result<ExpiredMessages, StoreError> {
+    let (mut messages, time) =
+        (ExpiredMessages::default(), provisional_times::limit_time(client.router(), transaction, time)?);
+    messages.keys = history::list_expired_keys(transaction, time)?;
+    messages.keys.retain(|(direction, _)| *direction == MessageDirection::Outgoing);
+    Ok(messages)
+}
+
+fn erase_messages(
+    client: &Client,
+    find_messages: impl Fn(&mut dyn Transaction) -> Result<ExpiredMessages, StoreError> + Sync,
+) -> Result<(), StoreError> {
+    settle_times(client)?;
+    if !client.store().read(&find_messages)?.is_empty() {
+        client.emit_events(client.store().erase(|transaction| {
+            let events = find_messages(transaction)?.delete(client.router(), transaction)?;
+            client.log_events(transaction, events)
+        })?);
+    }
+    Ok(())
+}

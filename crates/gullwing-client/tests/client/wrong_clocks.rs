@@ -1,0 +1,358 @@
+//! No wrong, corrected or sleeping clock erases or hides a message.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use gullwing_client::PollMode::{self, Full, Routine};
+use gullwing_client::{RoutingOptions, SendStatus};
+use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_testnet::clock::MachineClock;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tokio::time::{sleep, timeout};
+
+use crate::groups::{NAMES, create_team, list_team_texts, poll_users, write_to_team};
+use crate::moves::get_contact;
+use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+const HOUR_S: i64 = 3600;
+const DAY_S: i64 = 24 * HOUR_S;
+const CLOCK_ERRORS_S: [i64; 9] = [0, 45, -45, 2 * HOUR_S, -2 * HOUR_S, 3 * DAY_S, -3 * DAY_S, 400 * DAY_S, -60 * DAY_S];
+
+/// A device's clock, which outlasts its processes.
+struct DeviceClock(Arc<MachineClock<TestNetwork>>, TestNetwork);
+
+impl DeviceClock {
+    fn new(network: &TestNetwork, error_s: i64) -> Self {
+        let clock = Self(Arc::new(MachineClock::new(Arc::new(network.clone()))), network.clone());
+        clock.set_error(error_s);
+        clock
+    }
+
+    fn set_error(&self, error_s: i64) {
+        self.0.set_skew(error_s * 1000);
+    }
+
+    /// Returns a new process with the store of `user`.
+    fn start_process(&self, user: &User) -> User {
+        user.suspend();
+        let seed = self.1.lock().token_rng.random();
+        User::with_clock(&self.1, user.store.clone(), seed, RoutingOptions::default(), self.0.clone())
+    }
+}
+
+async fn set_timer(user: &User, name: &str, duration: Option<Duration>) {
+    user.mint_tokens(3);
+    let reports = user.set_timer(name, duration.map(|duration| duration.as_secs() as u32), TIMEOUT).await.unwrap();
+    assert!(reports.iter().all(|report| report.status == SendStatus::Saved), "{reports:?}");
+}
+
+fn list_texts(user: &User) -> Vec<String> {
+    let messages = user.list_history(None).unwrap().into_iter().filter(|message| message.notice.is_none());
+    messages.map(|message| String::from_utf8(message.body).unwrap()).collect()
+}
+
+/// Returns mutual contacts whose conversation has a timer of `duration`.
+async fn create_timed_conversation(duration: Duration) -> (TestNetwork, User, User) {
+    let (network, alice, bob) = create_mutual_contacts();
+    set_timer(&alice, "bob", Some(duration)).await;
+    bob.run_poll(Full).await;
+    (network, alice, bob)
+}
+
+async fn wait_with_directory(network: &TestNetwork, duration: Duration) {
+    sleep(duration).await;
+    network.publish_directory(&[]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_that_starts_before_the_correction_of_a_slow_clock_is_not_shortened() {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    wait_with_directory(&network, 2 * HOUR).await;
+    alice.save_text("bob", "secret").await;
+    let bob = DeviceClock::new(&network, -2 * HOUR_S).start_process(&bob);
+    assert_eq!(bob.receive_texts(Routine).await, ["secret"]);
+    sleep(HOUR - TIMEOUT).await;
+    assert_eq!(list_texts(&bob), ["secret"]);
+    sleep(TIMEOUT).await;
+    assert_eq!(list_texts(&bob), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stored_offset_erases_nothing_early_and_delays_an_offline_erasure_by_at_most_the_error() {
+    for is_set_right in [false, true] {
+        let (network, alice, bob) = create_timed_conversation(HOUR).await;
+        let clock = DeviceClock::new(&network, -2 * DAY_S);
+        let bob = clock.start_process(&bob);
+        alice.save_text("bob", "secret").await;
+        bob.run_poll(Full).await;
+        clock.set_error(if is_set_right { 0 } else { -2 * DAY_S });
+        network.lock().faults.is_device_offline = true;
+        let bob = clock.start_process(&bob);
+        assert_eq!(list_texts(&bob), ["secret"]);
+        sleep(if is_set_right { HOUR } else { HOUR + 2 * DAY }).await;
+        assert_eq!(list_texts(&bob), [""; 0], "is_set_right={is_set_right}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_keeps_what_was_written_offline_with_a_slow_clock() {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    alice.mint_tokens(1);
+    wait_with_directory(&network, 2 * DAY).await;
+    let clock = DeviceClock::new(&network, -60 * DAY_S);
+    network.lock().faults.is_device_offline = true;
+    let alice = clock.start_process(&alice);
+    assert_eq!(alice.send("bob", b"offline", TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    alice.save_draft("bob", "draft".into()).unwrap();
+    alice.import_directory(&network.publish_directory(&[]).encode_file()).unwrap();
+    assert_eq!(list_texts(&alice), ["offline"]);
+    network.lock().faults.is_device_offline = false;
+    let alice = clock.start_process(&alice);
+    alice.run_poll(Full).await;
+    assert_eq!(
+        (list_texts(&alice), alice.list_conversations().unwrap().remove(0).draft),
+        (vec!["offline".into()], Some("draft".into()))
+    );
+    assert_eq!(bob.receive_texts(Full).await, ["offline"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_asks_a_guard_before_it_erases_by_a_clock_that_has_jumped() {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    alice.save_text("bob", "secret").await;
+    let clock = DeviceClock::new(&network, 0);
+    let bob = clock.start_process(&bob);
+    let mut follower = pin!(bob.follow());
+    timeout(TIMEOUT, &mut follower).await.unwrap_err();
+    clock.set_error(400 * DAY_S);
+    assert_eq!(list_texts(&bob), ["secret"]);
+    timeout(TIMEOUT, &mut follower).await.unwrap_err();
+    assert_eq!(list_texts(&bob), ["secret"]);
+    // After a sleep without a network, the device's clock is all that it has.
+    network.lock().faults.is_device_offline = true;
+    network.advance_calendar(HOUR);
+    timeout(Duration::from_secs(12), &mut follower).await.unwrap_err();
+    assert_eq!(list_texts(&bob), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_pending_message_is_withdrawn_before_its_attempt() {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    network.lock().faults.is_device_offline = true;
+    alice.suspend();
+    assert_eq!(alice.send("bob", b"late", TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    wait_with_directory(&network, DAY + HOUR).await;
+    network.lock().faults.is_device_offline = false;
+    let alice = DeviceClock::new(&network, 0).start_process(&alice);
+    alice.mint_tokens(1);
+    alice.run_poll(Full).await;
+    assert_eq!((alice.list_outbox().unwrap().len(), bob.receive_texts(Full).await), (0, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_by_a_slow_clock_hides_no_earlier_message() {
+    let network = TestNetwork::new();
+    let [administrator, member, removed_member] = create_team(&network).await;
+    sleep(HOUR).await;
+    write_to_team(&removed_member, "before").await;
+    let name = NAMES[2];
+    let administrator = DeviceClock::new(&network, -HOUR_S).start_process(&administrator);
+    administrator.mint_tokens(2);
+    administrator.remove_group_member("team", name, TIMEOUT).await.unwrap();
+    poll_users(&[&administrator, &member]).await;
+    assert_eq!([list_team_texts(&administrator), list_team_texts(&member)], [["before"], ["before"]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_later_timer_wins_whichever_clock_is_wrong() {
+    for (alice_error_s, bob_error_s) in [(HOUR_S, 0), (400 * DAY_S, 0), (0, -HOUR_S), (-HOUR_S, 0)] {
+        let (network, alice, bob) = create_mutual_contacts();
+        sleep(2 * HOUR).await;
+        set_timer(&DeviceClock::new(&network, alice_error_s).start_process(&alice), "bob", None).await;
+        sleep(TIMEOUT).await;
+        set_timer(&DeviceClock::new(&network, bob_error_s).start_process(&bob), "alice", Some(HOUR)).await;
+        let alice = DeviceClock::new(&network, alice_error_s.min(0)).start_process(&alice);
+        poll_users(&[&alice, &bob]).await;
+        let timers = [get_contact(&alice, "bob").timer_seconds, get_contact(&bob, "alice").timer_seconds];
+        assert_eq!(timers, [Some(3600); 2], "alice_error_s={alice_error_s}, bob_error_s={bob_error_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_under_a_fast_clock_does_not_shorten_the_delay_between_polls() {
+    let (network, _, bob) = create_mutual_contacts();
+    let clock = DeviceClock::new(&network, 30 * DAY_S);
+    let bob = clock.start_process(&bob);
+    network.lock().faults.is_device_offline = true;
+    bob.run_poll(Routine).await;
+    network.lock().faults.is_device_offline = false;
+    clock.set_error(0);
+    network.publish_directory(&[]);
+    assert!(bob.run_poll(Full).await.is_complete);
+    let total_delay: Duration = (0..100).map(|_| bob.draw_poll_delay(HOUR)).sum();
+    assert!(total_delay > 50 * HOUR, "total_delay={total_delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_poll_corrects_the_clock_although_one_class_is_silent() {
+    let (network, alice, bob) = create_mutual_contacts();
+    wait_with_directory(&network, DAY).await;
+    alice.save_text("bob", "today").await;
+    let class = OperatorClass { phase: (FIRST_EPOCH + 2).phase(), direction: Direction::Send };
+    let silent_guards = network.lock().nodes.directory.get_active_relays(class).to_vec();
+    network.lock().faults.handshake_delays = silent_guards.into_iter().map(|guard| (guard, HOUR)).collect();
+    let bob = DeviceClock::new(&network, -DAY_S).start_process(&bob);
+    for _ in 0..2 {
+        let report = bob.poll(Routine, Duration::from_secs(3)).await.unwrap();
+        assert!(report.retry_deadline.is_some() || list_texts(&bob) == ["today"], "{report:?}");
+        bob.suspend();
+    }
+    assert_eq!(list_texts(&bob), ["today"]);
+}
+
+/// Runs `operation` until it has waited `await_count` times. Returns its output if it ends before that.
+async fn run_until_await<T>(mut operation: Pin<&mut impl Future<Output = T>>, mut await_count: usize) -> Option<T> {
+    std::future::poll_fn(|context| match operation.as_mut().poll(context) {
+        Poll::Ready(output) => Poll::Ready(Some(output)),
+        Poll::Pending if await_count == 0 => Poll::Ready(None),
+        Poll::Pending => {
+            await_count -= 1;
+            Poll::Pending
+        }
+    })
+    .await
+}
+
+/// The clock of one run, and what happens to it at one await.
+#[derive(Debug)]
+struct ClockFault {
+    initial_error_s: i64,
+    later_error_s: i64,
+    sleep_duration: Duration,
+}
+
+impl ClockFault {
+    fn draw(rng: &mut StdRng) -> Self {
+        let [initial_error_s, other_error_s] = [(); 2].map(|()| *CLOCK_ERRORS_S.choose(rng).unwrap());
+        let sleep_duration = *[Duration::ZERO, Duration::ZERO, 2 * HOUR, 2 * DAY].choose(rng).unwrap();
+        // In a paused virtual machine the calendar stops too.
+        let paused_error_s = initial_error_s - sleep_duration.as_secs() as i64;
+        Self {
+            initial_error_s,
+            later_error_s: *[0, initial_error_s, other_error_s, paused_error_s].choose(rng).unwrap(),
+            sleep_duration,
+        }
+    }
+}
+
+/// Longer than each sleep, and shorter than the largest errors.
+const TIMER: Duration = Duration::from_hours(4 * 24);
+
+/// Checks that `user` has exactly `texts` after a complete poll, and none once their timers have run out.
+async fn assert_timed_texts(network: &TestNetwork, user: &User, texts: &[String], case: &str) {
+    network.publish_directory(&[]);
+    let report = user.run_poll(Full).await;
+    assert!(report.is_complete && report.missing.is_empty(), "{case}: {report:?}");
+    assert_eq!(list_texts(user), texts, "{case}");
+    user.suspend();
+    sleep(TIMER).await;
+    assert_eq!(list_texts(user), [""; 0], "{case}");
+}
+
+/// Returns false if the poll has ended before its await `await_index`.
+async fn check_poll(mode: PollMode, await_index: usize, fault: ClockFault) -> bool {
+    let case = format!("mode={mode:?}, await_index={await_index}, {fault:?}");
+    let (network, alice, bob) = create_timed_conversation(TIMER).await;
+    let mut texts = Vec::from_iter((0..3).map(|day| format!("day {day}")));
+    for text in &texts {
+        bob.suspend();
+        alice.save_text("bob", text).await;
+        alice.suspend();
+        wait_with_directory(&network, DAY).await;
+    }
+    let clock = DeviceClock::new(&network, fault.initial_error_s);
+    let bob = clock.start_process(&bob);
+    let mut poll = pin!(bob.run_poll(mode));
+    if run_until_await(poll.as_mut(), await_index).await.is_some() {
+        return false;
+    }
+    clock.set_error(fault.later_error_s);
+    if !fault.sleep_duration.is_zero() {
+        network.advance_calendar(fault.sleep_duration / 2);
+        network.publish_directory(&[]);
+        alice.save_text("bob", "asleep").await;
+        texts.push("asleep".into());
+        network.advance_calendar(fault.sleep_duration / 2);
+        network.publish_directory(&[]);
+    }
+    let (wake_time, report) = (network.get_time(), poll.await);
+    assert!(report.missing.is_empty(), "{case}: {report:?}");
+    let poll_time = bob.get_status().unwrap().last_complete_poll.unwrap();
+    assert!(poll_time <= network.get_time() + Duration::from_secs(10), "{case}");
+    let delivered_count = report.delivered.len();
+    assert!(report.retry_deadline.is_some() || delivered_count >= 3, "{case}: {report:?}");
+    assert!(poll_time < wake_time || delivered_count == texts.len(), "{case}: {report:?}");
+    assert_timed_texts(&network, &bob, &texts, &case).await;
+    true
+}
+
+/// Returns false if the send has ended before its await `await_index`.
+async fn check_send(await_index: usize, fault: ClockFault) -> bool {
+    let case = format!("await_index={await_index}, {fault:?}");
+    let (network, alice, bob) = create_timed_conversation(TIMER).await;
+    alice.suspend();
+    wait_with_directory(&network, 2 * DAY + HOUR).await;
+    let clock = DeviceClock::new(&network, fault.initial_error_s);
+    let alice = clock.start_process(&alice);
+    alice.mint_tokens(4);
+    let mut send = pin!(alice.send("bob", b"text", TIMEOUT));
+    if run_until_await(send.as_mut(), await_index).await.is_some() {
+        return false;
+    }
+    clock.set_error(fault.later_error_s);
+    network.advance_calendar(fault.sleep_duration);
+    network.publish_directory(&[]);
+    let status = send.await.unwrap().status;
+    let delivered_count = bob.run_poll(Full).await.delivered.len();
+    assert!(status == SendStatus::Pending || delivered_count == 1, "{case}");
+    alice.run_poll(Full).await;
+    bob.run_poll(Full).await;
+    assert_eq!(list_texts(&bob), ["text"], "{case}");
+    assert_timed_texts(&network, &alice, &["text".into()], &case).await;
+    true
+}
+
+/// Calls `check_case` with a fault of `seed` at each await, until the operation has no more.
+async fn check_each_await(seed: u64, check_case: impl AsyncFn(usize, ClockFault) -> bool) {
+    let (mut rng, mut await_index) = (StdRng::seed_from_u64(seed), 0);
+    while check_case(await_index, ClockFault::draw(&mut rng)).await {
+        await_index += 1;
+    }
+    assert!(await_index > 2, "await_index={await_index}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_or_a_sleep_at_any_await_of_a_full_poll_loses_nothing() {
+    for seed in 0..2 {
+        check_each_await(seed, async |await_index, fault| check_poll(Full, await_index, fault).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_or_a_sleep_at_any_await_of_a_routine_poll_loses_nothing() {
+    for seed in 2..4 {
+        check_each_await(seed, async |await_index, fault| check_poll(Routine, await_index, fault).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_or_a_sleep_at_any_await_of_a_send_loses_nothing() {
+    for seed in 4..16 {
+        check_each_await(seed, check_send).await;
+    }
+}
