@@ -154,6 +154,11 @@ pub enum ClientError {
     /// See [`crate::Client::requires_recovery`].
     #[error("mailbox {0:?} is from a backup, and retiring it locks out no lost device: run a recovery")]
     RecoveryRequired(String),
+    /// The immediate retirement was an earlier release's procedure for a lost device, and the store may be from a backup.
+    #[error(
+        "retiring mailbox {0:?} no longer locks out a lost device. If one is lost, run `gullwing recover`. Otherwise run `gullwing recovery create`, and repeat this"
+    )]
+    AmbiguousRetirement(String),
     /// Two processes ran a recovery at once, and the other has replaced the keys.
     #[error("another process has just replaced the keys of this identity")]
     ConcurrentRecovery,
@@ -293,6 +298,7 @@ impl ClientError {
             | Self::ExposedMailbox(_)
             | Self::ContactWithoutLink(_)
             | Self::RecoveryRequired(_)
+            | Self::AmbiguousRetirement(_)
             | Self::ConcurrentRecovery
             | Self::UnfinishedRecovery
             | Self::NoGenerationLeft

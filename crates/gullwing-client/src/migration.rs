@@ -21,6 +21,7 @@ use rand::rngs::StdRng;
 use crate::ClientError;
 use crate::identities::{self, FIRST_MAILBOX_NAME};
 use crate::messaging::recovery::record_restore;
+use crate::model::ids::MailboxId;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Table, Transaction};
 
@@ -29,6 +30,7 @@ const CURRENT_RECORD_VERSION: u32 = 5;
 const RECORD_VERSION: Table<(), u32> = Table::backed_up("record_version");
 /// Present from the creation of a store from a backup until a client has opened it.
 const PENDING_RESTORE: Table<(), ()> = Table::local("pending_restore");
+const EARLY_MAILBOXES: Table<MailboxId, ()> = Table::local("early_mailboxes");
 
 /// The backed-up tables whose records need no conversion. Earlier releases kept no catalog of them.
 const UNCHANGED_TABLES: &[&str] = &[
@@ -89,6 +91,11 @@ const OBSOLETE_TABLES: &[&str] = &[
     "withdrawals",
 ];
 
+/// Returns whether the mailbox `id` is from a store of format 3 or earlier, which does not show whether it was restored.
+pub(crate) fn predates_restore_records(transaction: &mut dyn Transaction, id: MailboxId) -> Result<bool, StoreError> {
+    EARLY_MAILBOXES.contains(transaction, &id)
+}
+
 pub(crate) fn mark_restore(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     PENDING_RESTORE.put(transaction, &(), &())
 }
@@ -144,6 +151,9 @@ fn migrate_records(router: &Router, transaction: &mut dyn Transaction, version: 
     OBSOLETE_TABLES.iter().try_for_each(|table| delete_table(transaction, table))?;
     UNCHANGED_TABLES.iter().try_for_each(|table| BACKUP_CATALOG.put(transaction, &table.to_string(), &()))?;
     contacts::write_identities(transaction)?;
+    for mailbox in identities::list_mailboxes(transaction)? {
+        EARLY_MAILBOXES.put(transaction, &mailbox.id, &())?;
+    }
     let targets = contacts::write_contacts(router, transaction, released)?;
     history::write_history(router, transaction, released, &targets)?;
     history::write_partial_messages(transaction, released)?;

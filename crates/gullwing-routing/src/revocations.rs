@@ -11,12 +11,16 @@ pub(crate) mod cursor;
 mod lookup;
 mod submission;
 
+use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::identity::{Certificate, RevocationId};
 use gullwing_protocol::revocation_log::LogHead;
 use gullwing_protocol::time::Epoch;
-use gullwing_runtime::store::{StoreError, Table, Transaction};
+use gullwing_runtime::store::{Store, StoreError, Table, Transaction};
 
 const CURSOR: Table<(), LogHead> = Table::backed_up("revocation_cursor");
+/// Present if the first certified head reached this client after the epoch of the validators' upgrade. Until then the
+/// relays and its contacts may have run the earlier release.
+const LATE_UPGRADE_EPOCH: Table<(), Epoch> = Table::backed_up("late_upgrade_epoch");
 /// Every entry, while the cursor is at most at [`cursor::MAX_DOWNLOAD_LENGTH`].
 const WHOLE_LOG: Table<(), Vec<RevocationId>> = Table::backed_up("revocation_log");
 const WATCHED_IDS: Table<RevocationId, RevocationStatus> = Table::backed_up("watched_revocations");
@@ -125,7 +129,24 @@ pub fn list_known_revocations(transaction: &mut dyn Transaction) -> Result<Vec<R
 pub fn get_upgrade_epoch(transaction: &mut dyn Transaction) -> Result<Option<Epoch>, StoreError> {
     let get_epoch =
         |cursor: LogHead| if cursor == LogHead::default() { Some(Epoch(u32::MAX)) } else { cursor.upgrade_epoch };
-    Ok(CURSOR.get(transaction, &())?.and_then(get_epoch))
+    Ok(CURSOR.get(transaction, &())?.and_then(get_epoch).max(LATE_UPGRADE_EPOCH.get(transaction, &())?))
+}
+
+/// Records that a guard has served `head` in `epoch`, before the cursor advances to it.
+pub(crate) fn record_first_head(
+    store: &dyn Store,
+    head: &LogHead,
+    epoch: Epoch,
+    parameters: &Parameters,
+) -> Result<(), StoreError> {
+    if let Some(upgrade_epoch) = head.upgrade_epoch.filter(|upgrade_epoch| *upgrade_epoch < epoch)
+        && cursor::load_cursor(store)?.unwrap_or_default() == LogHead::default()
+    {
+        // The last issuer key that an earlier release's relay knows is that of the epoch after the validators' upgrade.
+        let last_epoch = epoch.min(upgrade_epoch + parameters.token_lifetime_epochs + 1);
+        store.write(|transaction| LATE_UPGRADE_EPOCH.put(transaction, &(), &last_epoch))?;
+    }
+    Ok(())
 }
 
 /// Watches `id` with `status`, unless it is watched and revoked. Returns whether it has become revoked.

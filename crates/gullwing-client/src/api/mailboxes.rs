@@ -7,7 +7,7 @@ use gullwing_protocol::voucher::Voucher;
 
 use crate::identities::{self, MailboxRecord, Retirement};
 use crate::messaging::{lifecycle, moves};
-use crate::{Client, ClientError, contacts};
+use crate::{Client, ClientError, contacts, migration};
 
 /// A mailbox, as the application sees it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -115,7 +115,8 @@ impl Client {
     /// `successor` as by [`Client::move_contact`], except strangers, and blocked ones until their unblock. Without a
     /// successor none is told. The successor of the default mailbox becomes the default.
     ///
-    /// This locks out no other copy of the keys, so it fails if [`Client::requires_recovery`].
+    /// This locks out no other copy of the keys, so it fails if [`Client::requires_recovery`], and with
+    /// [`ClientError::AmbiguousRetirement`] if the store cannot tell that.
     pub fn retire_mailbox(
         &self,
         name: &str,
@@ -128,6 +129,13 @@ impl Client {
         self.store().write(|transaction| {
             let mailbox = identities::find_mailbox_in_use(transaction, Some(name))?;
             let successor = successor.map(|name| identities::find_move_target(transaction, name)).transpose()?;
+            if successor.is_some()
+                && retirement == Retirement::Immediate
+                && migration::predates_restore_records(transaction, mailbox.id)?
+                && identities::get_seed(transaction)?.is_none()
+            {
+                return Err(ClientError::AmbiguousRetirement(mailbox.name));
+            }
             moves::retire_mailbox(self.router(), transaction, mailbox, successor, retirement)
         })
     }

@@ -221,6 +221,16 @@ impl Client {
     ) -> Result<Scope, ClientError> {
         let RecoveryOptions { mailbox, successor, links } = options;
         let mut scope = recovery::compute_scope(transaction, mailbox.as_deref(), successor.as_deref(), links)?;
+        // An earlier release's procedure retires one mailbox after another, and has no code for the second.
+        if successor.is_some() && identities::get_seed(transaction)?.is_none() {
+            for other in identities::list_mailboxes(transaction)? {
+                if other.last_epoch.is_none() && identities::get_binding(transaction, other.id)?.is_restored {
+                    let other_scope = recovery::compute_scope(transaction, Some(&other.name), None, &[])?;
+                    scope.mailbox_ids.extend(other_scope.mailbox_ids);
+                    scope.identity_ids.extend(other_scope.identity_ids);
+                }
+            }
+        }
         // Only the mailbox of a store that was created for this recovery is not the lost device's.
         if self.is_created_for_recovery(transaction)? {
             scope = Scope::default();

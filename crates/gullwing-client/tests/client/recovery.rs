@@ -259,6 +259,22 @@ async fn the_immediate_retirement_of_a_restored_mailbox_is_a_recovery() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_immediate_retirement_in_a_backup_without_a_code_recovers_every_mailbox() {
+    let network = TestNetwork::new();
+    network.certify_revocations(&[]);
+    let (alice, thief) = (User::new(&network, 1), User::new(&network, 2));
+    alice.add_contact("bob", &thief.create_mailbox("work").unwrap()).unwrap();
+    let bob = thief.restore_identity(3);
+    ["new", "new-work"].iter().for_each(|name| _ = bob.create_mailbox(name).unwrap());
+    let options = RecoveryOptions { mailbox: Some("default".into()), successor: Some("new".into()), links: Vec::new() };
+    bob.run_recovery(&RecoveryCode::generate(&mut StdRng::seed_from_u64(0)), &options).await;
+    bob.retire_mailbox("work", Some("new-work"), Retirement::Immediate).unwrap();
+    alice.mint_tokens(1);
+    alice.send("bob", b"secret", TIMEOUT).await.unwrap();
+    assert_eq!(thief.receive_texts(Full).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_replaces_the_route_of_a_move_that_its_backup_lacks() {
     let (_network, alice, phone) = create_mutual_contacts();
     let backup = phone.copy_identity(3);

@@ -17,6 +17,7 @@ use crate::guard_link::{LinkId, LinkPlan};
 use crate::guard_set::GuardSet;
 use crate::revocations::confirmation::{ConfirmationScope, Offer};
 use crate::revocations::cursor::{Progress, advance_cursor, load_cursor};
+use crate::revocations::record_first_head;
 
 /// The time that a download is allowed for each entry, which is that of 8 kbit/s.
 const ENTRY_TIMEOUT: Duration = Duration::from_millis(16);
@@ -104,6 +105,8 @@ impl Shared {
 
     /// Returns the number of entries before `offer` that are needed, or `None` once the cursor has reached it.
     fn apply_offer(&self, offer: &Offer) -> Result<Option<u32>, RoutingError> {
+        let epoch = self.update_context(|context| context.get_epoch());
+        record_first_head(&*self.store, &offer.head, epoch, self.get_directory().parameters())?;
         match advance_cursor(&*self.store, &offer.head, &offer.segment)? {
             Progress::Incomplete { entry_count } => return Ok(Some(entry_count)),
             Progress::Reached { has_new_revocations: true } => self.revocation_arrivals.notify_one(),
