@@ -181,9 +181,13 @@ pub(crate) fn clear_synchronization(transaction: &mut dyn Transaction) -> Result
     SYNCHRONIZATION_EPOCH.delete(transaction, &()).map(drop)
 }
 
-/// Records that another copy of the store has existed beside this one.
-pub(crate) fn record_restore(transaction: &mut dyn Transaction, now: Timestamp) -> Result<(), StoreError> {
-    for mut group in list_groups(transaction)? {
+/// Records that another copy of the store has existed beside this one, for the identities that `is_selected`.
+pub(crate) fn record_restore(
+    transaction: &mut dyn Transaction,
+    now: Timestamp,
+    is_selected: impl Fn(LocalIdentityId) -> bool,
+) -> Result<(), StoreError> {
+    for mut group in list_groups(transaction)?.into_iter().filter(|group| is_selected(group.identity_id)) {
         match &mut group.role {
             Role::Administrator(administration) => administration.record_restore(),
             Role::Member(participation) => participation.record_restore(now),

@@ -5,9 +5,11 @@ use std::time::Duration;
 use gullwing_protocol::message::{MessageId, TimerSetting};
 use gullwing_protocol::time::Timestamp;
 
+use crate::conversations::SentMessage;
 use crate::history;
+use crate::messaging::late_copies;
+use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::outbox::shared_values::{SharedValue, delete_agreements, record_peer_value};
-use crate::messaging::outbox::{OutboxRecord, Payload};
 use crate::model::ids::ConversationId;
 use crate::model::message::MessageDirection;
 use crate::provisional_times::{TimeKind, take_later_time};
@@ -119,9 +121,12 @@ pub(crate) fn record_first_save(
 pub(crate) fn apply_deferred_expiry(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
     let key @ (_, entry_id) = (MessageDirection::Outgoing, find_entry_id(transaction, id)?);
     let Some(time) = DEFERRED_EXPIRIES.get(transaction, &entry_id)? else { return Ok(()) };
+    if late_copies::find_entry_state(transaction, entry_id)? == Some(true) {
+        return Ok(());
+    }
     for copy_id in list_child_ids(transaction, entry_id)? {
-        if OutboxRecord::load(transaction, copy_id)?
-            .is_some_and(|copy| matches!(copy.payload, Payload::Content { written_at: Some(_) }))
+        if OutboxRecord::load(transaction, copy_id)?.is_some()
+            && SentMessage::load(transaction, copy_id)?.is_some_and(|copy| copy.last_save.is_none())
         {
             return Ok(());
         }

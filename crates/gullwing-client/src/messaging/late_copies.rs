@@ -18,6 +18,7 @@ use crate::model::event::Event;
 use crate::model::group::{GroupState, Role};
 use crate::routing::Router;
 use crate::store::{StoreError, Table, Transaction};
+use crate::timers::apply_deferred_expiry;
 use crate::unlisted::{self, Audience, BodySource, UnlistedMessage};
 
 /// By the id of the entry of the history, in the order of writing.
@@ -113,6 +114,7 @@ pub(super) fn queue_late_copies(
             copy_required_options(transaction, first_id, id)?;
         }
         delete_entry(transaction, entry_id)?;
+        apply_deferred_expiry(transaction, entry_id)?;
         events.extend(build_delivery_event(router, transaction, entry_id)?);
     }
     Ok(())

@@ -183,7 +183,7 @@ pub(crate) fn start_new_streams(
     transaction: &mut dyn Transaction,
     is_selected: impl Fn(LocalIdentityId) -> bool,
 ) -> Result<(), StoreError> {
-    groups::record_restore(transaction, router.now())?;
+    groups::record_restore(transaction, router.now(), &is_selected)?;
     let conversations = contacts::list_contacts(transaction)?.into_iter().flat_map(|contact| contact.conversations);
     for conversation in conversations.filter(|conversation| is_selected(conversation.identity_id)) {
         let mut log = ConversationLog::load(transaction, conversation.id)?;

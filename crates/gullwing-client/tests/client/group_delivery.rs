@@ -303,6 +303,24 @@ async fn an_invitee_is_told_of_changed_settings() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_timer_of_a_message_that_is_written_just_after_joining_starts_with_its_last_copy() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_users(&network);
+    gusta.create_group("team", &NAMES[1..3], TIMEOUT).await.unwrap();
+    gusta.set_timer("team", Some(600), TIMEOUT).await.unwrap();
+    for user in [&carol, &bob] {
+        accept_invitation(user).await;
+    }
+    write_to_team(&bob, "timed").await;
+    sleep(Duration::from_hours(1)).await;
+    poll_users(&[&gusta, &bob, &carol]).await;
+    assert_eq!(list_team_texts(&carol), ["timed"]);
+    sleep(Duration::from_secs(601)).await;
+    bob.run_poll(Full).await;
+    assert!(bob.list_history(Some("team")).unwrap().iter().all(|message| message.notice.is_some()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_timer_of_a_message_to_an_invitee_starts_at_the_acceptance() {
     let network = TestNetwork::new();
     let [gusta, bob] = create_users(&network);

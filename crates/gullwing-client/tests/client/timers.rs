@@ -103,6 +103,8 @@ async fn a_timer_that_follows_an_invitation_applies_to_the_first_message_of_the_
     write_to_team(&bob, "secret").await;
     gusta.run_poll(Full).await;
     assert_eq!(list_team_texts(&gusta), ["secret"]);
+    // Bob's entry is pending until he has the member list.
+    bob.run_poll(Full).await;
     sleep(HOUR).await;
     assert_eq!([&gusta, &bob].map(|user| list_texts(user).len()), [0; 2]);
 }
