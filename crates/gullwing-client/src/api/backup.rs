@@ -5,6 +5,7 @@ use std::path::Path;
 use gullwing_protocol::hash::encode_value;
 
 use super::data_directory::GENESIS;
+use super::setup::{UNFINISHED_SETUP, UnfinishedSetup};
 use crate::backup::{decrypt_snapshot, encrypt_snapshot, read_snapshot, write_snapshot};
 use crate::cipher::run_key_derivation;
 use crate::messaging::deletion::ExpiredMessages;
@@ -53,6 +54,7 @@ impl Client {
             let snapshot = decrypt_snapshot(&backup, passphrase)?;
             SqliteStore::create(&directory, passphrase, |transaction| {
                 write_snapshot(transaction, &snapshot)?;
+                UNFINISHED_SETUP.put(transaction, &(), &UnfinishedSetup::Restore)?;
                 options.initialize(transaction, &directory)
             })
         };

@@ -74,6 +74,9 @@ impl Client {
     /// Records that the user has seen the contacts of a restored identity, whose backup may predate a block or a removal.
     /// Until then, polls and [`Client::follow`] send only to the contacts to which the user has written since.
     pub fn confirm_contact_list(&self) -> Result<(), ClientError> {
+        if self.get_unfinished_setup()? == Some(crate::UnfinishedSetup::Restore) {
+            self.set_unfinished_setup(None)?;
+        }
         if self.has_unchecked_contacts()? {
             synchronize_groups(self, true)?;
             self.store().write(|transaction| confirm_contact_list(self.router(), transaction))?;

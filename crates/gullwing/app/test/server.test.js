@@ -149,13 +149,12 @@ test("idle connections do not keep the page from loading", async (t) => {
 test("a wipe ends the session of a restored identity, which has received nothing, and erases the proxy", async (t) => {
   const [user, sender, directory] = [await createUser(), await createUser(), createDirectory()];
   await user.run("backup", `${sender.directory}/backup`);
+  await runCommand(directory, ["restore", `${sender.directory}/backup`]);
   const program = startProgram(["--data-dir", directory, "--tcp-only", "ui", "--no-open"]);
   t.after(program.stop);
   const page = await openPage(t, JSON.parse(await program.readLine()).url);
-  await page.waitForText("Welcome to Gullwing");
-  const base64 = fs.readFileSync(`${sender.directory}/backup`, "base64");
-  await page.callMethod("app.restore", { base64, passphrase: PASSPHRASE });
-  await page.reload();
+  await page.getByLabel("Passphrase").fill(PASSPHRASE);
+  await page.clickButton("Unlock");
   await page.waitForText("What happened to your old device?");
   assert.equal((await page.callMethod("status")).is_connected, null);
   await runCommand(directory, ["wipe", "--yes"]);

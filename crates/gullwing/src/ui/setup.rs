@@ -185,11 +185,7 @@ pub(super) async fn call_setup_method(
         }
         Call::Restore { base64, passphrase, proxy } => {
             let backup = decode_base64(&base64)?;
-            let restore_client = async {
-                let client = Client::restore_backup(directory, &passphrase, backup, build_options(proxy)).await?;
-                client.set_unfinished_setup(Some(&UnfinishedSetup::Restore)).map(|()| client)
-            };
-            app.open_session(restore_client).await?;
+            app.open_session(Client::restore_backup(directory, &passphrase, backup, build_options(proxy))).await?;
         }
         Call::Unlock { passphrase } => {
             app.open_session(Client::open(directory, &passphrase, app.options.clone())).await?

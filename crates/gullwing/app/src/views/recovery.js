@@ -48,7 +48,6 @@ export function showRestored(finish) {
     const submit = async () => {
       for (const name of checklist.listUnchecked()) await callMethod("contact.block", { name });
       await callMethod("contact.list");
-      await callMethod("setup.finish");
       await finish();
     };
     const form = createForm({ content: [checklist.element], submitLabel: translate("common.continue"), submit });
