@@ -8,6 +8,7 @@ mod disk_faults;
 mod false_claims;
 mod fixture;
 mod hints;
+mod late_peers;
 mod losses;
 mod recovery;
 mod repair;
