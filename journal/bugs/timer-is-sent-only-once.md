@@ -9,3 +9,5 @@
 - **Cost:** A token per conversation with a timer and such event, and one with the first message after the upgrade. What the peer writes before it has
   the setting again is kept.
 - **Test:** `both_ends_agree_on_the_timer_again_after_either_has_lost_it`, `a_stranger_that_has_lost_the_timer_gets_it_only_with_the_next_reply`.
+- **Afterwards:** the model-based test (seeds 23, 114 and 193) found that a restore could overtake the setting of the former device, which then counted as
+  agreed. `a_restored_contact_gets_back_the_timer_that_its_restore_has_overtaken` shows it.

@@ -279,3 +279,16 @@ async fn a_blocked_contact_that_joins_a_group_later_gets_no_new_link() {
     }
     assert!(!knows_mailbox(&carol, &bob), "the blocked contact has the new link");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_contact_gets_back_the_timer_that_its_restore_has_overtaken() {
+    let network = TestNetwork::new();
+    let [gusta, old_device] = create_users(&network);
+    let backup = old_device.copy_identity(20);
+    old_device.set_timer("gusta", Some(3600), TIMEOUT).await.unwrap();
+    let (timer_envelopes, bob) = (take_envelopes(&network), restore_backup(&backup, 21));
+    exchange_messages(&[&bob, &gusta]).await;
+    deliver_envelopes(&network, &gusta, &timer_envelopes).await;
+    exchange_messages(&[&gusta, &bob]).await;
+    assert_eq!(get_contact(&bob, "gusta").timer_seconds, Some(3600));
+}

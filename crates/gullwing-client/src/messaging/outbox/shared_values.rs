@@ -148,10 +148,15 @@ pub(crate) fn record_peer_part(
     for value in SHARED_VALUES {
         let has_other_value = has_other_timer && value == SharedValue::Timer;
         let agreement = AGREEMENTS.get(transaction, &(id, value))?;
-        let Some(mut agreement) = agreement.or(has_other_value.then(Agreement::default)) else { continue };
+        let is_needed = has_other_value || (value == SharedValue::Timer && header.predecessor.is_some());
+        let Some(mut agreement) = agreement.or(is_needed.then(Agreement::default)) else { continue };
+        // The peer's restore can overtake a value that only its former device has.
+        let precedes_restore = *kind == MessageKind::INSTRUCTION
+            && agreement.message_id.is_none()
+            && agreement.restored_stream_id.is_some_and(|stream_id| stream_id != header.stream_id);
         let is_restored = header.predecessor.is_some()
             && agreement.restored_stream_id.replace(header.stream_id) != Some(header.stream_id);
-        if is_restored || has_other_value {
+        if is_restored || has_other_value || precedes_restore {
             if find_transit_state(router, transaction, &agreement)?.is_none() {
                 agreement.hash = None;
             }
