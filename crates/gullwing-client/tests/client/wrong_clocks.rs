@@ -6,15 +6,18 @@ use std::task::Poll;
 use std::time::Duration;
 
 use gullwing_client::PollMode::{self, Full, Routine};
-use gullwing_client::{RoutingOptions, SendStatus};
+use gullwing_client::store::MemoryStore;
+use gullwing_client::{Event, Notice, RoutingOptions, SendStatus};
 use gullwing_protocol::directory::{Direction, OperatorClass};
+use gullwing_runtime::clock::Clock as _;
 use gullwing_testnet::clock::MachineClock;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::{sleep, timeout};
 
-use crate::groups::{NAMES, create_team, list_team_texts, poll_users, write_to_team};
+use crate::absences::{refill_tokens, skip_days};
+use crate::groups::{NAMES, create_team, create_users, list_team_texts, poll_users, write_to_team};
 use crate::moves::get_contact;
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
@@ -215,6 +218,110 @@ async fn a_short_poll_corrects_the_clock_although_one_class_is_silent() {
     assert_eq!(list_texts(&bob), ["today"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_correction_during_the_wait_of_a_poll_erases_no_withheld_message() {
+    let network = TestNetwork::new();
+    let [administrator, invitee] = create_users(&network);
+    for _ in 0..3 {
+        administrator.save_text("bob", "direct").await;
+        wait_with_directory(&network, DAY).await;
+    }
+    administrator.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+    write_to_team(&administrator, "withheld").await;
+    let clock = Arc::new(DeviceClock::new(&network, -365 * DAY_S));
+    let (invitee, handler_clock) = (clock.start_process(&invitee), clock.clone());
+    invitee.set_event_handler(move |event| {
+        if matches!(event, Event::Waiting(_)) {
+            handler_clock.set_error(0);
+        }
+    });
+    let report = invitee.run_poll(Full).await;
+    assert!(clock.0.now() == network.get_time() && report.missing.is_empty(), "{report:?}");
+    invitee.run_poll(Full).await;
+    invitee.accept_group("team", TIMEOUT).await.unwrap();
+    assert_eq!(list_team_texts(&invitee), ["withheld"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mailbox_that_was_created_with_a_fast_clock_gets_cover() {
+    let network = TestNetwork::new();
+    let clock = DeviceClock::new(&network, 30 * DAY_S);
+    let user =
+        User::with_clock(&network, Arc::new(MemoryStore::default()), 2, RoutingOptions::default(), clock.0.clone());
+    clock.set_error(0);
+    network.lock().nodes.storage.serves_cover = true;
+    sleep(11 * HOUR).await;
+    user.run_poll(Routine).await;
+    assert_eq!(network.lock().nodes.storage.cover_acknowledgement_count, 8 * 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_invitation_counts_if_it_was_used_in_time_however_late_that_is_fetched() {
+    for (join_day, expected_notice) in [(26, Notice::Joined), (31, Notice::InvitationRefused)] {
+        let network = TestNetwork::new();
+        let [inviter, invitee] = [1, 2].map(|seed| User::new(&network, seed));
+        let invitation = inviter.create_invitation("bob", None, None).await.unwrap();
+        skip_days(&network, join_day).await;
+        refill_tokens(&network, &invitee, 1);
+        assert_eq!(invitee.join(&invitation, "gusta", TIMEOUT).await.unwrap().status, SendStatus::Saved);
+        skip_days(&network, 5).await;
+        let inviter = DeviceClock::new(&network, 400 * DAY_S).start_process(&inviter);
+        inviter.create_invitation("carol", None, None).await.unwrap();
+        assert_eq!(inviter.run_poll(Full).await.delivered[0].message.notice, Some(expected_notice));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_during_an_outage_of_the_validators_keeps_the_known_lag_of_the_clock() {
+    let (network, alice, _bob) = create_mutual_contacts();
+    let alice = DeviceClock::new(&network, -40 * 60).start_process(&alice);
+    alice.save_text("bob", "with a current directory").await;
+    sleep(Duration::from_mins(48)).await;
+    alice.save_text("bob", "with an old directory").await;
+    alice.suspend();
+    sleep(DAY / 2 - Duration::from_mins(43)).await;
+    alice.save_text("bob", "after midnight").await;
+}
+
+/// Restores one backup twice, with a clock that is wrong during each restore. The second must outrank the first.
+async fn assert_later_restore_counts(errors_s: [i64; 2]) {
+    let (network, alice, bob) = create_mutual_contacts();
+    let mut revisions = Vec::new();
+    for (seed, error_s) in (10..).zip(errors_s) {
+        sleep(HOUR).await;
+        let (backup, clock) = (bob.copy_without_tokens(seed), DeviceClock::new(&network, error_s));
+        backup.store.write(|transaction| transaction.put_record("pending_restore", &[], &[])).unwrap();
+        let device = clock.start_process(&backup);
+        clock.set_error(0);
+        device.confirm_contact_list().unwrap();
+        device.save_text("alice", "restored").await;
+        alice.run_poll(Full).await;
+        revisions.push(device.get_link(None).unwrap().route.route().revision);
+    }
+    assert!(revisions[0] < revisions[1], "the later restore has the lower revision: {revisions:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_with_a_slow_clock_outranks_an_earlier_one() {
+    assert_later_restore_counts([0, -DAY_S]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later restore has the lower revision")]
+async fn a_restore_with_a_fast_clock_does_not_outrank_a_later_one() {
+    assert_later_restore_counts([DAY_S, 0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "erased early")]
+async fn a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked() {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    alice.save_text("bob", "secret").await;
+    bob.run_poll(Full).await;
+    let bob = DeviceClock::new(&network, DAY_S).start_process(&bob);
+    assert_eq!(list_texts(&bob), ["secret"], "erased early");
+}
+
 /// Runs `operation` until it has waited `await_count` times. Returns its output if it ends before that.
 async fn run_until_await<T>(mut operation: Pin<&mut impl Future<Output = T>>, mut await_count: usize) -> Option<T> {
     std::future::poll_fn(|context| match operation.as_mut().poll(context) {
@@ -338,21 +445,21 @@ async fn check_each_await(seed: u64, check_case: impl AsyncFn(usize, ClockFault)
 
 #[tokio::test(start_paused = true)]
 async fn a_step_or_a_sleep_at_any_await_of_a_full_poll_loses_nothing() {
-    for seed in 0..2 {
+    for seed in 0..6 {
         check_each_await(seed, async |await_index, fault| check_poll(Full, await_index, fault).await).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_step_or_a_sleep_at_any_await_of_a_routine_poll_loses_nothing() {
-    for seed in 2..4 {
+    for seed in 6..14 {
         check_each_await(seed, async |await_index, fault| check_poll(Routine, await_index, fault).await).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_step_or_a_sleep_at_any_await_of_a_send_loses_nothing() {
-    for seed in 4..16 {
+    for seed in 14..44 {
         check_each_await(seed, check_send).await;
     }
 }
