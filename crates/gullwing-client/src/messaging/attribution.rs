@@ -7,7 +7,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_routing::revocations::get_upgrade_epoch;
 
 use super::routes::{is_contact_revoked, is_revoked};
-use crate::contacts::{self, ContactRecord, FormerMailbox, SenderKey};
+use crate::contacts::{self, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
 use crate::groups;
 use crate::identities::{self, Binding, ProvenRoute};
 use crate::model::attribution::Attribution;
@@ -85,7 +85,7 @@ pub(super) fn identify_sender(
         None => find_group_recipient(transaction, mailbox_id, envelope)?,
         recipient_id => recipient_id,
     };
-    let proven = find_proven_route(transaction, mailbox_id, envelope, recipient_id)?;
+    let proven = find_proven_route(transaction, mailbox_id, envelope, (recipient_id, owner.as_ref()))?;
     let (recipient_id, proven_route) = proven.map_or((recipient_id, None), |(id, route)| (Some(id), Some(route)));
     let identity_key = SenderKey::Identity(certificate.identity_id());
     let key = match recipient_id {
@@ -154,7 +154,7 @@ fn find_proven_route(
     transaction: &mut dyn Transaction,
     mailbox_id: MailboxId,
     envelope: &OpenedEnvelope,
-    known_id: Option<LocalIdentityId>,
+    (known_id, sender): (Option<LocalIdentityId>, Option<&ContactRecord>),
 ) -> Result<Option<(LocalIdentityId, ProvenRoute)>, StoreError> {
     let Some(proof) = envelope.route_proof else { return Ok(None) };
     let identity = match known_id {
@@ -164,6 +164,16 @@ fn find_proven_route(
             .find(|identity| identity.has_public_id(envelope.recipient_id)),
     };
     let Some(identity) = identity else { return Ok(None) };
+    // Most envelopes repeat the acknowledged route. Its proof needs no signature, unless two generations have that route.
+    let is_acknowledged = |other: &Conversation| {
+        (other.identity_id, other.mailbox_id, other.revision) == (identity.id, mailbox_id, proof.revision)
+            && other.route_status == RouteStatus::Acknowledged
+    };
+    if (proof.revision > 0 || identity.predecessor.is_none())
+        && sender.is_some_and(|contact| contact.conversations.iter().any(is_acknowledged))
+    {
+        return Ok(Some((identity.id, ProvenRoute { revision: Some(proof.revision), has_current_certificate: true })));
+    }
     Ok(identities::verify_route_proof(transaction, (&identity, mailbox_id), proof)?.map(|route| (identity.id, route)))
 }
 

@@ -163,7 +163,7 @@ pub(crate) fn retire_mailbox(
     if !identities::list_mailboxes(transaction)?.iter().any(is_other_in_use) {
         return Err(ClientError::LastMailbox(mailbox.name));
     }
-    let mut conversation_ids = announce_outranked_routes(router, transaction, mailbox.id)?;
+    let mut conversation_ids = announce_other_routes(router, transaction, mailbox.id)?;
     if let Some(successor) = successor {
         if successor.id == mailbox.id {
             return Err(ClientError::RetiredMailbox(mailbox.name));
@@ -194,28 +194,39 @@ pub(crate) fn retire_mailbox(
     Ok(renew_outranked_routes(router, transaction)?)
 }
 
-/// Announces the routes to other mailboxes that the link of the mailbox `id` outranks, because their peers may have
-/// added that link. Returns the conversations with an announcement.
-fn announce_outranked_routes(
+/// Tells the peers in other mailboxes their routes again if they may have selected one to the mailbox `id` instead: from
+/// its link, from a member list, or before a removal or a restore. Returns the conversations with an announcement.
+fn announce_other_routes(
     router: &Router,
     transaction: &mut dyn Transaction,
     id: MailboxId,
 ) -> Result<Vec<ConversationId>, StoreError> {
     let (binding, mut conversation_ids) = (identities::get_binding(transaction, id)?, Vec::new());
+    let group_identity_ids = Vec::from_iter(groups::list_groups(transaction)?.iter().map(|group| group.identity_id));
     for mut contact in contacts::list_contacts(transaction)? {
-        if let Some(index) = contact.find_identity_index(binding.get_identity_id())
-            && let Conversation { id: conversation_id, mailbox_id, revision, .. } = contact.conversations[index]
-            && mailbox_id != id
-            && revision < binding.revision
-            && identities::is_in_use(transaction, mailbox_id)?
-            && (gets_announcements(transaction, &contact, index)?
-                || consent::has_consent(transaction, conversation_id)?)
-        {
-            contact.conversations[index].route_status = RouteStatus::Moved(router.now());
-            contacts::save_contact(transaction, &contact)?;
-            if !contact.is_blocked {
-                announcements::queue_announcement(router, transaction, conversation_id, false)?;
-                conversation_ids.push(conversation_id);
+        for index in 0..contact.conversations.len() {
+            let Conversation { id: conversation_id, identity_id, mailbox_id, revision, route_status, .. } =
+                contact.conversations[index];
+            let Some(other_revision) = identities::get_issued_revision(transaction, (identity_id, id))? else {
+                continue;
+            };
+            let may_have_selected = route_status == RouteStatus::Unacknowledged
+                || (identity_id == binding.get_identity_id() && revision < binding.revision)
+                || (group_identity_ids.contains(&identity_id) && revision < other_revision);
+            if may_have_selected
+                && mailbox_id != id
+                && identities::is_in_use(transaction, mailbox_id)?
+                && (gets_announcements(transaction, &contact, index)?
+                    || consent::has_consent(transaction, conversation_id)?)
+            {
+                if contact.is_blocked {
+                    // Its unblock announces a moved route.
+                    contact.conversations[index].route_status = RouteStatus::Moved(router.now());
+                    contacts::save_contact(transaction, &contact)?;
+                } else {
+                    announcements::queue_announcement(router, transaction, conversation_id, false)?;
+                    conversation_ids.push(conversation_id);
+                }
             }
         }
     }

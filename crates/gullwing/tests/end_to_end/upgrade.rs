@@ -1,6 +1,7 @@
 //! Networks and clients that released versions wrote. The scripts in `../fixtures` have their histories.
 
 mod conversations;
+mod issued_routes;
 mod successive_releases;
 
 use std::path::{Path, PathBuf};

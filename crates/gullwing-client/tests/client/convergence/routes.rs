@@ -106,11 +106,9 @@ impl Scenario {
                 bob.get_link(Some(target)).or_else(|_| bob.create_mailbox(target)).unwrap();
                 bob.retire_mailbox(source, Some(target), Retirement::Graceful).unwrap();
             }
-            // The removal erases which route the peer has, so only a message of either can restore that.
             Action::Readd if is_named => {
                 bob.remove_contact(name).unwrap();
                 bob.add_contact(name, &peer.get_link(None).unwrap()).unwrap();
-                bob.send(name, b"text", TIMEOUT).await.unwrap();
             }
             Action::CreateCode if !std::mem::replace(&mut self.has_created_code, true) => {
                 bob.set_recovery_code(&get_code(0)).unwrap();

@@ -2,7 +2,7 @@
 
 use gullwing_client::PollMode::{Full, Immediate};
 use gullwing_client::{RecoveryOptions, Retirement, SendStatus};
-use gullwing_protocol::identity::{Credentials, Route};
+use gullwing_protocol::identity::{Credentials, Route, SignedRoute};
 use gullwing_protocol::mailbox::MailboxSecret;
 use tokio::time::sleep;
 
@@ -257,4 +257,55 @@ async fn a_block_covers_a_replaced_identity_that_has_written() {
     alice.unblock_contact("bob").unwrap();
     earlier_device.save_text("alice", "after the block").await;
     assert_eq!(alice.receive_texts(Full).await, ["after the block"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_tells_a_moved_contact_that_was_removed_and_added_again() {
+    let (network, alice, bob) = create_mutual_contacts();
+    bob.create_mailbox("work").unwrap();
+    bob.move_contact("alice", "work").unwrap();
+    flush_outbox(&bob).await;
+    bob.remove_contact("alice").unwrap();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    retire_mailbox(&bob, "work", "office").await;
+    pass_retirements(&network, &[&bob, &alice]).await;
+    assert_eq!(send_probe(&network, &alice, &bob).await, "alice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_tells_a_contact_that_has_the_mailbox_from_a_group_that_was_left() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    let users = [&bob, &gusta, &carol];
+    bob.accept_contact("carol").unwrap();
+    carol.save_text(&carol.accept_contact("bob").unwrap(), "acknowledges the default mailbox").await;
+    bob.create_mailbox("work").unwrap();
+    bob.move_contact("gusta", "work").unwrap();
+    exchange_automatic_messages(&network, &users).await;
+    bob.leave_group("team", TIMEOUT).await.unwrap();
+    exchange_automatic_messages(&network, &users).await;
+    retire_mailbox(&bob, "work", "office").await;
+    pass_retirements(&network, &users).await;
+    assert_eq!(send_probe(&network, &carol, &bob).await, "carol");
+}
+
+/// Mallory knows Bob's default link, and suspects that `tips` is his too.
+#[tokio::test(start_paused = true)]
+async fn the_holder_of_two_links_cannot_prove_a_route_that_combines_them() {
+    let (network, mallory, bob) = create_mutual_contacts();
+    let (link, tips_link) = (bob.get_link(None).unwrap(), bob.create_mailbox("tips").unwrap());
+    bob.add_contact("carol", &User::new(&network, 3).get_link(None).unwrap()).unwrap();
+    bob.move_contact("carol", "tips").unwrap();
+    // The implicit route ends with its revision, its mailbox and an absent signature.
+    let (mut bytes, mailbox) = (borsh::to_vec(&link.route).unwrap(), borsh::to_vec(tips_link.mailbox()).unwrap());
+    let end = bytes.len() - 1;
+    bytes[end - mailbox.len() - 4] = 1;
+    bytes[end - mailbox.len()..end].copy_from_slice(&mailbox);
+    let route: SignedRoute = borsh::from_slice(&bytes).unwrap();
+    mallory.add_contact("bob", &route.into()).unwrap();
+    assert!(writes_to(&mallory, "bob", &tips_link));
+    let sender = send_probe(&network, &mallory, &bob).await;
+    assert!(sender.starts_with("stranger-"));
+    bob.save_text(&sender, "reply").await;
+    assert!(receive_message(&mallory).await.contact.starts_with("stranger-"));
 }

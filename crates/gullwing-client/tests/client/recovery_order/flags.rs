@@ -59,6 +59,10 @@ async fn check_scenario(seed: u64) {
         phone.add_contact("alice", &alice_link).unwrap();
         forged_texts.extend(write_texts(&phone, "thief's stream", rng).await);
     }
+    if !has_code && rng.random() {
+        phone.set_recovery_code(&get_code(1)).unwrap();
+        forged_texts.extend(write_texts(&phone, "thief's successor", rng).await);
+    }
     // The owner of a copied store uses the same numbers as its thief.
     let bob = if is_copy { backup } else { backup.restore_identity(6) };
     if is_in_backup {
