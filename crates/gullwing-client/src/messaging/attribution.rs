@@ -7,10 +7,10 @@ use gullwing_protocol::time::Epoch;
 use gullwing_routing::revocations::get_upgrade_epoch;
 
 use super::routes::{is_contact_revoked, is_revoked};
-use crate::contacts::{self, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
+use crate::contacts::{self, Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
 use crate::groups;
 use crate::identities::{self, Binding, ProvenRoute};
-use crate::model::attribution::Attribution;
+use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Transaction};
 
@@ -132,6 +132,19 @@ pub(super) fn identify_sender(
         _ => Attribution::Stranger,
     };
     Ok(IdentifiedSender { attribution, key, contact, relation, identity_id, proven_route, owner_conversation_id })
+}
+
+/// Returns whether the sender of `received` claims to succeed a contact, and the user has not decided that.
+pub(super) fn is_open_claimant(
+    transaction: &mut dyn Transaction,
+    received: &AttributedEnvelope<'_>,
+) -> Result<bool, StoreError> {
+    let endorsement = received.envelope.endorsement.filter(|_| received.attribution == Attribution::Stranger);
+    let Some(endorsement) = endorsement else { return Ok(false) };
+    let id = received.envelope.certificate.identity_id();
+    let is_open =
+        |claim: &Claim| claim.status != ClaimStatus::Resolved && claim.route.certificate().identity_id() == id;
+    Ok(find_owner(transaction, &endorsement.predecessor())?.is_some_and(|contact| contact.claims.iter().any(is_open)))
 }
 
 /// Returns whether the log or the state of its `owner` rules out the device of `certificate`.

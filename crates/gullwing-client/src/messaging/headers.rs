@@ -3,6 +3,7 @@
 use gullwing_protocol::message::{ConversationHeader, MessagePart, MessageReference, StreamAcknowledgement, StreamId};
 use itertools::Itertools as _;
 
+use super::attribution::is_open_claimant;
 use super::confirmations::queue_confirmation;
 use super::members::record_rollback;
 use super::outbox::{OutboxRecord, Payload, fork_stream};
@@ -50,7 +51,9 @@ pub(crate) fn apply_header(
     if !is_verified && !log.has_room_for_stream(header.stream_id) {
         return Ok(false);
     }
-    let is_forked = record_own_stream(router, transaction, &mut log, received, is_verified)?;
+    // A claimant's earlier messages are in the conversation that it claims, so this one would miss them.
+    let is_trusted = is_verified && !is_open_claimant(transaction, received)?;
+    let is_forked = record_own_stream(router, transaction, &mut log, received, is_trusted)?;
     if is_verified {
         let is_whole = received.is_complete || !received.envelope.part.kind.is_content();
         if header.requests_confirmation && is_whole {

@@ -4,12 +4,15 @@ use gullwing_protocol::message::{MembershipId, MessageId};
 use gullwing_protocol::time::Epoch;
 
 use super::contact_changes::save_changes;
+use super::outbox::{ControlPurpose, queue_control};
 use super::{announcements, links, moves, routes};
-use crate::contacts::{self, ContactRecord, SenderKey, suggestions};
+use crate::contacts::{self, ContactRecord, Conversation, SenderKey, suggestions};
+use crate::conversations::ConversationLog;
 use crate::groups::{self, GroupRecord};
 use crate::model::event::Event;
 use crate::model::group::{GroupState, Party, Role, Rollback};
 use crate::model::ids::ConversationId;
+use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::UnlistedMessage;
@@ -85,6 +88,16 @@ pub(crate) fn open_member(
     is_changed |= contact.conversations[index].peer != known_peer;
     if is_changed {
         save_changes(transaction, &mut contact, events)?;
+        // The member does not know that this user has the listed route. Until it does, their safety numbers differ.
+        let Conversation { id, peer, .. } = contact.conversations[index];
+        if let [Some(old), Some(new)] = [known_peer, peer].map(|peer| peer.last_route().map(PeerVersion::from))
+            && (old.generation == new.generation && old.mailbox_id != new.mailbox_id)
+            && routes::is_accepted(transaction, id)?
+        {
+            let mut log = ConversationLog::load(transaction, id)?;
+            queue_control(router, transaction, &mut log, ControlPurpose::default(), true)?;
+            log.save(transaction)?;
+        }
     }
     if let Ok(name) = names::validate_name(&party.name) {
         suggestions::suggest_name(transaction, &contact, name, false)?;

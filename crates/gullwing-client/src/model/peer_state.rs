@@ -27,15 +27,16 @@ pub(crate) struct PeerState {
     activity: Option<Activity>,
 }
 
-/// The epochs in which the highest generation has sealed envelopes.
+/// The epochs in which the device of the highest generation has sealed envelopes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Activity {
+    /// That of `revision`, which may be 0 on the device of generation 1.
     generation: u16,
     /// The highest revision. It is not signed, so it selects no route.
     revision: u32,
     first_epoch: Epoch,
     last_epoch: Epoch,
-    /// The last epoch of any lower revision of `generation`.
+    /// The last epoch of any lower revision of that device.
     last_replaced_epoch: Option<Epoch>,
 }
 
@@ -80,10 +81,10 @@ impl From<SignedRoute> for PeerState {
 
 impl Activity {
     fn merge(self, other: Self) -> Self {
-        let get_rank = |activity: &Self| (activity.generation, activity.revision);
+        let get_rank = |activity: &Self| (activity.generation.max(1), activity.revision, activity.generation);
         let (low, high) = if get_rank(&self) <= get_rank(&other) { (self, other) } else { (other, self) };
         let last_replaced_epoch = low.last_replaced_epoch.max(high.last_replaced_epoch);
-        if low.generation < high.generation {
+        if low.generation.max(1) < high.generation {
             high
         } else if low.revision < high.revision {
             Self { last_replaced_epoch: last_replaced_epoch.max(Some(low.last_epoch)), ..high }
@@ -130,22 +131,26 @@ impl PeerState {
     /// the route of generation 1.
     pub(crate) fn merge_and_compare(self, other: Self) -> Self {
         let merged = self.merge(other);
-        let contests_selection = |route: SignedRoute| {
-            merged.route.is_some_and(|selected| {
-                (route.certificate().generation(), selected.certificate().generation()) == (0, 1)
-                    && route.route().revision > selected.route().revision
-                    && route.route().mailbox != selected.route().mailbox
-            })
+        // A route that has lost to one with the same mailbox has left only its revision.
+        let activity = merged.activity.filter(|activity| activity.generation == 0);
+        let contests_route = |selected: &SignedRoute, route: SignedRoute| {
+            let revision = match route.certificate().generation() {
+                0 => Some(route.route().revision),
+                _ => activity.filter(|_| self.route == Some(route)).map(|activity| activity.revision),
+            };
+            revision > Some(selected.route().revision) && route.route().mailbox != selected.route().mailbox
         };
-        let is_contested =
-            merged.certificate.generation() == 1 && self.route.into_iter().chain(other.route).any(contests_selection);
+        let selected = merged.get_current_route().filter(|selected| selected.certificate().generation() == 1);
+        let is_contested = selected.is_some_and(|selected| {
+            self.route.into_iter().chain(other.route).any(|route| contests_route(selected, route))
+        });
         Self { has_second_key: merged.has_second_key || is_contested, ..merged }
     }
 
     /// Discards what the devices of a conflict have said, if the user vouches for the `certificate` of one of them.
     pub(crate) fn resolve_conflict(self, certificate: &Certificate) -> Self {
         match (certificate.generation(), self.certificate.generation()) {
-            (0, 1) if self.has_second_key => self.certificate.into(),
+            (0, 1) if self.has_conflict() => self.certificate.into(),
             (generation, other) if generation == other && self.has_conflict() => (*certificate).into(),
             _ => self,
         }
@@ -173,7 +178,7 @@ impl PeerState {
     /// Returns whether two devices use the current generation.
     pub(crate) fn has_conflict(&self) -> bool {
         let has_running_copy = |activity: Activity| {
-            activity.generation == self.certificate.generation()
+            activity.generation.max(1) == get_device_generation(&self.certificate)
                 && activity.last_replaced_epoch >= Some(activity.first_epoch + COPY_DETECTION_EPOCH_COUNT)
         };
         self.has_second_key || self.activity.is_some_and(has_running_copy)

@@ -138,3 +138,22 @@ fn a_conflict_lasts_until_a_higher_generation_or_an_added_link() {
         assert!(!state.resolve_conflict(devices.generations[2].certificate()).has_conflict());
     }
 }
+
+#[test]
+fn a_later_route_of_generation_0_conflicts_in_every_order_unless_it_has_the_selected_mailbox() {
+    let devices = Devices::generate(&mut StdRng::seed_from_u64(0));
+    let build_state = |(generation, revision, mailbox_index)| {
+        PeerState::from(devices.sign_route(generation, revision, mailbox_index)).with_activity(revision, Epoch(0))
+    };
+    for (routes, expects_conflict) in [
+        ([(0, 3, 0), (1, 1, 0), (1, 2, 1)], true),
+        ([(0, 3, 0), (1, 1, 0), (1, 2, 0)], false),
+        ([(0, 1, 0), (1, 2, 1), (1, 3, 2)], false),
+    ] {
+        for routes in routes.into_iter().permutations(3) {
+            let state = routes.iter().copied().map(build_state).reduce(PeerState::merge_and_compare).unwrap();
+            assert_eq!(state.has_conflict(), expects_conflict, "routes={routes:?}");
+            assert_eq!(state.last_route().unwrap().certificate().generation(), 1, "routes={routes:?}");
+        }
+    }
+}

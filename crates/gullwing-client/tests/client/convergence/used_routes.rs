@@ -309,3 +309,16 @@ async fn the_holder_of_two_links_cannot_prove_a_route_that_combines_them() {
     bob.save_text(&sender, "reply").await;
     assert!(receive_message(&mallory).await.contact.starts_with("stranger-"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_named_members_have_one_safety_number_after_one_has_moved_the_administrator() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    bob.accept_contact("carol").unwrap();
+    carol.accept_contact("bob").unwrap();
+    let link = bob.create_mailbox("work").unwrap();
+    bob.move_contact("gusta", "work").unwrap();
+    exchange_automatic_messages(&network, &[&bob, &gusta, &carol]).await;
+    assert!(writes_to(&carol, "bob", &link));
+    assert_eq!(carol.get_safety_number("bob").unwrap(), bob.get_safety_number("carol").unwrap());
+}

@@ -1,9 +1,11 @@
 //! What a recovery, a block or a replaced link leaves unchanged.
 
+use gullwing_client::DeliveryState::Confirmed;
 use gullwing_client::PollMode::Full;
-use gullwing_client::RecoveryOptions;
+use gullwing_client::{Event, RecoveryOptions};
 
 use crate::convergence::used_routes::{exchange_automatic_messages, pass_retirements};
+use crate::delivery::list_delivery_states;
 use crate::groups::get_code;
 use crate::identity::receive_message;
 use crate::moves::{deliver_envelopes, retire_mailbox, take_envelopes};
@@ -95,4 +97,20 @@ async fn the_messages_that_a_block_has_discarded_are_not_repeated_after_the_cont
         exchange_automatic_messages(&network, &[&alice, &bob]).await;
         assert_eq!(bob.list_received_texts(), [""; 0], "is_removed_first={is_removed_first}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_without_a_code_causes_no_missing_report_of_a_delivered_message() {
+    let (network, alice, phone) = create_mutual_contacts();
+    for text in ["first", "second", "third"] {
+        phone.save_text("alice", text).await;
+    }
+    alice.run_poll(Full).await;
+    let (bob, events) = (phone.recover_identity(&get_code(0), 3).await, alice.record_events());
+    exchange_automatic_messages(&network, &[&alice]).await;
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    alice.save_text("bob", "reply").await;
+    exchange_automatic_messages(&network, &[&bob, &alice]).await;
+    assert!(events.try_iter().all(|event| !matches!(event, Event::Missing(_))));
+    assert_eq!(list_delivery_states(&bob), [Confirmed; 3]);
 }
