@@ -56,13 +56,17 @@ pub(crate) async fn attempt_messages(
     messages: impl IntoIterator<Item = (MessageId, Duration)>,
     deadline: Instant,
 ) -> Result<Vec<SendReport>, StoreError> {
-    let attempts = Vec::from_iter(messages).into_iter().map(|(id, delay)| async move {
+    let messages = Vec::from_iter(messages);
+    let sends = Vec::from_iter(messages.iter().map(|(id, _)| client.active_sends().join_send(*id)));
+    let attempts = messages.into_iter().map(|(id, delay)| async move {
         match run_attempts(client, id, RetryPolicy::Poll, delay, deadline, &Notify::new()).await {
             Err(error) if is_withdrawal(&error) => Ok(None),
             result => result.or_else(|error| build_pending_report(client, id, Some(error.to_string()))).map(Some),
         }
     });
-    Ok(try_join_all(attempts).await?.into_iter().flatten().collect())
+    // The attempt of one message also sends the instruction or announcement that it needs, whose own attempt then yields.
+    let reports = try_join_all(attempts).await?.into_iter().zip(sends);
+    Ok(reports.filter_map(|(report, send)| send.saved_report.get().cloned().or(report)).collect())
 }
 
 /// Attempts the message `id` after `delay`, until it is saved, `policy` ends the attempts or `deadline` passes. For

@@ -322,3 +322,14 @@ async fn two_named_members_have_one_safety_number_after_one_has_moved_the_admini
     assert!(writes_to(&carol, "bob", &link));
     assert_eq!(carol.get_safety_number("bob").unwrap(), bob.get_safety_number("carol").unwrap());
 }
+
+/// The attempt of the announcement sends the member's report first, beside the attempt of that report.
+#[tokio::test(start_paused = true)]
+async fn the_notices_of_a_members_move_are_all_reported_as_saved() {
+    let network = TestNetwork::new();
+    let [_gusta, bob, _carol] = create_team(&network).await;
+    bob.create_mailbox("work").unwrap();
+    bob.move_contact("gusta", "work").unwrap();
+    let reports = bob.send_move_notices(TIMEOUT).await.unwrap();
+    assert_eq!(Vec::from_iter(reports.iter().map(|report| report.status)), [SendStatus::Saved; 2]);
+}
