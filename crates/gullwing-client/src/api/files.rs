@@ -10,9 +10,10 @@ use gullwing_protocol::message::{
     CHUNK_LENGTH, FileDescriptor, MAX_FILE_LENGTH, MessageId, compute_chunk_hash, compute_file_hash,
     count_file_envelopes,
 };
+use gullwing_protocol::request::Refusal;
 use gullwing_runtime::files::{WithPath as _, export_file};
 use rand::RngExt as _;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::messaging::drafts::Draft;
 use crate::messaging::file_reception::list_incomplete_files;
@@ -23,6 +24,7 @@ use crate::model::ids::FileKey;
 use crate::model::message::MessageDirection;
 use crate::scheduler::erase_expired_messages;
 use crate::store::StoreError;
+use crate::tokens::TokenError;
 use crate::{Client, ClientError, RecipientReport, SendOptions, contacts, files, groups, history, unlisted};
 
 /// The tokens that are fetched before the first chunk of a file is sent. They take one round trip.
@@ -48,7 +50,7 @@ pub struct IncomingFile {
     pub group: Option<String>,
     /// The bytes that have arrived, rounded up to whole chunks.
     pub received_length: usize,
-    /// What its sender claims, rounded in the same way.
+    /// What its sender claims, rounded in the same way. Without a claim, it is one chunk more than has arrived.
     pub total_length: usize,
 }
 
@@ -112,8 +114,8 @@ impl Client {
     /// The first step of [`Client::send_file`], which queues nothing and can therefore be cancelled: it fetches the first
     /// tokens for a file of `length` bytes, for at most `timeout`. Returns `needs_prefetch` for the second.
     pub async fn prepare_file(&self, name: &str, length: usize, timeout: Duration) -> Result<bool, ClientError> {
-        let check = self.check_file_tokens(name, self.compute_file_cost(name, length)?);
-        timeout_at(compute_deadline(timeout), check).await.unwrap_or(Ok(false))
+        let token_count = self.compute_file_cost(name, length)?;
+        self.check_file_tokens(name, token_count, compute_deadline(timeout)).await
     }
 
     /// The second step of [`Client::send_file`], which commits the file to the outbox before it uses the network.
@@ -142,9 +144,10 @@ impl Client {
         }
     }
 
-    /// Fails if no voucher can provide `token_count` tokens for `name`. An unreachable issuer is no failure. Returns
-    /// whether the user's own vouchers must provide more than the device has afterwards.
-    async fn check_file_tokens(&self, name: &str, token_count: usize) -> Result<bool, ClientError> {
+    /// Fails if no voucher can provide `token_count` tokens for `name`, today or on a later day. Without an issuer's answer
+    /// until `deadline`, the stored quotas decide. Returns whether the user's own vouchers must provide more than the device
+    /// has afterwards.
+    async fn check_file_tokens(&self, name: &str, token_count: usize, deadline: Instant) -> Result<bool, ClientError> {
         let find_shortage = || {
             let status = self.get_status()?;
             let available_count = status.count_available_tokens();
@@ -152,12 +155,20 @@ impl Client {
                 && available_count < token_count as u64;
             Ok::<_, ClientError>(is_short.then_some(ClientError::TooFewTokens { token_count, available_count }))
         };
+        let prefetch_tokens = async |count| timeout_at(deadline, self.wallet().prefetch(count)).await.ok();
         // A redemption also updates the quotas, which other holders of a voucher may have lowered.
         let first_count = token_count.min(self.count_tokens()? + FIRST_REDEMPTION_COUNT);
-        let result = if find_shortage()?.is_none() { self.wallet().prefetch(first_count).await } else { Ok(()) };
+        let mut result = if find_shortage()?.is_none() { prefetch_tokens(first_count).await } else { None };
+        // A stored quota may precede a refill, or be only the rest of a day's allowance. The issuers tell, and a request for
+        // the whole file redeems nothing unless it is covered.
+        if find_shortage()?.is_some() {
+            result = prefetch_tokens(token_count).await;
+        }
         let error = match (find_shortage()?, result) {
+            (_, Some(Err(TokenError::Refused(Refusal::AllowanceExhausted)))) => return Ok(false),
+            (_, Some(Err(error @ TokenError::AllowanceTooSmall { .. }))) => error.into(),
             (Some(error), _) => error,
-            (None, Err(error)) if !error.is_retriable() => error.into(),
+            (None, Some(Err(error))) if !error.is_retriable() => error.into(),
             (None, _) => return Ok(first_count < token_count),
         };
         let is_group = self.store().read(|transaction| groups::find_id(transaction, name))?.is_some();
@@ -165,8 +176,8 @@ impl Client {
             [contact] if !is_group => contact.link.and_then(|link| link.voucher),
             _ => None,
         };
-        match self.wallet().redeem_link_voucher(&link_voucher.ok_or(error)?, token_count).await {
-            Err(error) if !error.is_retriable() => Err(error.into()),
+        match timeout_at(deadline, self.wallet().redeem_link_voucher(&link_voucher.ok_or(error)?, token_count)).await {
+            Ok(Err(error)) if !error.is_retriable() => Err(error.into()),
             _ => Ok(false),
         }
     }

@@ -5,6 +5,7 @@ use gullwing_protocol::identity::VouchedStream;
 use gullwing_protocol::message::MessageKind;
 
 use super::attribution::{IdentifiedSender, Relation, identify_sender};
+use super::file_reception::shares::admit_part;
 use super::messages::CompletedMessage;
 use super::outbox::shared_values;
 use super::reassembly::PartialMessage;
@@ -21,7 +22,7 @@ use crate::model::peer_state::PeerState;
 use crate::model::stream::FINAL_REPEAT_AGE;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::{files, identities, received_ids};
+use crate::{identities, received_ids};
 
 /// Applies `received`, which arrived in the mailbox `mailbox_id`, and adds the events to emit after the commit.
 pub(crate) fn accept_envelope(
@@ -51,22 +52,12 @@ pub(crate) fn accept_envelope(
     if is_blocked && is_new_content {
         received_ids::record_blocked_id(transaction, mailbox_id, id)?;
     }
-    // A refused chunk is not acknowledged, so its sender can send it again.
-    let is_refused = is_new_content
-        && !is_blocked
-        && part.kind == MessageKind::FILE_CHUNK
-        && !files::has_stranger_capacity(transaction, sender.contact.as_ref().map(|contact| contact.id))?
-        && file_reception::is_share_limited(transaction, sender.contact.as_ref(), part.header.group_id)?;
-    if is_refused {
-        received_ids::record_missing_id(transaction, id)?;
-        reassembly::discard_parts(transaction, id, |_| true)?;
-    }
-    let partial = (is_content && !is_blocked && !is_refused)
-        .then(|| reassembly::collect_parts(transaction, mailbox_id, received));
+    let partial = (is_content && !is_blocked).then(|| reassembly::collect_parts(transaction, mailbox_id, received));
     let partial = partial.transpose()?;
     let message = partial.as_ref().and_then(|partial| partial.join_parts(part.part_count));
-    let delivered_id =
-        message.as_ref().map_or(Ok(None), |(_, body)| received_ids::record_delivery(transaction, part.seed, body))?;
+    let delivered_id = message
+        .as_ref()
+        .map_or(Ok(None), |(_, body)| file_reception::record_arrival(transaction, identity_id, part, body))?;
     let is_visible = delivered_id.is_some() || (is_new_content && !is_blocked);
     let mut attributed = AttributedEnvelope {
         envelope,
@@ -94,17 +85,16 @@ pub(crate) fn accept_envelope(
     let is_forked = headers::apply_header(router, transaction, &attributed, events)?;
 
     if let Some(partial) = partial {
-        let contact_id = contact.as_ref().map(|(contact, _)| contact.id);
-        reassembly::save_parts(transaction, mailbox_id, envelope, &PartialMessage { contact_id, ..partial })?;
-    }
-    if let Some((contact, index)) = contact.as_ref().filter(|_| delivered_id.is_some() || is_refused) {
-        let (conversation_id, mailbox, received) = (contact.conversations[*index].id, mailbox.name, attributed);
-        let (id, (envelope_ids, body)) = (delivered_id.unwrap_or(id), message.unwrap_or_default());
-        let message =
-            CompletedMessage { id, contact, conversation_id, mailbox, received, is_forked, envelope_ids, body };
-        match is_refused {
-            true => content::report_refused_file(router, transaction, &message, events)?,
-            false => content::apply_content(router, transaction, message, events)?,
+        let partial = PartialMessage { contact_id: contact.as_ref().map(|(contact, _)| contact.id), ..partial };
+        reassembly::save_parts(transaction, mailbox_id, envelope, &partial)?;
+        if let Some((contact, index)) = &contact {
+            let (conversation_id, mailbox, received) = (contact.conversations[*index].id, mailbox.name, attributed);
+            let (id, (envelope_ids, body)) = (delivered_id.unwrap_or(id), message.unwrap_or_default());
+            let message =
+                CompletedMessage { id, contact, conversation_id, mailbox, received, is_forked, envelope_ids, body };
+            if admit_part(router, transaction, &message, partial.get_first_part(), events)? && delivered_id.is_some() {
+                content::apply_content(router, transaction, message, events)?;
+            }
         }
     }
     if let Some(id) = attributed.conversation_id.filter(|_| attribution.is_verified()) {

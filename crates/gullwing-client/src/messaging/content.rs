@@ -121,6 +121,22 @@ pub(crate) fn delete_unlisted_messages(
     Ok(())
 }
 
+/// Returns `message` with `record` as a withheld one, without its body. Its timer starts at its delivery, and so does not
+/// shorten the wait.
+pub(super) fn build_withheld_message(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    CompletedMessage { received, .. }: &CompletedMessage<'_>,
+    record: HistoryRecord,
+) -> Result<WithheldMessage, StoreError> {
+    let expires_at = router.now() + MAX_WITHHOLDING_TIME;
+    record_time(router, transaction, TimeKind::IncomingExpiry, expires_at)?;
+    let requests_confirmation =
+        received.envelope.part.header.requests_confirmation && received.attribution.is_verified();
+    let arrival = (received.identity_id, received.epoch);
+    Ok(WithheldMessage { record, body: Vec::new(), arrival, requests_confirmation, expires_at })
+}
+
 /// Applies the received `message`, and adds the events of what the history gains by it.
 pub(super) fn apply_content(
     router: &Router,
@@ -139,20 +155,9 @@ pub(super) fn apply_content(
             return Ok(());
         }
     }
-    // A timer starts at the delivery, so it does not shorten the wait for a group.
-    let timer_seconds = record.timer_seconds.filter(|_| record.group_id.is_none());
-    let transfer_expiry = timers::compute_transfer_expiry(timer_seconds, router.now());
-    let mut withheld = WithheldMessage {
-        record,
-        body,
-        arrival: (received.identity_id, received.epoch),
-        requests_confirmation: received.envelope.part.header.requests_confirmation
-            && received.attribution.is_verified(),
-        expires_at: transfer_expiry.into_iter().fold(router.now() + MAX_WITHHOLDING_TIME, Timestamp::min),
-    };
-    record_time(router, transaction, TimeKind::IncomingExpiry, withheld.expires_at)?;
+    let mut withheld = WithheldMessage { body, ..build_withheld_message(router, transaction, &message, record)? };
     match withheld.record.kind {
-        MessageKind::FILE_CHUNK => return apply_chunk(router, transaction, (message.contact, withheld), events),
+        MessageKind::FILE_CHUNK => return apply_chunk(router, transaction, withheld, events),
         MessageKind::FILE => attach_file(transaction, message.id, &mut withheld)?,
         _ => {}
     }
@@ -170,7 +175,7 @@ pub(super) fn apply_content(
     deliver_or_withhold(router, transaction, message, withheld, events)
 }
 
-/// Tells the user, once per epoch, that a chunk like `message` was discarded for lack of space.
+/// Tells the user, once per epoch, that a file of the sender of `message` was discarded for lack of space.
 pub(super) fn report_refused_file(
     router: &Router,
     transaction: &mut dyn Transaction,

@@ -3,8 +3,9 @@
 use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 
+use super::file_reception::list_abandoned_ids;
 use super::late_copies;
-use super::reassembly::{delete_message_parts, discard_parts, list_timed_ids};
+use super::reassembly::{delete_message_parts, discard_messages, list_timed_ids};
 use super::release::is_lost_at_expiry;
 use super::submission::delete_sent_messages;
 use crate::history::{self, HistoryKey};
@@ -85,6 +86,14 @@ impl ExpiredMessages {
         Ok(Self { withheld_ids: withheld::list_expired_ids(transaction, time.timestamp())?, ..Self::default() })
     }
 
+    /// Returns the incomplete files that their senders have erased, as a complete poll from `start_time` shows.
+    pub(crate) fn find_abandoned(
+        transaction: &mut dyn Transaction,
+        start_time: CheckedTime,
+    ) -> Result<Self, StoreError> {
+        Ok(Self { withheld_ids: list_abandoned_ids(transaction, start_time.timestamp())?, ..Self::default() })
+    }
+
     /// Returns all that have a timer, also the incomplete ones.
     pub(crate) fn find_timed(transaction: &mut dyn Transaction) -> Result<Self, StoreError> {
         Ok(Self { partial_ids: list_timed_ids(transaction)?, ..Self::find(transaction, Timestamp(u64::MAX))? })
@@ -107,7 +116,7 @@ impl ExpiredMessages {
             }
         }
         withheld::delete_messages(transaction, &self.withheld_ids)?;
-        self.partial_ids.iter().try_for_each(|id| discard_parts(transaction, *id, |partial| partial.has_timer))?;
+        discard_messages(transaction, &self.partial_ids, |partial| partial.has_timer)?;
         self.draft_ids.iter().try_for_each(|id| unsent_texts::delete_text(transaction, *id))?;
         self.keys.iter().try_for_each(|key| delete_entry(router, transaction, *key).map(drop))?;
         Ok(events)

@@ -13,6 +13,7 @@ use gullwing_protocol::message::{MessageId, MessageSeed, StreamId};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use rand::RngExt as _;
 
+use super::file_sending::delete_renewals;
 use crate::conversations::{ConversationLog, SentMessage};
 use crate::message_options::delete_required_options;
 use crate::model::ids::ConversationId;
@@ -112,6 +113,7 @@ impl OutboxRecord {
     pub(crate) fn delete(&self, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
         let id = self.seed.derive_id();
         delete_progress(transaction, id)?;
+        delete_renewals(transaction, id)?;
         if matches!(self.payload, Payload::Control { .. }) {
             delete_required_options(transaction, id)?;
         }

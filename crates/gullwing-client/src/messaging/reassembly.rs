@@ -1,6 +1,6 @@
 //! The parts of long messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_delivery::inbox::{PendingMessage, ReceivedEnvelope};
@@ -17,11 +17,16 @@ use crate::contacts;
 use crate::model::event::MissingMessage;
 use crate::model::ids::{ContactId, MailboxId};
 use crate::received_ids::{is_message_blocked, is_message_delivered, record_missing_id};
-use crate::store::{Index, PartitionedTable, StoreError, Transaction};
+use crate::store::{Index, PartitionedTable, StoreError, Table, Transaction};
 
 const PARTIAL_MESSAGES: PartitionedTable<MessageId, PartialKey, PartialMessage> =
     PartitionedTable::backed_up("partial_messages_v4");
 const PARTIAL_IDS: Index<ContactId, MessageId> = Index::backed_up("partial_ids_by_contact");
+/// The bytes of each contact's partial messages that lack their first part, and under `None` those of all.
+const UNIDENTIFIED_LENGTHS: Table<Option<ContactId>, u64> = Table::backed_up("unidentified_part_lengths");
+
+/// The bytes that a partial message counts for beside its parts.
+const RECORD_LENGTH: usize = 1024;
 
 /// Only the parts with one key and one message id are joined.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -50,6 +55,25 @@ pub(crate) struct PartialMessage {
 }
 
 impl PartialMessage {
+    /// Returns the start of the body. That of a chunk identifies its file.
+    pub(super) fn get_first_part(&self) -> Option<&[u8]> {
+        self.parts.get(&0).map(|(_, body)| &**body)
+    }
+
+    /// Replaces each of the [`UNIDENTIFIED_LENGTHS`] that count this message by the result of `change` with its length.
+    fn update_lengths(&self, transaction: &mut dyn Transaction, change: fn(u64, u64) -> u64) -> Result<(), StoreError> {
+        let length = RECORD_LENGTH + self.parts.values().map(|(_, body)| body.len()).sum::<usize>();
+        for key in
+            [self.contact_id, None].iter().filter(|_| self.contact_id.is_some() && self.get_first_part().is_none())
+        {
+            match change(UNIDENTIFIED_LENGTHS.get(transaction, key)?.unwrap_or(0), length as u64) {
+                0 => _ = UNIDENTIFIED_LENGTHS.delete(transaction, key)?,
+                length => UNIDENTIFIED_LENGTHS.put(transaction, key, &length)?,
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the envelopes and the body, if all `part_count` parts are present.
     pub(super) fn join_parts(&self, part_count: u16) -> Option<(Vec<EnvelopeId>, Vec<u8>)> {
         (self.parts.len() == usize::from(part_count)).then(|| {
@@ -68,7 +92,16 @@ pub(crate) fn save_partial_message(
     if let Some(contact_id) = &partial.contact_id {
         PARTIAL_IDS.insert(transaction, contact_id, &id)?;
     }
+    partial.update_lengths(transaction, u64::saturating_add)?;
     PARTIAL_MESSAGES.put(transaction, &id, &key, partial)
+}
+
+/// Returns the bytes of the partial messages that lack their first part, of the contact `id` or else of all.
+pub(super) fn get_unidentified_length(
+    transaction: &mut dyn Transaction,
+    id: Option<ContactId>,
+) -> Result<u64, StoreError> {
+    Ok(UNIDENTIFIED_LENGTHS.get(transaction, &id)?.unwrap_or(0))
 }
 
 /// Deletes the partial messages with `id` that satisfy `predicate`, and returns them.
@@ -81,6 +114,7 @@ fn take_parts(
         PARTIAL_MESSAGES.list(transaction, &id)?.into_iter().partition(|(key, partial)| predicate(key, partial));
     for (key, partial) in &taken {
         PARTIAL_MESSAGES.delete(transaction, &id, key)?;
+        partial.update_lengths(transaction, u64::saturating_sub)?;
         if let Some(contact_id) = &partial.contact_id
             && remaining.iter().all(|(_, other)| other.contact_id != partial.contact_id)
         {
@@ -135,23 +169,25 @@ pub(crate) fn delete_message_parts(transaction: &mut dyn Transaction, id: Messag
 
 /// Erases the parts from `contact_id`. A message that is saved later still arrives.
 pub(crate) fn delete_contact_parts(transaction: &mut dyn Transaction, contact_id: ContactId) -> Result<(), StoreError> {
-    for id in PARTIAL_IDS.list(transaction, &contact_id)? {
-        discard_parts(transaction, id, |partial| partial.contact_id == Some(contact_id))?;
-    }
-    Ok(())
+    let ids = PARTIAL_IDS.list(transaction, &contact_id)?;
+    discard_messages(transaction, &ids, |partial| partial.contact_id == Some(contact_id))
 }
 
-/// Erases the partial messages with `id` that satisfy `predicate`. One that is saved again still arrives.
-pub(crate) fn discard_parts(
+/// Erases the partial messages with `ids` that satisfy `predicate`. One that is saved again still arrives.
+pub(crate) fn discard_messages(
     transaction: &mut dyn Transaction,
-    id: MessageId,
+    ids: &[MessageId],
     predicate: impl Fn(&PartialMessage) -> bool,
 ) -> Result<(), StoreError> {
-    let partials = take_parts(transaction, id, |_, partial| predicate(partial))?;
-    if partials.is_empty() || is_message_delivered(transaction, id)? {
-        return Ok(());
+    let mut envelope_ids = BTreeSet::new();
+    for &id in ids {
+        let partials = take_parts(transaction, id, |_, partial| predicate(partial))?;
+        if !partials.is_empty() && !is_message_delivered(transaction, id)? {
+            envelope_ids.extend(partials.iter().flat_map(|partial| partial.parts.values()).map(|(id, _)| *id));
+        }
     }
-    delete_parts(transaction, &partials.iter().flat_map(|partial| partial.parts.values()).map(|(id, _)| *id).collect())
+    // This reads whole tables, so it runs once.
+    delete_parts(transaction, &envelope_ids)
 }
 
 /// Returns the partial messages that have a timer.
@@ -168,6 +204,7 @@ pub(super) fn reassign_contact_parts(
     for id in PARTIAL_IDS.delete_partition(transaction, &source_id)? {
         for (key, partial) in PARTIAL_MESSAGES.list(transaction, &id)? {
             if partial.contact_id == Some(source_id) {
+                partial.update_lengths(transaction, u64::saturating_sub)?;
                 save_partial_message(transaction, id, key, &PartialMessage { contact_id: Some(target_id), ..partial })?;
             }
         }

@@ -13,7 +13,7 @@ use gullwing_protocol::time::Timestamp;
 
 use super::admission::{Admission, decide_admission};
 use super::confirmations::queue_confirmation;
-use super::file_reception::is_file_complete;
+use super::file_reception::{complete_file, find_sender_id, is_file_complete};
 use super::group_reception::apply_instruction;
 use super::messages::{CompletedMessage, insert_received_message};
 use crate::conversations::ConversationLog;
@@ -78,6 +78,7 @@ fn deliver_message(
     if message.is_instruction() && record.group_id.is_some() {
         return apply_instruction(router, transaction, id, &message, events);
     }
+    let Some(id) = complete_file(transaction, id, &message)? else { return Ok(()) };
     let delivery = insert_received_message(router, transaction, id, message.record, &message.body)?;
     events.push(Event::Delivered(Delivery { envelope_ids, ..delivery }));
     Ok(())
@@ -101,22 +102,28 @@ pub(super) fn deliver_or_withhold(
     if has_thread(router, transaction, &message)? {
         return Ok(());
     }
+    let pending = describe_pending_message(transaction, id, &message)?;
     events.push(if contact.is_stranger && withheld::exceeds_quota(transaction, contact.id)? {
         withheld::delete_messages(transaction, &[id])?;
         Event::Missing(MissingMessage {
-            id: Some(id),
+            id: pending.id,
             contact: Some(contact.name.clone()),
             epoch: Some(message.arrival.1),
         })
     } else {
-        Event::Pending(describe_pending_message(id, &message))
+        Event::Pending(pending)
     });
     Ok(())
 }
 
 /// Describes a message that waits for its group, and for none of its parts.
-fn describe_pending_message(id: MessageId, message: &WithheldMessage) -> PendingMessage {
-    PendingMessage { id: Some(id), epoch: message.arrival.1, available_count: 1, required_count: 1 }
+fn describe_pending_message(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    message: &WithheldMessage,
+) -> Result<PendingMessage, StoreError> {
+    let id = Some(find_sender_id(transaction, id)?);
+    Ok(PendingMessage { id, epoch: message.arrival.1, available_count: 1, required_count: 1 })
 }
 
 /// Delivers the withheld message `id`, if it is ready.
@@ -153,7 +160,7 @@ pub(crate) fn list_unadmitted_messages(
     let mut messages = Vec::new();
     for (id, message) in withheld::list_messages(transaction)? {
         if !has_thread(router, transaction, &message)? && is_file_complete(transaction, &message)? {
-            messages.push(describe_pending_message(id, &message));
+            messages.push(describe_pending_message(transaction, id, &message)?);
         }
     }
     Ok(messages)

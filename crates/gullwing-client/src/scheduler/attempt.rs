@@ -100,12 +100,8 @@ pub(super) async fn attempt_message(
             erase_outgoing_messages(client)?;
             continue;
         }
-        if let chunk_count @ 1.. = message.count_chunks() {
-            let (file, version) = ((message.record.seed, chunk_count), message.destination.version);
-            let indexes = client.store().read(|transaction| list_unsent_chunks(router, transaction, file, version))?;
-            if !indexes.is_empty() {
-                return Ok(Continue(UnsentChunks { indexes, version }));
-            }
+        if let Some(chunks) = client.store().read(|transaction| find_unsent_chunks(router, transaction, &message))? {
+            return Ok(Continue(chunks));
         }
         let written_at = match message.record.payload {
             Payload::Content { written_at } => written_at,
@@ -154,6 +150,18 @@ async fn check_clock(router: &Router, guard_half: GuardHalf) -> Result<(), SendE
         router.synchronize_through(Direction::Send).await?;
     }
     Ok(router.get_checked_time().map(drop).ok_or(RoutingError::NoGuard)?)
+}
+
+/// Returns the chunks that must be saved before `message`, if there are any.
+fn find_unsent_chunks(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    message: &PreparedMessage,
+) -> Result<Option<UnsentChunks>, StoreError> {
+    let chunk_count @ 1.. = message.count_chunks() else { return Ok(None) };
+    let version = message.destination.version;
+    let indexes = list_unsent_chunks(router, transaction, (message.record.seed, chunk_count), version)?;
+    Ok((!indexes.is_empty()).then_some(UnsentChunks { indexes, version }))
 }
 
 /// Learns whether the device `id` is revoked, on the connection that its send needs anyway. Returns early if a new
@@ -206,7 +214,11 @@ async fn put_message(
         id: message.id,
         envelope_count: message.parts.len(),
         recipient: &destination.recipient,
-        is_queued: &|transaction| Ok(message.find_record(transaction)?.is_some()),
+        // The chunks of a descriptor age while it waits for a guard or a token.
+        is_queued: &|transaction| {
+            Ok(message.find_record(transaction)?.is_some()
+                && find_unsent_chunks(router, transaction, message)?.is_none())
+        },
         guard_half: destination.derive_guard_half(),
         seal: &seal,
         commit_seal: &commit_seal,

@@ -58,6 +58,11 @@ pub(super) fn erase_withheld_messages(client: &Client, time: CheckedTime) -> Res
     erase_messages(client, |transaction| ExpiredMessages::find_withheld(transaction, time))
 }
 
+/// Erases the incomplete files with a timer that a complete poll from `start_time` shows to be abandoned.
+pub(super) fn erase_abandoned_files(client: &Client, start_time: CheckedTime) -> Result<(), StoreError> {
+    erase_messages(client, |transaction| ExpiredMessages::find_abandoned(transaction, start_time))
+}
+
 /// Erases the user's own expired messages, which must not be sent any more, if the clock is checked.
 pub(super) fn erase_outgoing_messages(client: &Client) -> Result<(), StoreError> {
     let Some(now) = client.router().get_checked_time() else { return Ok(()) };

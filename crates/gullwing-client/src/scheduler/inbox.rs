@@ -16,6 +16,7 @@ use super::future_epochs::repeat_future_saves;
 use super::poll_report::PollReport;
 use super::reports::{record_answered_poll, record_complete_fetch, record_connection_state, report_lost_envelopes};
 use crate::conversations::{erase_expired_seeds, list_due_searches};
+use crate::files::shares::delete_expired_refusals;
 use crate::identities::{self, MailboxRecord};
 use crate::messaging::accept::accept_envelope;
 use crate::messaging::messages::refresh_deliveries;
@@ -116,6 +117,7 @@ impl Inbox for ClientInbox<'_> {
     fn delete_expired_records(&self, transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
         moves::delete_expired_records(transaction, oldest_epoch)?;
         delete_expired_submissions(transaction, oldest_epoch)?;
+        delete_expired_refusals(transaction, oldest_epoch)?;
         erase_expired_seeds(transaction, oldest_epoch)
     }
 

@@ -7,7 +7,7 @@ use gullwing_protocol::time::Timestamp;
 use gullwing_routing::CheckedTime;
 use gullwing_routing::revocations::has_new_revocations;
 
-use super::erasure::erase_withheld_messages;
+use super::erasure::{erase_abandoned_files, erase_withheld_messages};
 use super::maintenance::{settle_groups, synchronize_groups};
 use super::poll_report::PollReport;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
@@ -51,7 +51,10 @@ pub(super) fn record_answered_poll(client: &Client, start_time: Option<CheckedTi
     let Some(now) = client.router().get_checked_time() else { return Ok(()) };
     synchronize_groups(client, true)?;
     erase_withheld_messages(client, now)?;
-    start_time.map_or(Ok(()), |time| settle_groups(client, time))?;
+    if let Some(time) = start_time {
+        erase_abandoned_files(client, time)?;
+        settle_groups(client, time)?;
+    }
     let (router, start_time) = (client.router(), start_time.map(CheckedTime::timestamp));
     let has_work = client.store().read(|transaction| {
         Ok::<_, StoreError>(

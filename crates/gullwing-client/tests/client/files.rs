@@ -1,5 +1,8 @@
 //! Files.
 
+mod shares;
+mod transit;
+
 use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
@@ -99,7 +102,7 @@ async fn a_file_is_delivered_with_its_last_envelope_in_any_order_and_confirmed_o
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transfer_resumes_in_another_process_after_a_rollover_and_pays_once_for_each_saved_chunk() {
+async fn a_transfer_resumes_in_another_process_after_a_rollover_and_pays_once_for_each_confirmed_chunk() {
     let (network, alice, bob) = create_mutual_contacts();
     let (file, options) = (build_file(40 * CHUNK_LENGTH), SendOptions::default());
     let cost = alice.compute_file_cost("bob", file.content.len()).unwrap();
@@ -117,9 +120,10 @@ async fn a_transfer_resumes_in_another_process_after_a_rollover_and_pays_once_fo
     assert_eq!(bob.run_poll(Full).await.delivered, []);
 
     network.lock().faults.byte_duration = Duration::ZERO;
+    bob.save_text("alice", "reply").await;
     skip_days(&network, 1).await;
     poll_users(&[&alice, &bob]).await;
-    assert!(!get_last_message(&alice).is_pending && bob.read_file(message.id).unwrap() == file.content);
+    assert!(alice.list_outbox().unwrap().is_empty() && bob.read_file(message.id).unwrap() == file.content);
     assert!(alice.count_tokens().unwrap() >= cost - 3 * 16, "token_count={:?}", alice.count_tokens());
 }
 
@@ -180,6 +184,23 @@ async fn the_progress_of_an_incoming_file_grows_until_its_delivery_and_only_a_me
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_chunk_without_a_count_shows_progress_and_completes_its_file() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let file = build_file(100);
+    let descriptor_id = save_file(&alice, "bob", &file).await;
+    let envelopes = take_envelopes(&network);
+    let body = encode_value(&(descriptor_id, 0_u32, &file.content));
+    let (time, coding) = (network.get_time(), network.genesis.parameters.coding);
+    let parts = split_message(MessageSeed([1; 16]), MessageKind::FILE_CHUNK, time, &body, coding);
+    store_part(&network, &alice, &bob, "default", &parts.unwrap()[0], 5);
+    bob.run_poll(Full).await;
+    let [progress] = bob.list_incoming_files().unwrap().try_into().unwrap();
+    assert_eq!((progress.received_length, progress.total_length), (CHUNK_LENGTH, 2 * CHUNK_LENGTH));
+    deliver_envelopes(&network, &bob, &envelopes[1..]).await;
+    assert!(bob.read_file(descriptor_id).unwrap() == file.content);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_with_a_forged_chunk_is_never_delivered_and_is_reported_as_missing() {
     let (network, alice, bob) = create_mutual_contacts();
     let descriptor_id = save_file(&alice, "bob", &build_file(100)).await;
@@ -218,7 +239,7 @@ async fn a_stranger_past_its_share_is_refused_until_it_is_accepted() {
     let id = save_file(&alice, "bob", &file).await;
     let notices =
         Vec::from_iter(bob.run_poll(Full).await.delivered.into_iter().map(|delivery| delivery.message.notice));
-    assert_eq!((notices, count_records(&bob, "file_chunks")), (vec![Some(Notice::FileRefused)], 2));
+    assert_eq!((notices, count_records(&bob, "file_chunks")), (vec![Some(Notice::FileRefused)], 1));
 
     bob.accept_contact(&name).unwrap();
     sleep(HOUR).await;

@@ -8,6 +8,7 @@ use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::envelope::open_envelope;
 use gullwing_protocol::fragment::{EnvelopeId, Manifest};
 use gullwing_protocol::genesis::Coding;
+use gullwing_protocol::message::MessageKind;
 use gullwing_protocol::receipt::ReceiptSigner;
 use gullwing_protocol::time::Epoch;
 use gullwing_runtime::store::{StoreError, Table, Transaction};
@@ -26,7 +27,8 @@ use crate::inbox::{Acceptance, EnvelopeSink, PendingMessage, ReceivedEnvelope};
 /// Backed up like the acknowledgements and the withheld parts, so that a restored client pays for nothing twice, and
 /// erases no part of an incomplete message.
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::backed_up("envelopes");
-/// A cache of verified manifests, without which a late or repeated compact fragment would need the full form.
+/// A cache of verified manifests, without which a late or repeated compact fragment would need the full form. It
+/// omits those of a file's opened parts, which are as long as the file.
 pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::local("manifests");
 const DISCARDED_COUNT: Table<(), u64> = Table::local("discarded_count");
 
@@ -123,6 +125,9 @@ fn open_assembly(
     let receipt_signer = match content {
         Ok(envelope) => {
             let id = assembly.id;
+            if envelope.part.kind == MessageKind::FILE_CHUNK {
+                MANIFESTS.delete(transaction, &(plan.address, assembly.token_id.into()))?;
+            }
             let Acceptance { has_delivered, is_complete, related_mailbox_ids } = sink.accept_envelope(
                 transaction,
                 &ReceivedEnvelope { id, epoch: plan.address.epoch, content: &envelope },

@@ -3,13 +3,16 @@
 //! A tombstone erases a part at the relays, and a device that is lost before it has the whole message would then take
 //! the only copy with it. Nothing here depends on another mailbox or on a contact, so the time of the erasure shows a
 //! sender neither a block nor that two mailboxes have one owner.
+//!
+//! The parts of a file's chunks do not wait. Its complete chunks are erased in any case, so waiting would keep no file for
+//! another device, and nearly all parts of a backlog would wait until its end, at 7 kB each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::fragment::EnvelopeId;
-use gullwing_protocol::message::MessagePart;
+use gullwing_protocol::message::{MessageKind, MessagePart};
 use gullwing_protocol::seal_tag::SealTagKey;
 use gullwing_protocol::time::Epoch;
 use gullwing_runtime::store::{StoreError, Table, Transaction};
@@ -47,10 +50,15 @@ pub(super) fn record_part(
         return Ok(Vec::new());
     }
     let key = (address.mailbox_id, part.seed.derive_tag_key(), part.part_count);
-    let mut message = LONG_MESSAGES.get(transaction, &key)?.unwrap_or_default();
+    let is_chunk = part.kind == MessageKind::FILE_CHUNK;
+    let mut message = match LONG_MESSAGES.get(transaction, &key)? {
+        None if is_chunk => return Ok(Vec::new()),
+        // Release 0.4.0 may have withheld parts of a chunk.
+        message => message.unwrap_or_default(),
+    };
     message.newest_epoch = message.newest_epoch.max(address.epoch);
     let indexes: BTreeSet<_> = message.part_indexes.values().chain([&part.part_index]).collect();
-    message.is_complete |= has_delivered || indexes.len() >= part.part_count.into();
+    message.is_complete |= has_delivered || is_chunk || indexes.len() >= part.part_count.into();
     let mut released_parts = Vec::new();
     if message.is_complete {
         for id in std::mem::take(&mut message.part_indexes).into_keys() {
@@ -73,15 +81,20 @@ pub(super) fn take_parts(
     transaction: &mut dyn Transaction,
     ids: &BTreeSet<EnvelopeId>,
 ) -> Result<Vec<(EnvelopeId, AddressId)>, StoreError> {
-    let mut parts = WITHHELD_ENVELOPES.list(transaction)?;
-    parts.retain(|(id, _)| ids.contains(id));
-    for (id, address) in &parts {
-        WITHHELD_ENVELOPES.delete(transaction, id)?;
-        LISTING_CURSORS.delete(transaction, address)?;
+    let mut parts = BTreeMap::new();
+    for id in ids {
+        if let Some(address) = WITHHELD_ENVELOPES.get(transaction, id)? {
+            WITHHELD_ENVELOPES.delete(transaction, id)?;
+            LISTING_CURSORS.delete(transaction, &address)?;
+            parts.insert(*id, address);
+        }
     }
-    ACKNOWLEDGEMENTS.delete_matching(transaction, |_, entry| parts.iter().any(|(id, _)| *id == entry.envelope_id))?;
-    LONG_MESSAGES.delete_matching(transaction, |_, message| message.part_indexes.keys().any(|id| ids.contains(id)))?;
-    Ok(parts)
+    if !parts.is_empty() {
+        ACKNOWLEDGEMENTS.delete_matching(transaction, |_, entry| parts.contains_key(&entry.envelope_id))?;
+        LONG_MESSAGES
+            .delete_matching(transaction, |_, message| message.part_indexes.keys().any(|id| ids.contains(id)))?;
+    }
+    Ok(Vec::from_iter(parts))
 }
 
 /// Stops withholding the parts at `address`, where no further envelope can be found. A saved seal has all its parts at

@@ -53,14 +53,21 @@ pub struct FileChunk {
 }
 
 impl FileChunk {
+    /// Returns the chunk whose body starts with `prefix`, without its bytes, if that can be one of a valid file.
+    pub fn decode_prefix(mut prefix: &[u8]) -> Option<Self> {
+        let (descriptor_id, index, chunk_count) = BorshDeserialize::deserialize(&mut prefix).ok()?;
+        Some(Self { descriptor_id, index, chunk_count, bytes: Vec::new() }).filter(Self::is_valid)
+    }
+
     /// Returns the chunk in `body`, if that can be one of a valid file.
     pub fn decode(body: &[u8]) -> Option<Self> {
-        let is_valid = |chunk: &Self| {
-            let max_count = MAX_FILE_LENGTH.div_ceil(CHUNK_LENGTH);
-            let chunk_count = if chunk.chunk_count == 0 { max_count } else { chunk.chunk_count.into() };
-            chunk.bytes.len() <= CHUNK_LENGTH && usize::from(chunk.index) < chunk_count && chunk_count <= max_count
-        };
-        borsh::from_slice(body).ok().filter(is_valid)
+        borsh::from_slice(body).ok().filter(Self::is_valid)
+    }
+
+    fn is_valid(&self) -> bool {
+        let max_count = MAX_FILE_LENGTH.div_ceil(CHUNK_LENGTH);
+        let chunk_count = if self.chunk_count == 0 { max_count } else { self.chunk_count.into() };
+        self.bytes.len() <= CHUNK_LENGTH && usize::from(self.index) < chunk_count && chunk_count <= max_count
     }
 }
 

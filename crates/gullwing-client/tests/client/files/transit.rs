@@ -1,0 +1,289 @@
+//! Files whose transfer is interrupted, or whose recipient erases a part.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gullwing_client::PollMode::Full;
+use gullwing_client::store::SqliteStore;
+use gullwing_client::{Client, ClientOptions, DeliveryState, Event, MessageId, OutgoingFile, SendOptions, SendStatus};
+use gullwing_protocol::message::CHUNK_LENGTH;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use super::{build_file, count_records, get_last_message, save_file};
+use crate::absences::{refill_tokens, skip_days};
+use crate::moves::{Envelope, take_envelopes};
+use crate::network::{HOUR, TestNetwork};
+use crate::store::PASSPHRASE;
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+pub fn restore_envelopes(network: &TestNetwork, envelopes: impl IntoIterator<Item = Envelope>) {
+    for (relay, fragments) in envelopes.into_iter().flatten() {
+        network.lock().nodes.fragments.entry(relay).or_default().extend(fragments);
+    }
+}
+
+/// Lets `user` fetch the first `fraction` of the current epoch's envelopes, in the order of `rng` if there is one.
+pub async fn fetch_fraction(network: &TestNetwork, user: &User, fraction: f64, rng: Option<&mut StdRng>) {
+    let epoch = network.genesis.parameters.calendar.get_epoch(network.get_time());
+    let is_current =
+        |envelope: &Envelope| envelope.values().flatten().all(|other| other.manifest.public.epoch == epoch);
+    let (mut envelopes, earlier_envelopes): (Vec<_>, Vec<_>) =
+        take_envelopes(network).into_iter().partition(is_current);
+    rng.into_iter().for_each(|rng| envelopes.shuffle(rng));
+    let later_envelopes = envelopes.split_off((envelopes.len() as f64 * fraction) as usize);
+    restore_envelopes(network, earlier_envelopes.into_iter().chain(envelopes));
+    user.run_poll(Full).await;
+    restore_envelopes(network, later_envelopes);
+}
+
+/// Starts sending `file` to `bob` on a slow link, and stops after `duration`. Returns the id of its message.
+async fn interrupt_send(network: &TestNetwork, user: &User, file: &OutgoingFile, duration: Duration) -> MessageId {
+    user.mint_tokens(user.compute_file_cost("bob", file.content.len()).unwrap());
+    network.lock().faults.byte_duration = Duration::from_micros(20);
+    timeout(duration, user.send_file("bob", file, &SendOptions::default(), TIMEOUT)).await.ok();
+    user.suspend();
+    network.lock().faults.byte_duration = Duration::ZERO;
+    get_last_message(user).id
+}
+
+async fn resend_file(network: &TestNetwork, user: &User, id: MessageId) {
+    skip_days(network, 0).await;
+    refill_tokens(network, user, 140);
+    assert_eq!(user.resend_message(id, TIMEOUT).await.unwrap().status, SendStatus::Saved);
+}
+
+/// Returns the `delivery` of the message `id` of `alice`, once she has a new header of `bob`.
+async fn query_delivery(network: &TestNetwork, [alice, bob]: [&User; 2], id: MessageId) -> DeliveryState {
+    skip_days(network, 0).await;
+    refill_tokens(network, bob, 3);
+    assert_eq!(bob.send("alice", b"reply", TIMEOUT).await.unwrap().status, SendStatus::Saved);
+    alice.run_poll(Full).await;
+    alice.list_history(None).unwrap().into_iter().find(|message| message.id == id).unwrap().delivery.unwrap()
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Erasure {
+    ClearHistory,
+    RemoveContact,
+    ReplaceLink,
+    RestoreBackup,
+}
+
+const ERASURES: [Erasure; 4] =
+    [Erasure::ClearHistory, Erasure::RemoveContact, Erasure::ReplaceLink, Erasure::RestoreBackup];
+
+/// Separates `bob` from the chunks that he has, which have a timer. Returns the directory of his new store, if any.
+async fn apply_erasure(network: &TestNetwork, alice: &User, bob: &mut User, erasure: Erasure) -> Option<TempDir> {
+    match erasure {
+        Erasure::ClearHistory => _ = bob.delete_conversation("alice").unwrap(),
+        Erasure::RemoveContact => {
+            bob.remove_contact("alice").unwrap();
+            bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+        }
+        Erasure::ReplaceLink => {
+            let name = format!("work-{}", bob.list_mailboxes().unwrap().len());
+            bob.create_mailbox(&name).unwrap();
+            alice.add_contact("bob", &bob.get_link(Some(&name)).unwrap()).unwrap();
+        }
+        Erasure::RestoreBackup => {
+            let (directory, backup) = (tempfile::tempdir().unwrap(), bob.create_backup(PASSPHRASE).await.unwrap());
+            let path = directory.path().join("restored");
+            Client::restore_backup(&path, PASSPHRASE, backup, ClientOptions::default()).await.unwrap();
+            let seed = network.get_time().0;
+            *bob = User::open(network, Arc::new(SqliteStore::open(&path, PASSPHRASE).unwrap()), seed);
+            bob.confirm_contact_list().unwrap();
+            return Some(directory);
+        }
+    }
+    None
+}
+
+async fn create_timed_contacts(seconds: u32) -> (TestNetwork, User, User) {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.mint_tokens(2);
+    alice.set_timer("bob", Some(seconds), TIMEOUT).await.unwrap();
+    bob.run_poll(Full).await;
+    (network, alice, bob)
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_resend_completes_a_file_of_which_the_recipient_has_erased_acknowledged_chunks() {
+    for (erasure, has_descriptor) in itertools::iproduct!(ERASURES, [false, true]) {
+        let (network, alice, mut bob) = create_timed_contacts(u32::MAX).await;
+        let (file, context) = (build_file(4 * CHUNK_LENGTH), format!("{erasure:?}, has_descriptor={has_descriptor}"));
+        let id = save_file(&alice, "bob", &file).await;
+        let mut envelopes = take_envelopes(&network);
+        let later_envelopes = Vec::from_iter(envelopes.drain(40..65 - usize::from(has_descriptor)));
+        restore_envelopes(&network, envelopes);
+        bob.run_poll(Full).await;
+        assert!(count_records(&bob, "file_chunks") > 0, "{context}");
+        let _directory = apply_erasure(&network, &alice, &mut bob, erasure).await;
+        if !matches!(erasure, Erasure::ReplaceLink) {
+            restore_envelopes(&network, later_envelopes);
+        }
+        bob.run_poll(Full).await;
+        assert_ne!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed, "{context}");
+        resend_file(&network, &alice, id).await;
+        bob.run_poll(Full).await;
+        assert!(bob.read_file(id).is_ok_and(|content| content == file.content), "{context}");
+        assert_eq!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed, "{context}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_file_is_deliverable_for_the_whole_retention_after_its_save() {
+    for day_count in [1, 6] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let file = build_file(8 * CHUNK_LENGTH);
+        let id = interrupt_send(&network, &alice, &file, Duration::from_secs(7)).await;
+        assert!(get_last_message(&alice).saved_length.unwrap() > 0);
+        skip_days(&network, day_count).await;
+        resend_file(&network, &alice, id).await;
+        skip_days(&network, 7).await;
+        bob.run_poll(Full).await;
+        assert!(bob.read_file(id).is_ok_and(|content| content == file.content), "day_count={day_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_needs_more_than_a_day_is_saved_at_a_bounded_cost() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let (file, mut day_count) = (build_file(8 * CHUNK_LENGTH), 0);
+    let id = interrupt_send(&network, &alice, &file, Duration::from_secs(5)).await;
+    while get_last_message(&alice).is_pending {
+        assert!(day_count < 6);
+        skip_days(&network, 1).await;
+        refill_tokens(&network, &alice, 140);
+        network.lock().faults.byte_duration = Duration::from_micros(20);
+        timeout(Duration::from_secs(7), alice.resend_message(id, TIMEOUT)).await.ok();
+        alice.suspend();
+        day_count += 1;
+    }
+    network.lock().faults.byte_duration = Duration::ZERO;
+    bob.run_poll(Full).await;
+    assert!(day_count > 1 && bob.read_file(id).unwrap() == file.content, "day_count={day_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_does_not_shorten_the_wait_for_saved_chunks() {
+    let (network, alice, bob) = create_timed_contacts(3600).await;
+    let file = build_file(4 * CHUNK_LENGTH);
+    let id = interrupt_send(&network, &alice, &file, Duration::from_secs(4)).await;
+    bob.run_poll(Full).await;
+    assert!(count_records(&bob, "file_chunks") > 0 && bob.read_file(id).is_err());
+    resend_file(&network, &alice, id).await;
+    skip_days(&network, 7).await;
+    bob.list_history(None).unwrap();
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).unwrap() == file.content);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_complete_poll_erases_a_timed_file_that_its_sender_has_withdrawn() {
+    let (network, alice, bob) = create_timed_contacts(3600).await;
+    interrupt_send(&network, &alice, &build_file(4 * CHUNK_LENGTH), Duration::from_secs(4)).await;
+    let events = bob.record_events();
+    for (day_count, has_chunks) in [(0, true), (2, false)] {
+        skip_days(&network, day_count).await;
+        bob.run_poll(Full).await;
+        assert_eq!(count_records(&bob, "file_chunks") > 0, has_chunks, "day_count={day_count}");
+    }
+    assert!(events.try_iter().any(|event| matches!(event, Event::Missing(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_of_a_chunk_leaves_no_acknowledgement_on_the_device_and_no_fragment_at_the_relays() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let file = build_file(4 * CHUNK_LENGTH);
+    let id = save_file(&alice, "bob", &file).await;
+    fetch_fraction(&network, &bob, 0.5, Some(&mut StdRng::seed_from_u64(0))).await;
+    assert!(count_records(&bob, "acknowledgements") == 0 && count_records(&bob, "manifests") <= 1);
+    let envelopes = take_envelopes(&network);
+    assert_eq!(envelopes.len(), 33);
+    restore_envelopes(&network, envelopes);
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).unwrap() == file.content);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_one_identity_has_shown_is_confirmed_by_another_only_with_its_chunks_and_is_shown_once() {
+    let (network, alice, mut bob) = create_mutual_contacts();
+    let id = save_file(&alice, "bob", &build_file(2 * CHUNK_LENGTH)).await;
+    bob.run_poll(Full).await;
+    apply_erasure(&network, &alice, &mut bob, Erasure::ReplaceLink).await;
+    resend_file(&network, &alice, id).await;
+    let mut envelopes = take_envelopes(&network);
+    let chunk_envelopes = Vec::from_iter(envelopes.drain(8..24));
+    for (envelopes, expected_count) in [(envelopes, 1), (chunk_envelopes, 0)] {
+        restore_envelopes(&network, envelopes);
+        assert_eq!(bob.run_poll(Full).await.delivered, []);
+        assert_eq!(count_records(&bob, "unacknowledged_messages"), expected_count);
+    }
+    assert_eq!((count_records(&bob, "file_chunks"), count_records(&bob, "withheld_messages")), (2, 0));
+}
+
+/// Runs one transfer with random interruptions, orders of arrival, absences and erasures.
+async fn check_transfer(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let (network, alice, mut bob) = create_timed_contacts(u32::MAX).await;
+    let file = build_file(rng.random_range(1..5 * CHUNK_LENGTH));
+    let id = interrupt_send(&network, &alice, &file, Duration::from_millis(rng.random_range(500..8000))).await;
+    let (mut steps, mut directories, mut remaining_day_count, mut is_erased) = (Vec::new(), Vec::new(), 7, false);
+    let is_pending = || alice.list_history(None).unwrap().iter().any(|other| other.id == id && other.is_pending);
+    while steps.len() < 8 && bob.read_file(id).is_err() {
+        let step = rng.random_range(0..12);
+        match step {
+            0..4 => fetch_fraction(&network, &bob, rng.random_range(0.4..1.0), Some(rng)).await,
+            4 | 5 if is_pending() => {
+                resend_file(&network, &alice, id).await;
+                remaining_day_count = 7;
+            }
+            4..7 => {
+                let day_count = rng.random_range(0..=remaining_day_count);
+                skip_days(&network, day_count).await;
+                remaining_day_count -= day_count;
+            }
+            7 | 8 => {
+                let state = query_delivery(&network, [&alice, &bob], id).await;
+                assert_ne!(state, DeliveryState::Confirmed, "seed={seed}, steps={steps:?}");
+            }
+            _ => {
+                let erasure = ERASURES[rng.random_range(0..10) / 3];
+                directories.extend(apply_erasure(&network, &alice, &mut bob, erasure).await);
+                is_erased = true;
+            }
+        }
+        steps.push(step);
+    }
+    let context = format!("seed={seed}, steps={steps:?}");
+    if is_pending() {
+        resend_file(&network, &alice, id).await;
+        remaining_day_count = 7;
+    }
+    skip_days(&network, remaining_day_count).await;
+    bob.run_poll(Full).await;
+    if bob.read_file(id).is_err() {
+        assert!(is_erased, "a saved file has not arrived: {context}");
+        assert_ne!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed, "{context}");
+        resend_file(&network, &alice, id).await;
+        bob.run_poll(Full).await;
+    }
+    assert!(bob.read_file(id).is_ok_and(|content| content == file.content), "{context}");
+    assert_eq!(bob.list_history(None).unwrap().iter().filter(|other| other.file.is_some()).count(), 1, "{context}");
+    sleep(HOUR).await;
+    bob.delete_conversation("alice").unwrap();
+    for table in ["file_chunks", "files", "withheld_messages"] {
+        assert_eq!(count_records(&bob, table), 0, "table={table}, {context}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_file_arrives_once_and_after_an_erasure_needs_at_most_one_resend() {
+    for seed in 0..std::env::var("FILE_SEED_COUNT").map_or(40, |count| count.parse().unwrap()) {
+        check_transfer(seed).await;
+    }
+}
