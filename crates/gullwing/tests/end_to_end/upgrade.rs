@@ -3,6 +3,7 @@
 mod conversations;
 mod issued_routes;
 mod successive_releases;
+mod teams;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -173,4 +174,10 @@ fn a_used_network_of_version_0_2_0_keeps_its_moves_backups_and_open_claims() {
 #[ignore = "needs Debian's libfaketime"]
 fn a_used_network_of_format_3_keeps_its_moves_backups_and_open_claims() {
     check_used_network("used-network-v3");
+}
+
+#[test]
+#[ignore = "needs Debian's libfaketime"]
+fn a_used_network_of_version_0_4_0_keeps_its_moves_backups_and_open_claims() {
+    check_used_network("used-network-v4");
 }

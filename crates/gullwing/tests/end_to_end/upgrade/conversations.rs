@@ -16,11 +16,11 @@ fn build_long_text(label: &str) -> String {
 }
 
 /// Asserts that `client` prints every field of the listings that the released executable printed.
-fn check_listings(directory: &Path, client: &TestClient) {
+pub(super) fn check_listings(directory: &Path, client: &TestClient) {
     let text = std::fs::read_to_string(directory.join(format!("listings-{}.json", client.name))).unwrap();
     let mut listings = Vec::from_iter(serde_json::from_str::<serde_json::Map<_, _>>(&text).unwrap());
-    // After a restore, this command queues reports.
-    listings.sort_by_key(|(command, _)| command == "contact list");
+    // After a restore, these commands queue reports.
+    listings.sort_by_key(|(command, _)| command == "contact list" || command == "group show");
     for (command, expected) in listings {
         let (mut actual, mut expected) =
             (client.run_command(&Vec::from_iter(command.split(' '))), expected.as_array().unwrap().clone());
@@ -115,9 +115,9 @@ fn check_upgrade(version: u32, is_restored: bool) {
     assert_eq!(receive_messages(alice), [vec!["bob: long pending", "bob: pending"], list_messages.clone()].concat());
     assert_eq!(receive_messages(dave), list_messages);
     assert_eq!(receive_messages(grace), ["bob: after the pending move"]);
-    // Only format 3 has the events that were not printed, and a backup does not.
+    // Formats 3 and 4 have the events that were not printed, and a backup does not.
     let retained_messages = receive_messages(carol);
-    assert_eq!(retained_messages, Vec::from_iter((version == 3 && !is_restored).then_some("bob: retained")));
+    assert_eq!(retained_messages, Vec::from_iter((version >= 3 && !is_restored).then_some("bob: retained")));
 
     let history = alice.run_command(&["history"]);
     let unconfirmed = history.iter().find(|record| record["text"] == "delivered and unconfirmed").unwrap();
@@ -210,4 +210,10 @@ fn stores_and_backups_of_format_2_open_whole_and_complete_their_messages() {
 #[ignore = "needs Debian's libfaketime"]
 fn stores_and_backups_of_format_3_open_whole_and_complete_their_messages() {
     check_store_and_backup(3);
+}
+
+#[test]
+#[ignore = "needs Debian's libfaketime"]
+fn stores_and_backups_of_format_4_open_whole_and_complete_their_messages() {
+    check_store_and_backup(4);
 }
