@@ -21,6 +21,10 @@ from the recipient inferring a lost device's messages from the order in which it
 - **`RouteStatus` stays.** Without a proof, as in the waiting envelopes of 0.4.0, only its times order two envelopes.
 - **The vouched streams are the body of control messages.** An instruction would cost a second token per contact, and
   would need its own repeats. An announcement is already repeated, and each confirmation repeats the statement for nothing.
+- **A retirement also tells the peers that may have selected its mailbox.** Telling all contacts of the identity would
+  be simpler, but retiring the mailbox of one abuser would then cost a token for every other contact.
+- **Generations 0 and 1 share one activity.** At first only the two routes were compared. Seed 85 showed that a route
+  of generation 0 can lose to one with the same mailbox, and be forgotten before the contradicting one arrives.
 
 ## Revisions and time
 
@@ -38,6 +42,8 @@ both revisions changed between two messages.
 
 - A peer that holds only a retired link, and first writes after that mailbox has stopped receiving, reaches nobody. That
   includes a peer that was restored to before the move. The owner's next message or current link repairs it.
-- The same holds if the owner removes and adds a moved contact, and retires that mailbox before either has written.
+- If a restored owner removes and adds a contact before the notice of the restore has left, the contact keeps a mailbox
+  that the backup lacks until the owner writes. Seeds 767 and 901 of `convergence::routes` showed that, so its owner now
+  writes in that case, as the manual says for a contact that the backup lacks.
 - After the restore of a backup from before the code, an old link of generation 1 can still select a mailbox that the
   backup lacks. The owner's next message then shows the conflict.
