@@ -37,6 +37,8 @@ const SEND_INTERVAL_HOURS: f64 = 8.0;
 const FULL_POLL_PERIOD: u32 = 3;
 /// The time from an epoch's put cutoff until relays and clients have a later directory version.
 const FINALITY_DELAY: Duration = Duration::from_mins(3);
+/// The age in epochs from which a closed address is relisted.
+const FIRST_RELISTING_AGE: u32 = 4;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The size of the scenario.
@@ -74,8 +76,11 @@ pub struct CompletenessCounts {
     pub false_complete_polls: u32,
     /// The routine polls.
     pub routine_polls: u32,
-    /// Those that fetched from an epoch which a complete full poll had listed after its put cutoff.
+    /// Those that fetched from an epoch which a complete full poll had listed after its put cutoff, before its first
+    /// relisting could be due.
     pub polls_of_closed_epochs: u32,
+    /// Those that did so later.
+    pub relistings: u32,
 }
 
 /// The result of `gullwing-bench completeness`.
@@ -156,6 +161,7 @@ async fn run_scenario(options: CompletenessOptions) -> anyhow::Result<Completene
             addresses: epochs
                 .map(|epoch| (calendar.get_put_cutoff(epoch), keys.derive_address(&network_id, epoch)))
                 .collect(),
+            calendar,
             clock: Arc::clone(&world.clock),
             observations: Arc::clone(&observations),
         };
@@ -189,6 +195,7 @@ struct Device {
     client: Client,
     /// The address of each epoch, after its put cutoff.
     addresses: Vec<(Timestamp, MailboxAddress)>,
+    calendar: Calendar,
     clock: Arc<WorldClock>,
     observations: Arc<Mutex<Observations>>,
 }
@@ -239,7 +246,15 @@ impl Device {
         }
         let Observations { counts, fetched_addresses, .. } = &mut *self.observations.lock();
         counts.routine_polls += 1;
-        if !fetched_addresses.is_disjoint(&closed_addresses) {
+        // The cutoff is in the epoch after that of the address.
+        let get_epoch = |time| self.calendar.get_epoch(time);
+        let is_old = |cutoff| get_epoch(cutoff) + FIRST_RELISTING_AGE <= get_epoch(self.clock.now()) + 1;
+        let fetches = self
+            .addresses
+            .iter()
+            .filter(|(_, address)| closed_addresses.contains(address) && fetched_addresses.contains(address));
+        counts.relistings += u32::from(fetches.clone().any(|&(cutoff, _)| is_old(cutoff)));
+        if fetches.clone().any(|&(cutoff, _)| !is_old(cutoff)) {
             tracing::info!(device = self.index, "a routine poll asked a closed epoch");
             counts.polls_of_closed_epochs += 1;
         }

@@ -53,13 +53,14 @@ pub(super) struct GroupView<'a> {
 }
 
 impl<'a> GroupView<'a> {
-    /// Asks each member of `group` for its summary.
-    pub(crate) async fn collect(node: &'a Node, group: GroupId) -> Self {
+    /// Asks each member of `group` for its summary, and tells it whether this relay `has_turn`.
+    pub(crate) async fn collect(node: &'a Node, group: GroupId, has_turn: bool) -> Self {
+        let request = if has_turn { Request::StartTurn } else { Request::GetSummary };
         let directory = node.get_directory();
         let relays = node.list_members(&directory, group);
         let is_local = |relay: &RelayEntry| relay.node.id == node.id;
         let responses = join_all(
-            relays.iter().map(|relay| query_relay(node, group, relay.index, is_local(relay), Request::GetSummary)),
+            relays.iter().map(|relay| query_relay(node, group, relay.index, is_local(relay), request.clone())),
         )
         .await;
         let mut group_view = Self {

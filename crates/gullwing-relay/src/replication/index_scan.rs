@@ -271,8 +271,9 @@ impl Search<'_> {
             let count_sole_indexes = |holders: &[Holder]| {
                 holders.iter().fold(local_mask, |mask, (_, entry)| mask & !(1 << entry.index)).count_ones() as usize
             };
+            // The other puts of a new fragment's envelope may be on their way.
             scan.has_sole_copy |= count_sole_indexes(counted_holders) > 0
-                && is_recoverable_with(absent_count + count_sole_indexes(holders));
+                && (!has_repair_age(local_entry) || is_recoverable_with(absent_count + count_sole_indexes(holders)));
             if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_keys.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_keys.push(key);
                 if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {

@@ -109,7 +109,7 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     let count_damaged_records = || node.store.get_statistics().damaged_record_count;
     let initial_damage =
         is_retiring.then(|| (node.replica().may_have_unreadable_fragments(group.epoch), count_damaged_records()));
-    let mut group_view = GroupView::collect(node, group).await;
+    let mut group_view = GroupView::collect(node, group, history.has_turn).await;
     inherit_repair_time(&group_view);
     recover_hints(&group_view).await;
     if history.has_newly_silent_holder(&group_view) {

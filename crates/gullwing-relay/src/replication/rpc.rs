@@ -48,7 +48,11 @@ impl Request {
 
     fn estimate_response_length(&self) -> u32 {
         match self {
-            Self::GetSummary | Self::StartRound { .. } | Self::ProbeEnvelope(_) | Self::CheckAbandonedSeals(_) => 100,
+            Self::GetSummary
+            | Self::StartTurn
+            | Self::StartRound { .. }
+            | Self::ProbeEnvelope(_)
+            | Self::CheckAbandonedSeals(_) => 100,
             Self::SplitRange(..) => 250,
             Self::GetTerm(_) => 500,
             Self::GetManifest(_) | Self::ListHints => 850,

@@ -111,7 +111,7 @@ impl Server<'_> {
                 node.rpc.queue_message(peer, &Message::Response { id, response }, TrafficClass::Repair);
             })),
             request => {
-                if is_member && request == Request::GetSummary {
+                if is_member && request == Request::StartTurn {
                     node.turns.record_round(node, directory, group, peer);
                 }
                 let response = match request {
@@ -143,7 +143,7 @@ fn estimate_cost(request: &Request) -> u32 {
 pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Result<Response, StoreError> {
     let replica = node.replica();
     Ok(match *request {
-        Request::GetSummary => Response::Summary(node.build_summary(group)),
+        Request::GetSummary | Request::StartTurn => Response::Summary(node.build_summary(group)),
         Request::SplitRange(inventory, range) => range.split().map_or(Response::Refused, |parts| {
             Response::Digests(Box::new(parts.map(|part| replica.compute_digest(group, inventory, part))))
         }),

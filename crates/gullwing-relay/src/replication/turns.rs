@@ -64,7 +64,7 @@ impl Turns {
         has_turn
     }
 
-    /// Records a round of `peer`, if it has the turn.
+    /// Records the turn that `peer` has announced, if it is due.
     pub(crate) fn record_round(&self, node: &Node, directory: &DirectoryView, group: GroupId, peer: RelayIndex) {
         let (slot, _) = compute_slot(node);
         let mut slots = slot.saturating_sub(MARGIN_SLOT_COUNT)..=slot + MARGIN_SLOT_COUNT;

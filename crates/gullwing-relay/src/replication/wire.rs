@@ -89,6 +89,8 @@ pub enum Request {
     /// Answered by [`Response::Accepted`] if the relay holds each envelope, and has seen it with fewer indexes than a
     /// saved one could have had.
     CheckAbandonedSeals(Vec<EnvelopeKey>),
+    /// Like [`Self::GetSummary`], for a round after which the sender asks the receiver for one if that is needed.
+    StartTurn,
 }
 
 /// The request for one helper's masked term.

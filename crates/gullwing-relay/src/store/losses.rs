@@ -58,6 +58,15 @@ impl LossTimes {
 }
 
 impl State {
+    /// Decides whether a store without a `first_intact_epoch` replaces a lost one. Releases up to 0.4.0 wrote no version,
+    /// and left that open until the first certified directory. A whole new network can be in that state.
+    pub(crate) fn initialize_metadata(&mut self, is_first_store: bool) {
+        if is_first_store || (self.metadata.version == 0 && self.damaged_record_count == 0) {
+            self.metadata.first_intact_epoch.get_or_insert(Epoch(0));
+        }
+        self.metadata.version = self.metadata.version.max(self.metadata.first_intact_epoch.is_none().into());
+    }
+
     /// Records a permanent loss in `group`, or in any.
     pub(crate) fn record_loss(&mut self, group: Option<GroupId>) {
         let losses = &mut self.metadata.losses;

@@ -20,7 +20,7 @@ use super::record_log::{
     LogName, RESERVATION_RECORD_LENGTH, RecordLog, TOMBSTONE_RECORD_LENGTH, get_receipt_record_length,
 };
 use super::repair_times::RepairTimes;
-use super::slot_file::{JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, SlotFile, SlotRecord};
+use super::slot_file::{JournalRecord, METADATA_SLOT_COUNT, SLOT_FILE_NAME, SLOT_LENGTH, Slot, SlotFile, SlotRecord};
 use super::slot_scan::{REGION_LENGTH, SlotSummary};
 use super::slot_store::CHECKPOINT_RECORD_COUNT;
 use super::state::State;
@@ -74,7 +74,10 @@ async fn open_slot_file(disk: &dyn Disk) -> Result<(RecordFile, u32), StoreError
     let slot_count = existing_count.max(METADATA_SLOT_COUNT);
     if existing_count < slot_count {
         file.write_header()?;
-        file.write_records(&vec![0; (slot_count - existing_count) as usize * SLOT_LENGTH], existing_count.into())?;
+        // The version tells a new store from one of an earlier release, which may have no metadata yet.
+        let metadata = Metadata { sequence_number: 1, version: 1, ..Metadata::default() };
+        let slot = Slot::encode(&SlotRecord::Metadata(metadata))?;
+        file.write_records(&[&[0; SLOT_LENGTH], slot.as_bytes()].concat(), 0)?;
     }
     // An incomplete last slot may hold part of a fragment, which no deletion would erase.
     file.truncate(slot_count.into())?;

@@ -69,6 +69,10 @@ impl Slot {
         Self([0; SLOT_LENGTH])
     }
 
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0 == [0; SLOT_LENGTH]
     }

@@ -66,9 +66,7 @@ impl SlotStore {
     pub async fn open(disk: Arc<dyn Disk>, parameters: &Parameters, limits: StoreLimits) -> Result<Self, StoreError> {
         let mut state = recover_state(disk.as_ref(), parameters, limits).await?;
         let is_first_store = disk.list_files()?.iter().any(|name| name == FIRST_STORE_FILE_NAME);
-        if is_first_store {
-            state.metadata.first_intact_epoch.get_or_insert(Epoch(0));
-        }
+        state.initialize_metadata(is_first_store);
         if state.damaged_record_count > 0 {
             tracing::warn!(record_count = state.damaged_record_count, "skipped torn or damaged store records");
         }

@@ -194,3 +194,17 @@ async fn a_relay_with_a_new_store_finishes_its_retirement_only_after_the_repair(
         assert_eq!(group.cluster.relays[&0].task.is_finished(), !is_blocked);
     }
 }
+
+#[tokio::test]
+async fn a_store_of_an_earlier_release_without_metadata_has_no_loss() {
+    for (is_earlier_release, has_failed_start) in [(false, false), (false, true), (true, false)] {
+        let disk = MemoryDisk::default();
+        disk.fail_next_syncs(has_failed_start.into());
+        assert_eq!(open_limited_store(&disk, 1 << 30).await.is_err(), has_failed_start);
+        if is_earlier_release {
+            disk.open_file("fragments.slots").unwrap().write_all_at(&[0; 2 * 1344], 64).unwrap();
+        }
+        let page = read_mailbox(&open_store(&disk).await, &seal_envelopes(1, 1)[0].address);
+        assert_eq!(page.has_unrepaired_loss, !is_earlier_release, "has_failed_start={has_failed_start}");
+    }
+}

@@ -275,3 +275,20 @@ async fn hands_over_although_two_other_holders_withhold_their_terms() {
     assert!(relay.task.is_finished());
     assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn hands_over_a_new_fragment_whose_other_puts_are_still_on_their_way() {
+    for delay_s in [1, 4, 8] {
+        let (mut cluster, envelopes) = (Cluster::start().await, seal_envelopes(1, 1));
+        sleep_seconds(5).await;
+        cluster.put_fragments(&envelopes, 0, 0).await;
+        start_retirement(&mut cluster, 0).await;
+        sleep_seconds(delay_s).await;
+        for rank in 1..5 {
+            cluster.put_fragments(&envelopes, rank, rank).await;
+        }
+        assert_eq!(cluster.relays[&0].store.get_statistics().fragment_count, 1, "delay_s={delay_s}");
+        assert_eq!(collect_retired_disks(&mut cluster, 120).await.len(), 1, "delay_s={delay_s}");
+        cluster.assert_holders(&envelopes, &[1, 2, 3, 4, 5]);
+    }
+}

@@ -182,3 +182,20 @@ async fn measure_anti_entropy() {
     }
     delays_s.iter().for_each(|(name, delays_s)| println!("{name}: {delays_s:?} s"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn skips_no_round_for_an_ordinary_round_of_the_member_whose_turn_is_due() {
+    let (cluster, _groups) = start_cluster(get_test_seed(), STORED_COUNT, STORED_COUNT).await;
+    cluster.set_filter(|_, _, message| {
+        if let Message::Request { request: request @ Request::StartTurn, .. } = message {
+            *request = Request::GetSummary;
+        }
+        true
+    });
+    sleep_seconds(120).await;
+    let initial_count = cluster.read_counter("replication_rounds");
+    sleep_seconds(600).await;
+    // Each of the first five also skips the round after its own turn, or two.
+    let round_count = (cluster.read_counter("replication_rounds") - initial_count) / u64::from(GROUP_COUNT) / 10;
+    assert!(round_count >= RELAY_COUNT as u64 - 1, "round_count={round_count} per group and minute");
+}
