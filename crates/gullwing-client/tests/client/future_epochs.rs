@@ -84,3 +84,15 @@ async fn a_message_whose_sender_shared_the_wrong_clock_and_stays_offline_arrives
         sleep(DAY).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a complete poll has missed a saved message")]
+async fn a_wrong_clock_that_the_sender_shares_with_the_relays_hides_no_saved_message() {
+    let (network, alice, bob) = create_conversation();
+    set_clock_advance(&network, 5 * DAY);
+    alice.restart_with_clock_advance(5 * DAY).save_text("bob", "hello").await;
+    set_clock_advance(&network, Duration::ZERO);
+    network.publish_directory(&[]);
+    let report = bob.run_poll(Full).await;
+    assert!(!report.is_complete || !report.delivered.is_empty(), "a complete poll has missed a saved message");
+}

@@ -14,7 +14,7 @@ pub(super) struct Metadata {
     pub sequence_number: u64,
     /// Inclusive ranges of the epochs that accept no more puts. A single high-water mark would let a clock that
     /// was once set years ahead close every epoch until then.
-    closed_ranges: Vec<(Epoch, Epoch)>,
+    pub closed_ranges: Vec<(Epoch, Epoch)>,
     /// Absent for a store that may replace a lost one, until `losses` has the time of that. Up to release 0.4.0 it was
     /// then the first epoch that opened afterwards.
     pub first_intact_epoch: Option<Epoch>,
