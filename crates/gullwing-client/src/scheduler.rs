@@ -14,7 +14,7 @@ mod reports;
 mod retry;
 
 pub(crate) use self::attempt::read_clocks;
-pub(crate) use self::erasure::{erase_by_proven_time, erase_expired_messages};
+pub(crate) use self::erasure::{erase_by_proven_time, erase_expired_messages, settle_times};
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;
 pub(crate) use self::maintenance::synchronize_groups;

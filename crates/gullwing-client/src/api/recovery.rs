@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout_at};
 use super::setup::{UNFINISHED_SETUP, UnfinishedSetup, finish_setup};
 use crate::messaging::recovery::{self, Renewal, Scope};
 use crate::messaging::revocations;
+use crate::scheduler::settle_times;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, ErrorKind, Retirement, contacts, identities};
 
@@ -181,14 +182,20 @@ impl Client {
     ) -> Result<RecoveryReport, ClientError> {
         let (deadline, mut backoff) = (gullwing_delivery::compute_deadline(timeout), RETRY_BACKOFF);
         let (mut link, mut reason) = (None, format!("the revocation was not certified within timeout={timeout:?}"));
+        // The first check of the clock renews the links of a restored store.
+        let get_link = || {
+            settle_times(self)?;
+            self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))
+        };
         loop {
             let attempt = async {
                 if let Some(unused_code) = code {
                     self.replace_lost_keys(unused_code, options).await?;
                     code = None;
                 }
-                link = Some(self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))?);
+                link = Some(get_link()?);
                 revocations::submit_revocations(self.router(), self.store(), self.wallet()).await?;
+                link = Some(get_link()?);
                 Ok::<_, ClientError>(self.store().write(|transaction| {
                     finish_setup(transaction, |setup| !matches!(setup, UnfinishedSetup::Join { .. }))?;
                     revocations::end_recovery(transaction)

@@ -19,7 +19,7 @@ use crate::{Client, history, provisional_times};
 const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Corrects the provisional times, if the clock is checked.
-pub(super) fn settle_times(client: &Client) -> Result<(), StoreError> {
+pub(crate) fn settle_times(client: &Client) -> Result<(), StoreError> {
     let router = client.router();
     if router.get_checked_time().is_none() || !client.store().read(provisional_times::has_times)? {
         return Ok(());

@@ -38,7 +38,9 @@ impl Context {
     pub(super) fn run_command<T>(&self, command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
         block_on(async {
             let result = command.await;
-            if let Some(Err(error)) = self.client.take().map(|client| client.erase_expired_messages()) {
+            if let Some(Err(error)) = self.client.take().map(|client| client.erase_expired_messages())
+                && result.is_ok()
+            {
                 tracing::warn!(%error, "the expired messages are not erased yet");
             }
             result
