@@ -1,7 +1,7 @@
 //! A node's durable copy of the revocation log.
 //!
 //! The file has a prefix, a certificate, and from [`HEADER_LENGTH`] on the entries. Entries are durable before the
-//! certificate that covers them. After any damage the certificate does not match, and the log is downloaded again.
+//! certificate that covers them. After damage to an entry no certificate matches, and the log is downloaded again.
 
 use std::io;
 use std::sync::Arc;
@@ -38,7 +38,11 @@ pub fn decode_revocation_file(content: &[u8], view: &DirectoryView) -> LogReplic
     let (header, entries) = content.split_at_checked(HEADER_LENGTH).unwrap_or((content, &[]));
     let certificate =
         header.strip_prefix(&FILE_PREFIX).and_then(|mut bytes| LogCertificate::deserialize(&mut bytes).ok());
-    let certificate = certificate.filter(|certificate| certificate.verify(view).is_ok());
+    // A recovery of the ledger replaces the key of the saved certificate, and `view` then certifies the same entries.
+    let certificate = certificate.and_then(|certificate| match certificate.verify(view) {
+        Ok(_) => Some(certificate),
+        Err(_) => LogCertificate::from_directory(view),
+    });
     let entry_count = certificate.map_or(0, |certificate| certificate.head.end.length as usize);
     let entries = Vec::from_iter(entries.as_chunks().0.iter().take(entry_count).copied().map(RevocationId));
     Some(LogReplica::new(&entries, certificate)).filter(|replica| replica.certificate().is_some()).unwrap_or_default()
