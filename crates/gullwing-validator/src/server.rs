@@ -132,6 +132,12 @@ impl Service {
             || self.get_peer_handler().is_some_and(|handler| handler.is_peer(id))
     }
 
+    /// A validator that restarts without a quorum certifies no directory, but has replayed its blocks.
+    async fn is_issuer(&self, id: &NodeId) -> bool {
+        self.certified_directory.borrow().find_issuer(id).is_some()
+            || self.ledger.read().await.directory().find_issuer(id).is_some()
+    }
+
     async fn handle_request(&self, peer: Option<NodeId>, request: Request) -> LazyResponse {
         self.metrics.count_request(&request);
         match (request, peer) {
@@ -144,9 +150,7 @@ impl Service {
                 Some((handler, peer)) => handler.handle_request(peer, request).await,
                 None => Err(io::ErrorKind::PermissionDenied.into()),
             }),
-            (Request::AppendDebitLog(record), Some(id))
-                if self.certified_directory.borrow().find_issuer(&id).is_some() =>
-            {
+            (Request::AppendDebitLog(record), Some(id)) if self.is_issuer(&id).await => {
                 self.debit_logs.lock().append_record(id, record);
                 LazyResponse::Ready(Response::Acknowledged)
             }

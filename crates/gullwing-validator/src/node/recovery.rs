@@ -74,7 +74,7 @@ pub(super) struct PendingRecovery {
     members: Vec<ValidatorEntry>,
     /// The former validators that had the kept state.
     endorsers: BTreeSet<NodeId>,
-    /// The greatest restart number and height that any of `members` had applied.
+    /// The greatest restart number and height that this validator had applied. Release 0.4.0 stored that of any member.
     max_watermark: (u64, u64),
     /// The restart number of the new chain.
     restart_number: u64,

@@ -111,7 +111,7 @@ impl Node {
         let can_sign = term.get_status().has_replayed && ledger.membership().term == term.number.term;
         let height = record.restart_height.filter(|height| can_sign && *height == ledger.height())?;
         let state = Bytes::from(ledger.encode_snapshot());
-        let restart_number = record.restart_number + 1 + height;
+        let restart_number = record.restart_number.checked_add(height)?.checked_add(1)?;
         let header = HandoverHeader::new(ChainNumber { restart_number, ..term.number }, true, &state);
         Some(RestartCommitment { header, height, committed_at: self.service.inputs.clock.now(), state })
     }

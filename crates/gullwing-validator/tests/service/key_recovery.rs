@@ -11,6 +11,7 @@ use gullwing_protocol::key_recovery::{RecoveryError, RecoveryKey, RecoveryQuorum
 use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::clock::Clock;
+use gullwing_runtime::revocation_file::decode_revocation_file;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
 use gullwing_validator::{
@@ -296,4 +297,71 @@ async fn survivors_without_key_shares_keep_every_block() {
     committee.recover_ledger(ALL).await;
     assert_eq!(committee.fetch_summary().await.treasury, treasury);
     committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_file_from_before_a_recovery_stays_valid_unless_it_is_damaged() {
+    let (mut committee, mut entries) = (TestCommittee::start_with_quorum().await, Vec::new());
+    committee.append_entry(&committee.admit_issuer().await, &mut entries).await;
+    committee.wait_for_block(ALL).await;
+    committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    let mut content = fs::read(committee.get_path(0, "revocations")).unwrap();
+    committee.recover_ledger(ALL).await;
+    let view = committee.wait_for_directory(|view| view.directory().recoveries().len() == 1).await;
+    committee.stop_validators(ALL).await;
+
+    let replica = decode_revocation_file(&content, &view);
+    assert_eq!(replica.log().entries(), entries);
+    replica.certificate().unwrap().verify(&view).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    assert!(decode_revocation_file(&content, &view).certificate().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_participant_with_the_greatest_restart_number_can_only_abort_a_recovery() {
+    let mut committee = TestCommittee::start_with_quorum().await;
+    committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    let members = [0, 1, committee.add_candidate(), committee.add_candidate()];
+    let height = committee.prepare_request(&members, None).await.request.height;
+    fs::write(committee.get_path(members[3], "watermark"), format!("gullwing-watermark-v2 0 - {}", u64::MAX)).unwrap();
+    let mut results = committee.prepare_recoveries(&members, Some(height)).await;
+    assert!(results.iter().all(Result::is_err), "a validator adopted the restart number");
+    assert_refusals(results.split_off(3), "cannot supersede this validator's restart_number");
+}
+
+/// A row of `docs/known-issues.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "precedes the last recovery")]
+async fn a_second_recovery_needs_only_identity_keys_and_the_directory() {
+    let mut committee = TestCommittee::start_with_quorum().await;
+    committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    committee.recover_ledger(ALL).await;
+    let view = committee.wait_for_directory(|view| view.directory().recoveries().len() == 1).await;
+    committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    committee.erase_states(&ALL[..2]);
+    for index in 0..2 {
+        for entry in fs::read_dir(committee.validators[index].path()).unwrap().map(Result::unwrap) {
+            if !["identity.key", "config.toml", "network.toml"].iter().any(|name| entry.file_name() == *name) {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+        fs::write(committee.get_path(index, "network.directory"), view.encode_file()).unwrap();
+    }
+    let members = [0, 1, committee.add_candidate(), committee.add_candidate()];
+    committee.prepare_request(&members, Some(0)).await;
+}
+
+/// A row of `docs/known-issues.md`. Only validator 0 had saved the handover when a new validator was lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "have the same state")]
+async fn a_recovery_can_be_repeated_after_only_one_former_validator_has_completed_it() {
+    let mut committee = TestCommittee::start_with_quorum().await;
+    committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    let mut members = [0, 1, committee.add_candidate(), committee.add_candidate()];
+    let prepared = committee.prepare_request(&members, None).await;
+    committee.complete_request(&members, sign_approvals(&prepared, &[0, 1])).await;
+    members[1..].iter().for_each(|&index| fs::remove_file(committee.get_path(index, "handover")).unwrap());
+    members[3] = committee.add_candidate();
+    sleep(DELAY).await;
+    committee.prepare_request(&members, None).await;
 }

@@ -673,3 +673,15 @@ async fn an_abandoned_request_of_an_earlier_release_and_one_dishonest_validator_
     committee.stop_validators(quorum).await;
     assert!(result.is_err(), "two blocks were finalized at height 1");
 }
+
+/// A row of `docs/known-issues.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the validator without a share serves no block")]
+async fn the_ledger_resumes_from_a_complete_copy_without_a_key_share() {
+    let mut committee = TestCommittee::start_with_lost_states().await;
+    fs::remove_file(committee.get_path(0, "key-share.key")).unwrap();
+    committee.start_validators(&ALL[..1]);
+    let result = tokio::time::timeout(Duration::from_secs(60), committee.wait_for_block(&ALL[1..])).await;
+    committee.stop_validators(ALL).await;
+    result.expect("the validator without a share serves no block");
+}

@@ -1,7 +1,9 @@
 //! The revocation log across a resharing and a restart of the ledger.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use gullwing_ledger::api::{Request, Response};
 use gullwing_ledger::transaction::{Action, Decision, Proposal, Transaction};
 use gullwing_protocol::directory::{DirectoryView, NodeDescriptor, OnionKey};
 use gullwing_protocol::identity::{RecoveryCode, RevocationId};
@@ -10,6 +12,7 @@ use gullwing_protocol::signature::{AccountId, NodeId, SigningKey};
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_transport::host::Host;
 use gullwing_transport::ledger_client::LedgerClient;
+use gullwing_transport::tls::TlsNetwork;
 use gullwing_validator::{Administrator, cast_vote};
 
 use crate::allocate_address;
@@ -99,4 +102,33 @@ async fn a_resharing_and_a_restart_without_a_backup_keep_every_certified_entry()
     assert_eq!(view.directory().revocations.unwrap().end.length as usize, entries.len());
     committee.append_entry(&signer, &mut entries).await;
     committee.stop_validators(ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_that_restarts_without_a_quorum_stores_the_debit_log_of_an_admitted_issuer() {
+    let mut committee = TestCommittee::new().await;
+    committee.start_validators(ALL);
+    committee.wait_for_block(ALL).await;
+    committee.admit_issuer().await;
+    let view = committee
+        .wait_for_directory(|view| view.directory().issuers.len() > committee.genesis.directory.issuers.len())
+        .await;
+    committee.wait_for_field(ALL, "directory_version", view.version() + 1).await;
+    let height = committee.fetch_field(0, "height").await.unwrap();
+    committee.stop_validators(ALL).await;
+    committee.start_validators(&[0]);
+    committee.wait_for_field(&[0], "height", height).await;
+
+    for (seed_byte, is_issuer) in [(8, true), (77, false)] {
+        let Host { clock, sockets } = Host::default();
+        let network = Arc::new(TlsNetwork::for_node(sockets, &SigningKey::from_seed(&[seed_byte; 32])));
+        let validators =
+            LedgerClient::new(committee.genesis.clone(), network, clock, &mut rand::make_rng()).get_connections();
+        let validator =
+            validators.iter().find(|validator| *validator.entry() == committee.validators[0].entry).unwrap();
+        let response =
+            validator.send_request(&Request::AppendDebitLog(vec![1]), Duration::from_secs(60)).await.unwrap();
+        assert_eq!(matches!(response, Response::Acknowledged), is_issuer);
+    }
+    committee.stop_validators(&[0]).await;
 }

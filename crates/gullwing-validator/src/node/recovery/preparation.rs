@@ -26,6 +26,8 @@ use crate::data_directory::StateDirectory;
 use crate::node::{Node, OpenNode};
 
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The number of restarts after the kept state that the new chain supersedes.
+const MAX_LOST_RESTART_COUNT: u64 = 64;
 
 /// Identifies a state of the old ledger. A later state is greater.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -46,7 +48,7 @@ struct Offer {
     watermark: (u64, u64),
     /// The number of recoveries and the version of its newest directory.
     directory_rank: (u64, u64),
-    /// The request of an earlier preparation with the same members.
+    /// The request of an earlier preparation with the same members, unless it has applied a block since.
     pending_id: Option<RecoveryId>,
 }
 
@@ -55,11 +57,16 @@ struct Selection {
     state: StateId,
     /// The former validators that have it.
     endorsers: BTreeSet<NodeId>,
-    max_watermark: (u64, u64),
 }
 
 fn compute_state_hash(snapshot: &[u8]) -> [u8; 32] {
     compute_hash("gullwing/v4/recovery-snapshot", snapshot)
+}
+
+/// Returns the restart number of the chain that continues a state with `kept_number`, at the restart block's `height`.
+/// That is the time in milliseconds, and no restart of the old chain has added more to its number.
+fn compute_restart_number(kept_number: u64, height: u64) -> Option<u64> {
+    height.checked_add(1)?.checked_mul(MAX_LOST_RESTART_COUNT)?.checked_add(kept_number)
 }
 
 fn rank_directory(view: &DirectoryView) -> (u64, u64) {
@@ -153,9 +160,9 @@ impl Preparation<'_> {
         }
         let directory = self.exchange_directory(links, &offers).await?;
         let basis = RecoveryBasis::from_directory(&directory)?;
-        let Selection { state, endorsers, max_watermark } = self.select_state(&offers, &basis, &directory)?;
+        let Selection { state, endorsers } = self.select_state(&offers, &basis, &directory)?;
         if let Some(previous) = &previous
-            && (previous.max_watermark, previous.prepared.request.height) == (max_watermark, state.height)
+            && previous.prepared.request.height == state.height
             && offers.values().all(|offer| offer.pending_id == Some(previous.prepared.compute_id()))
         {
             return Ok(previous.prepared.clone());
@@ -175,9 +182,14 @@ impl Preparation<'_> {
         let key_share = generate_key_share(&service.inputs.identity.to_seed(), &keys, links).await?;
         ledger.replace_committee(self.members.to_vec(), SharingId(key_share.compute_sharing_id()));
         let key_share = key_share.with_term(ledger.membership().term);
-        // The height is now the time in milliseconds, so the new chain supersedes every restart of the old one.
-        let (restart_number, snapshot) =
-            (max_watermark.0.saturating_add(1 + ledger.height()), ledger.encode_snapshot());
+        let (snapshot, watermark) = (ledger.encode_snapshot(), self.get_watermark());
+        let restart_number = compute_restart_number(state.restart_number, ledger.height());
+        let restart_number = restart_number.filter(|number| *number > watermark.0).ok_or_else(|| {
+            ValidatorError::RecoveryRefused(format!(
+                "the kept state with restart_number={} cannot supersede this validator's restart_number={}",
+                state.restart_number, watermark.0
+            ))
+        })?;
         let request = RecoveryRequest {
             basis,
             group_key: GroupKey(key_share.get_group_key()),
@@ -190,7 +202,7 @@ impl Preparation<'_> {
             prepared: PreparedRecovery { network_id: service.network_id, earlier_recoveries, request },
             members: self.members.to_vec(),
             endorsers,
-            max_watermark,
+            max_watermark: watermark,
             restart_number,
             state: snapshot,
             key_share: key_share.encode_file().to_vec(),
@@ -208,9 +220,15 @@ impl Preparation<'_> {
         Ok(pending.prepared.clone())
     }
 
+    fn get_watermark(&self) -> (u64, u64) {
+        let record = self.node.watermark.lock().get_record();
+        (record.restart_number, record.height)
+    }
+
     fn build_offer(&self, snapshot: &[u8], previous: Option<&PendingRecovery>) -> Offer {
         let (height, timestamp) = (self.ledger.height(), self.ledger.timestamp());
-        let record = self.node.watermark.lock().get_record();
+        let watermark = self.get_watermark();
+        let previous = previous.filter(|other| other.members == self.members && watermark <= other.max_watermark);
         Offer {
             members: self.members.to_vec(),
             requested_height: self.height,
@@ -220,9 +238,9 @@ impl Preparation<'_> {
                 timestamp,
                 hash: compute_state_hash(snapshot),
             },
-            watermark: (record.restart_number, record.height),
+            watermark,
             directory_rank: rank_directory(&self.directory),
-            pending_id: previous.filter(|other| other.members == self.members).map(|other| other.prepared.compute_id()),
+            pending_id: previous.map(|other| other.prepared.compute_id()),
         }
     }
 
@@ -284,7 +302,7 @@ impl Preparation<'_> {
                  {advice}, or pass --height {height} to continue without those blocks"
             )
         })?;
-        Ok(Selection { state, endorsers, max_watermark })
+        Ok(Selection { state, endorsers })
     }
 
     /// Applies the restart block of `sender` to the service's ledger, and returns the result.
