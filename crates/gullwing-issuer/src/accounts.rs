@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::NetworkId;
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::archive::Segment;
 use crate::{VoucherId, VoucherTerms};
@@ -18,8 +18,12 @@ const WRITTEN_OFF_ID: VoucherId = VoucherId([0xff; 32]);
 /// A hash of a blinded token under a secret key, so that a requester cannot search for a collision.
 pub(crate) type TokenDigest = u64;
 
-/// A random value that identifies one start of the issuer.
+/// Identifies one start of the issuer: its time in seconds, and 4 random bytes. Before release 0.5.0 all were random.
 pub(crate) type RunId = [u8; 8];
+
+fn get_start_time(run_id: RunId) -> u32 {
+    u32::from_be_bytes(*run_id.first_chunk().expect("an id has 8 bytes"))
+}
 
 /// One change of the [`Accounts`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -38,7 +42,7 @@ pub(crate) enum Change {
     Revocation { voucher_id: VoucherId, token_count: u64 },
     /// The issuer has started.
     Start { run_id: RunId },
-    /// The ledger holds a checkpoint of the current run.
+    /// The ledger holds a checkpoint of the current run, so the escrow of every key is known.
     Confirmation,
     /// The network has admitted the issuer.
     Admission { network_id: NetworkId },
@@ -71,6 +75,11 @@ impl KeyUsage {
     pub(crate) fn count_available_tokens(self) -> u64 {
         self.escrowed_token_count.saturating_sub(self.signed_token_count)
     }
+
+    /// Counts `token_count` tokens that any key may have signed. No key has signed more than its escrow.
+    fn add_unassigned_tokens(self, token_count: u64) -> Self {
+        Self { signed_token_count: self.signed_token_count + self.count_available_tokens().min(token_count), ..self }
+    }
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -92,9 +101,16 @@ pub(crate) struct Accounts {
     pub(crate) network_id: Option<NetworkId>,
     /// Each key's generations of digests that precede its `recent_digests`, oldest first.
     archives: BTreeMap<Epoch, Vec<Arc<Segment>>>,
-    /// The epoch of each voucher's last allowance, and its spent count before it. A snapshot has it last.
+    /// The epoch of each voucher's last allowance, and its spent count before it. A snapshot has it next.
     #[borsh(skip)]
     pub(crate) allowances: BTreeMap<VoucherId, (Epoch, u64)>,
+    /// The recovered and lost debits since the last [`Change::Confirmation`]. They also count against escrow and keys
+    /// that these accounts do not have yet. A snapshot has it after `allowances`.
+    #[borsh(skip)]
+    pub(crate) unassigned_count: u64,
+    /// The time in the newest run's id. A snapshot has it last.
+    #[borsh(skip)]
+    pub(crate) last_start_time: u32,
     /// The sum of `spent_counts`.
     #[borsh(skip)]
     debited_count: u64,
@@ -131,10 +147,7 @@ impl Accounts {
 
     fn add_lost_debits(&mut self, voucher_id: VoucherId, token_count: u64) {
         self.add_debits(voucher_id, token_count);
-        // Any key may have signed them.
-        for KeyAccount { usage, .. } in self.keys.values_mut() {
-            usage.signed_token_count += usage.count_available_tokens().min(token_count);
-        }
+        self.unassigned_count = self.unassigned_count.saturating_add(token_count);
     }
 
     pub(crate) fn apply_change(&mut self, change: &Change) {
@@ -184,8 +197,15 @@ impl Accounts {
                 self.revoked_ids.insert(*voucher_id);
                 self.add_current_debits(*voucher_id, *token_count);
             }
-            Change::Start { run_id } => self.unconfirmed_runs.push((*run_id, 0)),
-            Change::Confirmation => self.unconfirmed_runs.clear(),
+            Change::Start { run_id } => {
+                self.unconfirmed_runs.push((*run_id, 0));
+                self.last_start_time = get_start_time(*run_id);
+            }
+            Change::Confirmation => {
+                self.unconfirmed_runs.clear();
+                let token_count = std::mem::take(&mut self.unassigned_count);
+                self.keys.values_mut().for_each(|key| key.usage = key.usage.add_unassigned_tokens(token_count));
+            }
             Change::Admission { network_id } => self.network_id = Some(*network_id),
         }
     }
@@ -219,9 +239,21 @@ impl Accounts {
         self.unconfirmed_runs.is_empty()
     }
 
-    /// Returns the number of debits that a checkpoint of `run_id` can include: all but those of later runs.
+    /// Returns the id of a run that starts at `now`. Its time exceeds that of each run in these accounts.
+    pub(crate) fn create_run_id(&self, now: Timestamp, random_bits: u32) -> RunId {
+        let start_time = u32::try_from(now.0 / 1000).unwrap_or(u32::MAX).max(self.last_start_time.saturating_add(1));
+        (u64::from(start_time) << u32::BITS | u64::from(random_bits)).to_be_bytes()
+    }
+
+    /// Returns the number of debits that a checkpoint of the earlier run `run_id` can include: all but those of later
+    /// runs. After a restore `run_id` may be unknown, and then the start times order the runs.
     pub(crate) fn count_debits_through(&self, run_id: RunId) -> u64 {
-        let later_runs = self.unconfirmed_runs.iter().rev().take_while(|(id, _)| *id != run_id);
+        let is_known = self.unconfirmed_runs.iter().any(|(id, _)| *id == run_id);
+        let is_later = |(age, (id, _)): &(usize, &(RunId, u64))| match is_known {
+            true => *id != run_id,
+            false => *age == 0 || get_start_time(*id) >= get_start_time(run_id),
+        };
+        let later_runs = self.unconfirmed_runs.iter().rev().enumerate().take_while(is_later).map(|(_, run)| run);
         later_runs.fold(self.debited_count, |count, (_, debit_count)| count.saturating_sub(*debit_count))
     }
 
@@ -275,11 +307,11 @@ impl Accounts {
     }
 
     pub(crate) fn get_usage(&self, epoch: Epoch) -> KeyUsage {
-        self.keys.get(&epoch).map(|key| key.usage).unwrap_or_default()
+        self.keys.get(&epoch).map(|key| key.usage.add_unassigned_tokens(self.unassigned_count)).unwrap_or_default()
     }
 
     pub(crate) fn list_usage(&self) -> BTreeMap<Epoch, KeyUsage> {
-        self.keys.iter().map(|(epoch, key)| (*epoch, key.usage)).collect()
+        self.keys.keys().map(|&epoch| (epoch, self.get_usage(epoch))).collect()
     }
 }
 
@@ -302,6 +334,18 @@ mod tests {
                 accounts.apply_change(&Change::Confirmation);
             }
         }
-        assert_eq!([1, 2, 3, 9].map(|run_number| accounts.count_debits_through([run_number; 8])), [1, 11, 111, 1]);
+        let counts = [0, 1, 2, 3, 9].map(|run_number| accounts.count_debits_through([run_number; 8]));
+        assert_eq!(counts, [1, 1, 11, 111, 11]);
+    }
+
+    #[test]
+    fn orders_a_run_after_its_predecessor_although_the_clock_steps_back() {
+        let accounts = &mut Accounts::default();
+        let run_ids = [9_000, 5_000, 1_000].map(|time| {
+            let run_id = accounts.create_run_id(Timestamp(time), 0);
+            accounts.apply_change(&Change::Start { run_id });
+            run_id
+        });
+        assert_eq!(run_ids.map(get_start_time), [9, 10, 11]);
     }
 }

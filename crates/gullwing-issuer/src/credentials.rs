@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::define_bytes_type;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::{Epoch, Timestamp};
@@ -52,6 +53,17 @@ impl VoucherTerms {
     }
 }
 
+/// A voucher's terms after a change, in an encoding of constant length. A field without a value is 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct TermsRevision {
+    /// The time of the change in milliseconds. It exceeds that of the voucher's previous change.
+    pub(crate) changed_at: u64,
+    pub(crate) token_count: u64,
+    pub(crate) daily_token_count: u64,
+    pub(crate) expires_at: u64,
+    pub(crate) is_allowance_decided: bool,
+}
+
 /// Token keys and voucher quotas. Other processes may add to them while the issuer runs.
 #[async_trait]
 pub trait Credentials: Send + Sync + 'static {
@@ -61,7 +73,15 @@ pub trait Credentials: Send + Sync + 'static {
     fn record_publication(&self, _voucher_id: &VoucherId) -> Result<(), IssuerError> {
         Ok(())
     }
-    /// Returns the revoked vouchers that may not be in the journal yet, each with its quota, oldest first.
+    /// Returns the last change of the voucher's terms, if it exists and they have changed since its creation.
+    fn find_revision(&self, _voucher_id: &VoucherId) -> Result<Option<TermsRevision>, IssuerError> {
+        Ok(None)
+    }
+    /// Gives an existing voucher the terms of `revision`, unless its own are at least as new.
+    fn restore_revision(&self, _voucher_id: &VoucherId, _revision: TermsRevision) -> Result<(), IssuerError> {
+        Ok(())
+    }
+    /// Returns the revoked vouchers that the validators may not have yet, each with its quota, oldest first.
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
         Ok(Vec::new())
     }

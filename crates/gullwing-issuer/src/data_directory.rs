@@ -18,7 +18,7 @@ use gullwing_transport::onion::build_descriptor;
 use crate::accounts::Accounts;
 use crate::journal;
 use crate::vouchers::{get_revocation_directory, read_revocations, read_settings};
-use crate::{Credentials, IssuerConfig, IssuerError, VoucherId, VoucherTerms};
+use crate::{Credentials, IssuerConfig, IssuerError, TermsRevision, VoucherId, VoucherTerms};
 
 const KEY_DIRECTORY_NAME: &str = "token-keys";
 pub(crate) const VOUCHER_DIRECTORY_NAME: &str = "vouchers";
@@ -161,6 +161,14 @@ impl Credentials for CredentialFiles {
 
     fn record_publication(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {
         crate::vouchers::record_publication(&self.data_directory, voucher_id)
+    }
+
+    fn find_revision(&self, voucher_id: &VoucherId) -> Result<Option<TermsRevision>, IssuerError> {
+        Ok(crate::vouchers::read_revision(&self.data_directory, voucher_id)?)
+    }
+
+    fn restore_revision(&self, voucher_id: &VoucherId, revision: TermsRevision) -> Result<(), IssuerError> {
+        crate::vouchers::restore_revision(&self.data_directory, voucher_id, revision)
     }
 
     fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {

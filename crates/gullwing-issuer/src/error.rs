@@ -30,6 +30,9 @@ pub enum IssuerError {
     /// The accounts could not be compared with the ledger's checkpoint.
     #[error("cannot compare vouchers/accounts with the ledger: {0}")]
     Checkpoint(String),
+    /// The running issuer has not passed a revocation to the validators.
+    #[error("the validators have not confirmed the revocation yet")]
+    PendingRevocation,
     /// The voucher does not exist.
     #[error("the voucher is already revoked, is mistyped, or belongs to another issuer")]
     UnknownVoucher,

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join;
 use gullwing_ledger::api::get_heartbeat_interval;
 use gullwing_ledger::report::{IssuerReport, Query};
 use gullwing_ledger::transaction::{Action, Transaction};
@@ -11,7 +12,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_runtime::backoff::Backoff;
 use gullwing_runtime::clock::Clock as _;
 use gullwing_transport::ledger_client::{LedgerClient, LedgerError};
-use tokio::time::{Duration, Instant, sleep};
+use tokio::time::{Duration, Instant, sleep, timeout};
 
 use crate::IssuerError;
 use crate::accounts::{Change, KeyUsage};
@@ -24,6 +25,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_PERIOD: u32 = 2;
 /// If the ledger still fails this long after the start, issuance continues from the recorded reserve.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers the wait for a quorum of the debit log.
+const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CHECKPOINT_ATTEMPT_COUNT: usize = 3;
 /// Keys are published one epoch and this long ahead, so that short epochs leave time for a directory version.
 const PUBLICATION_MARGIN: Duration = Duration::from_secs(6);
@@ -71,12 +74,25 @@ impl EscrowWorker {
                     tracing::warn!(%error, "cannot fund the token keys");
                     self.service.metrics.ledger_failures.inc();
                     if started_at.elapsed() >= CATCH_UP_TIMEOUT {
+                        self.recover_debits().await;
                         let _ = self.service.caught_up.set(());
                     }
                     sleep(backoff.next_upper_bound()).await;
                 }
             }
         }
+    }
+
+    /// Reads the debit logs unless the issuer has caught up. A call to the ledger may have found other validators.
+    async fn recover_debits(&self) {
+        if !self.service.caught_up.initialized() {
+            self.service.debit_log.recover_debits(&self.service.journal, &self.ledger, self.cipher.run_id).await;
+        }
+    }
+
+    /// Returns whether recovered debits wait for the ledger's escrow. They would also count against a top-up.
+    fn has_unassigned_debits(&self) -> bool {
+        self.service.journal.lock_state().accounts().unassigned_count > 0
     }
 
     fn get_refresh_interval(&self) -> Duration {
@@ -88,6 +104,7 @@ impl EscrowWorker {
         sleep(CHECK_INTERVAL).await;
         while Instant::now() < deadline
             && self.service.caught_up.initialized()
+            && !self.has_unassigned_debits()
             && self.plan_top_ups(affordable_count).is_empty()
         {
             sleep(CHECK_INTERVAL).await;
@@ -97,7 +114,7 @@ impl EscrowWorker {
     /// Compares the accounts with the ledger, and returns the issuer's state and its next checkpoint.
     async fn prepare_checkpoint(&mut self) -> Result<(IssuerReport, Action), EscrowError> {
         let report = self.read_ledger().await?;
-        if let Err(error) = self.service.debit_revocations().await {
+        if let Err(error) = self.service.debit_revocations() {
             tracing::warn!(%error, "cannot record the revoked vouchers");
         }
         let debited_count = self.service.journal.lock_state().accounts().debited_count();
@@ -114,8 +131,10 @@ impl EscrowWorker {
     /// Renews the checkpoint, and sends the revocations that it includes to the debit log.
     pub(crate) async fn finish_run(&mut self) -> Result<(), IssuerError> {
         let result = self.publish_checkpoint().await;
-        self.service.debit_log.send_record(&self.service.journal, &self.ledger, self.cipher.run_id).await;
-        result
+        let (service, run_id) = (&self.service, self.cipher.run_id);
+        let send_record = service.debit_log.send_record(&service.journal, &self.ledger, run_id);
+        let replication = timeout(FINAL_RECORD_TIMEOUT, join(service.replicate_revocations(), send_record)).await;
+        result.and(replication.map_or(Ok(()), |(result, ())| result))
     }
 
     /// Compares the accounts with the ledger and renews the checkpoint, without funding a key.
@@ -173,6 +192,7 @@ impl EscrowWorker {
     /// Durably adopts the certified escrow of each key and an earlier run's checkpoint, and erases the expired keys.
     async fn read_ledger(&mut self) -> Result<IssuerReport, EscrowError> {
         let summary = self.ledger.query_state(Query::Summary).await?.summary;
+        self.recover_debits().await;
         let report = summary
             .issuers
             .iter()
@@ -195,11 +215,11 @@ impl EscrowWorker {
         match report.checkpoint.and_then(|checkpoint| self.cipher.open_checkpoint(checkpoint)) {
             Some(content) if content.run_id == self.cipher.run_id => {
                 self.published_count = self.published_count.max(Some(content.debited_count));
-                self.service
-                    .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
-                if !self.service.journal.lock_state().accounts().is_run_confirmed() {
+                if !self.service.journal.lock_state().accounts().is_run_confirmed() || self.has_unassigned_debits() {
                     self.service.journal.lock_state().record_change(Change::Confirmation);
                 }
+                self.service
+                    .limit_escrows(|epoch| list_keys().find(|key| key.epoch == epoch).map_or(0, |key| key.escrow));
                 let _ = self.service.caught_up.set(());
             }
             Some(content) => {
@@ -221,7 +241,7 @@ impl EscrowWorker {
     /// key may have signed more tokens than it has escrow for.
     fn plan_top_ups(&self, affordable_count: u64) -> Vec<(Epoch, u64)> {
         // The ledger would refuse each new key, which would then never expire.
-        if self.service.is_suspended() {
+        if self.service.is_suspended() || self.has_unassigned_debits() {
             return Vec::new();
         }
         let (calendar, now) = (&self.service.genesis.parameters.calendar, self.service.clock.now());

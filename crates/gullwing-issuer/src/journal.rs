@@ -1,7 +1,7 @@
 //! The durable form of the [`Accounts`]: a snapshot followed by group-committed changes, in one file.
 //!
 //! ```text
-//! file:  "GWISSUER" | version (4) | frame(Accounts, allowances) | frame(Vec<Change>)*
+//! file:  "GWISSUER" | version (4) | frame(Accounts, allowances, unassigned_count, last_start_time) | frame(Vec<Change>)*
 //! frame: length (4) | payload | checksum (32)
 //! ```
 
@@ -20,8 +20,8 @@ use crate::accounts::{Accounts, AccountsV1, Change, TokenDigest, VoucherState};
 
 pub(crate) const FILE_NAME: &str = "accounts";
 const MAGIC: [u8; 8] = *b"GWISSUER";
-/// Version 3 adds the allowances and [`Change::Recovery`].
-const FORMAT_VERSION: u32 = 3;
+/// Version 3 adds the allowances and [`Change::Recovery`], and version 4 the last two fields of the snapshot.
+const FORMAT_VERSION: u32 = 4;
 const CHECKSUM_LABEL: &str = "gullwing/v1/issuer-journal";
 /// The file is rewritten when its changes exceed the snapshot's length by this many bytes.
 const COMPACTION_SLACK: u64 = 1 << 20;
@@ -194,7 +194,8 @@ impl Journal {
                 if open_file.is_some() {
                     encode_frame(&changes)
                 } else {
-                    encode_frame(&(&state.accounts, &state.accounts.allowances))
+                    let accounts = &state.accounts;
+                    encode_frame(&(accounts, &accounts.allowances, accounts.unassigned_count, accounts.last_start_time))
                 },
                 state.change_count,
             )
@@ -245,10 +246,16 @@ fn decode_frame<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
 pub(crate) fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     let build_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, format!("{FILE_NAME}: {reason}"));
     let build_damage_error = || build_error("the file is damaged: restore it from a backup, or remove it".into());
-    let snapshot = match <([u8; 8], u32)>::deserialize(&mut bytes) {
+    let header = <([u8; 8], u32)>::deserialize(&mut bytes);
+    let snapshot = match header {
         Ok((MAGIC, 1)) => decode_frame::<AccountsV1>(&mut bytes).map(Accounts::from),
         Ok((MAGIC, 2)) => decode_frame(&mut bytes),
-        Ok((MAGIC, FORMAT_VERSION)) => decode_frame(&mut bytes).map(|(mut accounts, allowances): (Accounts, _)| {
+        Ok((MAGIC, FORMAT_VERSION)) => decode_frame(&mut bytes).map(|snapshot: (Accounts, _, _, _)| {
+            let mut accounts;
+            (accounts, accounts.allowances, accounts.unassigned_count, accounts.last_start_time) = snapshot;
+            accounts
+        }),
+        Ok((MAGIC, 3)) => decode_frame(&mut bytes).map(|(mut accounts, allowances): (Accounts, _)| {
             accounts.allowances = allowances;
             accounts
         }),
@@ -260,6 +267,10 @@ pub(crate) fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     let mut accounts = snapshot.ok_or_else(build_damage_error)?;
     while let Some(changes) = decode_frame::<Vec<Change>>(&mut bytes) {
         changes.iter().for_each(|change| accounts.apply_change(change));
+    }
+    // The run ids of earlier versions have no time.
+    if !matches!(header, Ok((_, FORMAT_VERSION))) {
+        accounts.last_start_time = 0;
     }
     if bytes.len() > MAX_TORN_LENGTH { Err(build_damage_error()) } else { Ok(accounts) }
 }

@@ -20,7 +20,7 @@ mod service;
 mod vouchers;
 
 pub use self::config::IssuerConfig;
-pub use self::credentials::{Credentials, VoucherId, VoucherTerms};
+pub use self::credentials::{Credentials, TermsRevision, VoucherId, VoucherTerms};
 pub use self::data_directory::{
     check_issuer_directory, create_token_key, describe_issuer, init_issuer, load_token_signer, read_config,
 };
@@ -28,6 +28,6 @@ pub use self::error::IssuerError;
 pub use self::monitor::{IssuerStatus, KeyStatus};
 pub use self::node::{IssuerInputs, publish_revocations, run_issuer, run_node, write_off_lost_debits};
 pub use self::vouchers::{
-    VoucherReport, VoucherSettings, create_voucher, create_voucher_with_terms, find_voucher, has_pending_revocation,
-    inspect_voucher, list_vouchers, revoke_voucher, update_voucher,
+    VoucherReport, VoucherSettings, create_voucher, create_voucher_with_terms, find_voucher, inspect_voucher,
+    list_vouchers, revoke_voucher, update_voucher,
 };

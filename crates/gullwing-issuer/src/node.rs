@@ -30,18 +30,26 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::accounts::Change;
+use crate::accounts::{Change, RunId};
 use crate::checkpoint::CheckpointCipher;
 use crate::data_directory::{CredentialFiles, open_journal_disk, read_config};
 use crate::escrow::EscrowWorker;
 use crate::links::serve_links;
 use crate::service::Service;
+use crate::vouchers::has_pending_revocation;
 use crate::{Credentials, IssuerConfig, IssuerError};
 
 /// How often the generations of digests are checked for a rotation.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(30);
 /// The longest that a shutdown waits for the ledger to store the last checkpoint. It covers the failover from a silent validator.
 const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How often the pending revocations are read.
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a command waits for a running issuer to send a revocation.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the issuer looks for a validator whose debit log it has not read.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Everything that an issuer's logic depends on.
 pub struct IssuerInputs {
@@ -96,7 +104,7 @@ fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker 
         &mut inputs.rng,
     );
     ledger.adopt_directory(&service.directory.borrow());
-    let run_id = inputs.rng.random();
+    let run_id = service.journal.lock_state().accounts().create_run_id(inputs.clock.now(), inputs.rng.random());
     service.journal.lock_state().record_change(Change::Start { run_id });
     EscrowWorker {
         service: Arc::clone(service),
@@ -111,7 +119,7 @@ fn start_run(service: &Arc<Service>, inputs: &mut IssuerInputs) -> EscrowWorker 
 /// Exchanges the debits and revocations of a stopped issuer with the validators.
 async fn synchronize_accounts(service: &Arc<Service>, inputs: &mut IssuerInputs) -> Result<(), IssuerError> {
     let mut worker = start_run(service, inputs);
-    service.debit_log.recover_debits(&service.journal, &worker.ledger).await;
+    service.debit_log.recover_debits(&service.journal, &worker.ledger, worker.cipher.run_id).await;
     worker.finish_run().await
 }
 
@@ -130,12 +138,21 @@ pub async fn write_off_lost_debits(data_directory: &Path, host: Host) -> Result<
     Ok(lost_count)
 }
 
-/// Adds the revocations in `data_directory` to the ledger's checkpoint, unless the issuer is running and so does that
-/// itself.
+/// Returns once the validators have the revocations in `data_directory`. A running issuer sends them itself.
 pub async fn publish_revocations(data_directory: &Path, host: Host) -> Result<(), IssuerError> {
-    let _lock = match files::lock_node_directory(data_directory) {
-        Err(error) if error.cause.kind() == ErrorKind::WouldBlock => return Ok(()),
-        result => result?,
+    let deadline = Instant::now() + REVOCATION_TIMEOUT;
+    let _lock = loop {
+        match files::lock_node_directory(data_directory) {
+            Err(error) if error.cause.kind() == ErrorKind::WouldBlock => {}
+            result => break result?,
+        }
+        if !has_pending_revocation(data_directory) {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            return Err(IssuerError::PendingRevocation);
+        }
+        tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
     };
     let (service, mut inputs) = open_issuer(data_directory, host)?;
     synchronize_accounts(&service, &mut inputs).await
@@ -189,7 +206,9 @@ async fn run_service(
                 tasks.spawn(serve_monitoring(listener, service.clone()));
             }
         };
-        join(start_monitoring, service.debit_log.recover_debits(&service.journal, &ledger)).await;
+        join(start_monitoring, service.debit_log.recover_debits(&service.journal, &ledger, run_id)).await;
+        tasks.spawn(recover_late_debits(Arc::clone(&service), ledger.clone(), run_id));
+        tasks.spawn(watch_revocations(Arc::clone(&service)));
         tasks.spawn(async move { service.debit_log.send_records(&service.journal, &ledger, run_id).await });
         escrow_worker.run(started_at).await
     };
@@ -202,6 +221,23 @@ async fn run_service(
         );
     }
     Ok(())
+}
+
+async fn recover_late_debits(service: Arc<Service>, ledger: LedgerClient, run_id: RunId) {
+    loop {
+        tokio::time::sleep(RECOVERY_INTERVAL).await;
+        service.debit_log.recover_debits(&service.journal, &ledger, run_id).await;
+    }
+}
+
+async fn watch_revocations(service: Arc<Service>) {
+    loop {
+        // Each checkpoint warns of a revocation that cannot be read.
+        if let Err(error) = service.replicate_revocations().await {
+            tracing::debug!(%error, "cannot send the revoked vouchers to the validators");
+        }
+        tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
+    }
 }
 
 async fn archive_digests(service: Arc<Service>) {

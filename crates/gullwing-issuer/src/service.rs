@@ -60,7 +60,11 @@ impl Service {
             clock: Arc::new(CorrectedClock::new(Arc::clone(&inputs.clock), &inputs.genesis.parameters)),
             credentials: Arc::clone(&inputs.credentials),
             journal: Journal::open(Arc::clone(&inputs.disk)).map_err(IssuerError::Journal)?,
-            debit_log: DebitLog::new(&inputs.identity, &inputs.genesis.compute_network_id()),
+            debit_log: DebitLog::new(
+                &inputs.identity,
+                &inputs.genesis.compute_network_id(),
+                Arc::clone(&inputs.credentials),
+            ),
             directory: watch::Sender::new(DirectoryView::from_genesis(&inputs.genesis)),
             ledger_metrics: LedgerMetrics::register(&mut registry),
             metrics: Metrics::register(&mut registry),
@@ -145,28 +149,56 @@ impl Service {
         entry.map(|entry| entry.keys.clone()).unwrap_or_default()
     }
 
-    /// Durably debits what each revoked voucher has left.
-    pub(crate) async fn debit_revocations(&self) -> Result<(), IssuerError> {
-        let revocations = self.credentials.list_revocations()?;
-        for &(voucher_id, quota) in &revocations {
-            let mut state = self.journal.lock_state();
-            let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
+    /// Debits what the voucher has left of `quota`. The accounts must have been compared with the checkpoint, which
+    /// may include that debit already.
+    fn debit_revocation(&self, voucher_id: VoucherId, quota: u64) {
+        let mut state = self.journal.lock_state();
+        let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
+        if token_count > 0 || !state.accounts().is_revoked(&voucher_id) {
             state.record_change(Change::Revocation { voucher_id, token_count });
         }
-        self.journal.commit_changes().await.map_err(IssuerError::Journal)?;
-        revocations.iter().for_each(|(voucher_id, _)| self.debit_log.enqueue_voucher(*voucher_id));
-        revocations.iter().try_for_each(|(voucher_id, _)| self.credentials.remove_revocation(voucher_id))
+    }
+
+    /// Debits the pending revocations, and at the start of a run those that came from the debit log without a debit.
+    pub(crate) fn debit_revocations(&self) -> Result<(), IssuerError> {
+        if !self.journal.lock_state().accounts().is_run_confirmed() {
+            let revoked_ids = self.journal.lock_state().accounts().revoked_ids().clone();
+            for voucher_id in revoked_ids {
+                if let Ok(Some(terms)) = self.credentials.find_terms(&voucher_id) {
+                    self.debit_revocation(voucher_id, terms.token_count);
+                }
+            }
+        }
+        self.credentials.list_revocations()?.into_iter().for_each(|(id, quota)| self.debit_revocation(id, quota));
+        Ok(())
+    }
+
+    /// Puts the pending revocations in the debit log's next record, with or without a ledger. One stays pending until
+    /// it is debited and validators have stored it.
+    pub(crate) async fn replicate_revocations(&self) -> Result<(), IssuerError> {
+        let revocations = self.credentials.list_revocations()?;
+        let is_confirmed = self.journal.lock_state().accounts().is_run_confirmed();
+        if is_confirmed {
+            revocations.iter().for_each(|&(id, quota)| self.debit_revocation(id, quota));
+        }
+        let ids = Vec::from_iter(revocations.into_iter().map(|(id, _)| id));
+        // A record is sent only after the journal is durable.
+        if !ids.is_empty() && self.debit_log.replicate_revocations(&ids).await && is_confirmed {
+            ids.iter().try_for_each(|id| self.credentials.remove_revocation(id))?;
+        }
+        Ok(())
     }
 
     /// Records the debits that the journal lacks, given a checkpoint of `debited_count` from the earlier run `run_id`.
     pub(crate) fn record_earlier_debits(&self, run_id: RunId, debited_count: u64, checksum: RevocationChecksum) {
-        let mut revocations = self.credentials.list_revocations().unwrap_or_default();
+        let revocations = self.credentials.list_revocations().unwrap_or_default();
         let mut state = self.journal.lock_state();
-        revocations.retain(|(voucher_id, _)| !state.accounts().is_revoked(voucher_id));
+        let mut settled_ids = state.accounts().revoked_ids().clone();
+        revocations.iter().for_each(|(voucher_id, _)| _ = settled_ids.remove(voucher_id));
         // A revocation that the checkpoint does not include would hide lost debits. They are published oldest first.
         let published_count = (0..=revocations.len()).find(|&count| {
             let pending_ids = revocations[..count].iter().map(|(voucher_id, _)| voucher_id);
-            compute_revocation_checksum(pending_ids.chain(state.accounts().revoked_ids())) == checksum
+            compute_revocation_checksum(pending_ids.chain(&settled_ids)) == checksum
         });
         for (voucher_id, quota) in revocations.into_iter().take(published_count.unwrap_or(0)) {
             let token_count = count_revoked_tokens(state.accounts(), &voucher_id, quota);
@@ -237,7 +269,8 @@ impl Service {
             terms = self.find_terms(voucher_id).await?;
         }
         let state = self.journal.lock_state();
-        let (_, refusal) = self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, self.clock.now());
+        let (_, refusal) =
+            self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, self.clock.get_steady_time());
         let unspent_count = terms.token_count.saturating_sub(state.accounts().get_spent_count(&voucher_id));
         let daily_count = terms.daily_token_count.filter(|_| refusal == Refusal::AllowanceExhausted);
         Ok(Response::Allowance(daily_count.map(|count| count.min(unspent_count))))
@@ -251,7 +284,7 @@ impl Service {
     ) -> Result<Response, Refusal> {
         let terms = self.find_terms(voucher_id).await?;
         if blinded_tokens.is_empty() {
-            let (state, now) = (self.journal.lock_state(), self.clock.now());
+            let (state, now) = (self.journal.lock_state(), self.clock.get_steady_time());
             let remaining_count = match self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, now) {
                 (0, Refusal::VoucherExhausted) => 0,
                 (0, refusal) => return Err(refusal),
@@ -310,7 +343,7 @@ impl Service {
         let mut state = self.journal.remove_debited_digests(epoch, &mut digests);
         let accounts = state.accounts();
         let debit_count = digests.len() as u64;
-        let (quota, now) = (terms.token_count, self.clock.now());
+        let (quota, now) = (terms.token_count, self.clock.get_steady_time());
         let (drawable_count, refusal) = self.count_drawable_tokens(accounts, &voucher_id, terms, now);
         let remaining_count = drawable_count.checked_sub(debit_count).ok_or(refusal)?;
         let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id)) - debit_count;

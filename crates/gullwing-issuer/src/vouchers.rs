@@ -1,5 +1,6 @@
 //! A sponsor's vouchers, in `vouchers/<id>.toml`. These functions work while the issuer runs, and need no secret code.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::Accounts;
 use crate::data_directory::{VOUCHER_DIRECTORY_NAME, check_subdirectory, ignore_error, read_accounts};
-use crate::{IssuerError, VoucherId, VoucherTerms, describe_issuer};
+use crate::{IssuerError, TermsRevision, VoucherId, VoucherTerms, describe_issuer};
 
 const REVOCATION_DIRECTORY_NAME: &str = "revoked";
 const FORMAT_VERSION: u32 = 1;
@@ -39,6 +40,16 @@ pub struct VoucherSettings {
     pub label: Option<String>,
     /// `None` for a voucher of release 0.3.0 or earlier.
     pub created_at: Option<Timestamp>,
+    /// The time of the last change of `terms` or `is_allowance_decided`, unless release 0.4.0 made it.
+    pub changed_at: Option<Timestamp>,
+}
+
+impl VoucherSettings {
+    /// Orders a change after the previous one, even if the clock has stepped back.
+    fn record_change_time(&mut self) {
+        let min_time = Timestamp(self.changed_at.map_or(1, |time| time.0.saturating_add(1)));
+        self.changed_at = Some(SystemClock.now().max(min_time));
+    }
 }
 
 /// A voucher with its use, as of the issuer's last write.
@@ -102,6 +113,38 @@ fn write_settings(data_directory: &Path, id: &VoucherId, settings: VoucherSettin
     Ok(files::write_toml(&get_voucher_path(data_directory, id), &file)?)
 }
 
+pub(crate) fn read_revision(data_directory: &Path, id: &VoucherId) -> Result<Option<TermsRevision>, FileError> {
+    Ok(read_settings(data_directory, id)?.and_then(
+        |VoucherSettings { terms, is_allowance_decided, changed_at, .. }| {
+            Some(TermsRevision {
+                changed_at: changed_at?.0,
+                token_count: terms.token_count,
+                daily_token_count: terms.daily_token_count.unwrap_or(0),
+                expires_at: terms.expires_at.map_or(0, |time| time.0.max(1)),
+                is_allowance_decided,
+            })
+        },
+    ))
+}
+
+pub(crate) fn restore_revision(
+    data_directory: &Path,
+    id: &VoucherId,
+    revision: TermsRevision,
+) -> Result<(), IssuerError> {
+    let (_lock, changed_at) = (lock_vouchers(data_directory)?, Some(Timestamp(revision.changed_at)));
+    let Some(settings) = read_settings(data_directory, id)?.filter(|settings| settings.changed_at < changed_at) else {
+        return Ok(());
+    };
+    let TermsRevision { token_count, daily_token_count, expires_at, is_allowance_decided, .. } = revision;
+    let terms = VoucherTerms {
+        token_count,
+        daily_token_count: (daily_token_count > 0).then_some(daily_token_count),
+        expires_at: (expires_at > 0).then_some(Timestamp(expires_at)),
+    };
+    write_settings(data_directory, id, VoucherSettings { terms, is_allowance_decided, changed_at, ..settings })
+}
+
 /// Returns the ids in the names of the files in `directory` that end with `suffix`.
 fn list_ids(directory: &Path, suffix: &str) -> Result<Vec<VoucherId>, FileError> {
     let mut ids = Vec::new();
@@ -123,9 +166,15 @@ pub(crate) fn read_revocations(data_directory: &Path) -> Result<Vec<(Option<u64>
     Ok(revocations)
 }
 
-/// Returns whether a revocation has not reached the journal yet.
-pub fn has_pending_revocation(data_directory: &Path) -> bool {
+/// Returns whether the validators may lack a revocation.
+pub(crate) fn has_pending_revocation(data_directory: &Path) -> bool {
     list_ids(&get_revocation_directory(data_directory), "").is_ok_and(|ids| !ids.is_empty())
+}
+
+fn list_revoked_ids(data_directory: &Path) -> Result<BTreeSet<VoucherId>, FileError> {
+    // A running issuer removes a revocation's file only after the journal has it.
+    let pending_ids = list_ids(&get_revocation_directory(data_directory), "")?;
+    Ok(read_accounts(data_directory)?.revoked_ids().iter().copied().chain(pending_ids).collect())
 }
 
 /// Excludes other changes until the result is dropped, so that none undoes another or a revocation.
@@ -148,18 +197,23 @@ pub fn create_voucher_with_terms(
 ) -> Result<Voucher, IssuerError> {
     check_subdirectory(data_directory, VOUCHER_DIRECTORY_NAME)?;
     let voucher = Voucher::generate(&describe_issuer(data_directory)?.id, &mut rand::rng());
-    let settings = VoucherSettings { terms, label, created_at: Some(SystemClock.now()), is_allowance_decided: false };
+    let settings = VoucherSettings { terms, label, created_at: Some(SystemClock.now()), ..Default::default() };
     write_settings(data_directory, &(&voucher.secret).into(), settings).map(|()| voucher)
 }
 
-/// Returns the id of the only voucher whose id starts with `prefix`.
+/// Returns the id of the only voucher whose id starts with `prefix`. It may be revoked.
 pub fn find_voucher(data_directory: &Path, prefix: &str) -> Result<VoucherId, IssuerError> {
     let prefix = prefix.trim().to_ascii_lowercase();
     if prefix.len() < MIN_ID_PREFIX_LENGTH || !prefix.bytes().all(|byte| byte.is_ascii_hexdigit()) {
         return Err(IssuerError::InvalidVoucherId);
     }
     let mut ids = list_ids(&data_directory.join(VOUCHER_DIRECTORY_NAME), ".toml")?;
-    ids.retain(|id| id.to_string().starts_with(&prefix));
+    let has_prefix = |id: &VoucherId| id.to_string().starts_with(&prefix);
+    ids.retain(has_prefix);
+    // A damaged journal must not prevent a revocation.
+    if ids.is_empty() {
+        ids.extend(list_revoked_ids(data_directory)?.into_iter().filter(has_prefix));
+    }
     match ids[..] {
         [id] => Ok(id),
         [] => Err(IssuerError::UnknownVoucher),
@@ -227,7 +281,11 @@ pub fn update_voucher(
     let (_lock, reporter) = (lock_vouchers(data_directory)?, Reporter::open(data_directory)?);
     let VoucherReport { mut settings, spent_count, .. } =
         reporter.build_report(id)?.ok_or(IssuerError::UnknownVoucher)?;
+    let previous = (settings.terms, settings.is_allowance_decided);
     change(&mut settings, spent_count);
+    if (settings.terms, settings.is_allowance_decided) != previous {
+        settings.record_change_time();
+    }
     write_settings(data_directory, &id, settings)?;
     Reporter { now: SystemClock.now(), ..reporter }.build_report(id)?.ok_or(IssuerError::UnknownVoucher)
 }
@@ -252,6 +310,7 @@ pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Resul
     let Some(mut settings) = read_undecided_settings()? else { return Ok(()) };
     let daily_token_count = compute_default_allowance(settings.terms.token_count);
     settings.terms.daily_token_count = Some(daily_token_count);
+    settings.record_change_time();
     tracing::info!(
         daily_token_count,
         "a voucher was published, and now has an allowance that `issuer limit` can change"
@@ -259,7 +318,7 @@ pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Resul
     write_settings(data_directory, id, settings)
 }
 
-/// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid.
+/// Makes `voucher` unknown to the issuer. Tokens that were already issued stay valid. It can be repeated.
 pub fn revoke_voucher(data_directory: &Path, voucher: impl Into<VoucherId>) -> Result<(), IssuerError> {
     let (_lock, voucher_id) = (lock_vouchers(data_directory)?, voucher.into());
     let (path, directory) = (get_voucher_path(data_directory, &voucher_id), get_revocation_directory(data_directory));
@@ -277,5 +336,7 @@ pub fn revoke_voucher(data_directory: &Path, voucher: impl Into<VoucherId>) -> R
     if let Err(error) = record_revocation() {
         tracing::warn!(%error, "cannot record the revocation, so a restore from an earlier copy undoes it");
     }
-    ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.ok_or(IssuerError::UnknownVoucher)
+    let is_revoked = ignore_error(files::remove_file(&path), ErrorKind::NotFound)?.is_some()
+        || list_revoked_ids(data_directory)?.contains(&voucher_id);
+    if is_revoked { Ok(()) } else { Err(IssuerError::UnknownVoucher) }
 }

@@ -120,14 +120,35 @@ fn opens_the_sample_file_and_rejects_a_newer_version() {
     assert_eq!(accounts.debited_count(), 3);
     assert_eq!([0, 1, 2, 3].map(|digest| accounts.is_debited(Epoch(3), digest)), [true, true, true, false]);
     let mut bytes = SAMPLE_FILE.to_vec();
-    bytes[MAGIC.len()] = 4;
-    assert!(decode_file(&bytes).err().unwrap().to_string().contains("format version 4"));
+    bytes[MAGIC.len()] = 5;
+    assert!(decode_file(&bytes).err().unwrap().to_string().contains("format version 5"));
 }
 
 #[test]
 fn opens_a_version_2_file() {
     let accounts = decode_file(include_bytes!("accounts-v2.bin")).unwrap();
     assert_eq!((accounts.debited_count(), accounts.revoked_ids().len()), (1_032, 1));
+}
+
+/// Release 0.4.0 wrote the file, with random run ids.
+#[test]
+fn opens_a_version_3_file() {
+    let accounts = decode_file(include_bytes!("accounts-v3.bin")).unwrap();
+    let id = "47aa251e168bb04c3e7f6d0eaefc51cc49b31dacafaac171459e1fae6db0dee7".parse().unwrap();
+    assert_eq!((accounts.get_spent_count(&id), accounts.unassigned_count, accounts.last_start_time), (200, 0, 0));
+}
+
+#[tokio::test]
+async fn charges_lost_debits_to_escrow_that_is_recorded_after_a_restart_but_before_the_confirmation() {
+    let disk = Arc::new(MemoryDisk::default());
+    let escrow = |token_count| Change::Escrow { epoch: Epoch(3), token_count };
+    let changes = [escrow(10), Change::Loss { token_count: 90 }, escrow(70), Change::Confirmation, escrow(200)];
+    for (change, expected_count) in changes.into_iter().zip([0, 10, 70, 70, 70]) {
+        let journal = Journal::open(disk.clone()).unwrap();
+        journal.lock_state().record_change(change);
+        journal.commit_changes().await.unwrap();
+        assert_eq!(journal.lock_state().accounts().get_usage(Epoch(3)).signed_token_count, expected_count);
+    }
 }
 
 proptest! {

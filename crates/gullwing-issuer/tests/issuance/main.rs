@@ -1,5 +1,6 @@
 //! Redeems vouchers at an issuer with real files and TLS links, while no validator runs.
 
+mod catch_up;
 mod restore;
 mod terms;
 
@@ -346,7 +347,8 @@ async fn refuses_invalid_requests_without_a_debit() {
     }
     assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Ok(9));
     revoke_voucher(issuer.directory.path(), &voucher).unwrap();
-    assert!(matches!(revoke_voucher(issuer.directory.path(), &voucher), Err(IssuerError::UnknownVoucher)));
+    revoke_voucher(issuer.directory.path(), &voucher).unwrap();
+    assert!(matches!(revoke_voucher(issuer.directory.path(), VoucherId([7; 32])), Err(IssuerError::UnknownVoucher)));
     assert_eq!(issuer.redeem_voucher(voucher, &[]).await, Err(Refusal::UnknownVoucher));
     assert!(matches!(create_voucher(issuer.directory.path(), 0), Err(IssuerError::EmptyVoucher)));
 }

@@ -1,6 +1,7 @@
 //! An issuer that crashes and is restored, beside a validator on a simulated network.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use gullwing_testnet::network::{Packet, Route, Transit};
 use parking_lot::Mutex;
@@ -237,5 +238,26 @@ async fn signs_within_two_seconds_while_the_validator_is_silent() {
     for voucher in world.create_vouchers(30) {
         let tokens = world.create_tokens(4);
         assert_eq!(timeout(Duration::from_secs(2), world.redeem_voucher(voucher, tokens)).await, Ok(Ok(QUOTA - 4)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_the_debits_of_a_validator_that_was_unreachable_at_the_start() {
+    for seed in 0..4 {
+        let (mut world, is_silent) = (World::start(seed).await, Arc::new(AtomicBool::new(false)));
+        let tap_is_silent = Arc::clone(&is_silent);
+        world.network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+            if route.source == Machine::Validator && tap_is_silent.load(Ordering::Relaxed) {
+                transit.delay = Duration::from_hours(1);
+            }
+        });
+        let (voucher, tokens) = (world.create_vouchers(1)[0], world.create_tokens(4));
+        assert_eq!(world.redeem_voucher(voucher, tokens).await, Ok(QUOTA - 4));
+        is_silent.store(true, Ordering::Relaxed);
+        world.restart_issuer(MemoryDisk::default()).await;
+        sleep(Duration::from_secs(world.rng.random_range(4..200))).await;
+        is_silent.store(false, Ordering::Relaxed);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(world.redeem_voucher(voucher, Vec::new()).await, Ok(QUOTA - 4), "seed={seed}");
     }
 }

@@ -95,3 +95,22 @@ fn lists_a_voucher_of_an_earlier_release_beside_a_damaged_one() {
     assert_eq!((report.remaining_count, report.id), (u64::MAX, find_voucher(path, &ids[1]).unwrap()));
     assert!(matches!(find_voucher(path, &ids[1][..8]), Err(IssuerError::AmbiguousVoucherId { voucher_count: 2, .. })));
 }
+
+#[tokio::test]
+async fn a_step_of_the_hosts_clock_renews_no_allowance() {
+    let (issuer, terms) =
+        (TestIssuer::new(), VoucherTerms { daily_token_count: Some(3), ..VoucherTerms::from_quota(8) });
+    let (_validator, clock) = (issuer.start_validator(0), Arc::new(DayClock::default()));
+    let voucher = create_voucher_with_terms(issuer.directory.path(), terms, None).unwrap();
+    let check_allowance = async {
+        issuer.wait_for_checkpoint().await;
+        assert_eq!(issuer.redeem_voucher(voucher, &issuer.blind_tokens(3)).await, Ok(0));
+        clock.0.store(1, Ordering::Relaxed);
+        assert_eq!(issuer.redeem_voucher(voucher, &issuer.blind_tokens(3)).await, Err(Refusal::AllowanceExhausted));
+    };
+    let host = Host { clock: clock.clone(), ..Host::default() };
+    tokio::select! {
+        result = run_issuer(issuer.directory.path(), host, CancellationToken::new()) => panic!("exited: {result:?}"),
+        () = check_allowance => {}
+    }
+}

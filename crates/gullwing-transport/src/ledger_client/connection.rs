@@ -56,7 +56,8 @@ impl ValidatorConnection {
         Self { connect_timeout, ..self }
     }
 
-    pub(super) fn entry(&self) -> &ValidatorEntry {
+    /// Returns the validator's identity and addresses.
+    pub fn entry(&self) -> &ValidatorEntry {
         &self.entry
     }
 
@@ -65,7 +66,8 @@ impl ValidatorConnection {
         &self.entry.address
     }
 
-    pub(super) fn is_connected(&self) -> bool {
+    /// Returns whether a link is open.
+    pub fn is_connected(&self) -> bool {
         self.session.try_lock().is_ok_and(|session| session.as_ref().is_some_and(|session| session.is_usable()))
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use gullwing_issuer::{
-    VoucherId, VoucherReport, VoucherSettings, VoucherTerms, create_voucher_with_terms, find_voucher,
-    has_pending_revocation, inspect_voucher, list_vouchers, publish_revocations, revoke_voucher, update_voucher,
+    VoucherId, VoucherReport, VoucherSettings, VoucherTerms, create_voucher_with_terms, find_voucher, inspect_voucher,
+    list_vouchers, publish_revocations, revoke_voucher, update_voucher,
 };
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::voucher::Voucher;
@@ -152,14 +152,11 @@ pub(super) fn run_voucher_command(context: &Context, directory: &Path, command: 
             update(voucher, &|settings, _| settings.terms.expires_at = compute_expiry(day_count))
         }
         VoucherCommand::Revoke(Selector { voucher }) => {
-            let result = resolve_voucher(directory, &voucher).and_then(|id| Ok(revoke_voucher(directory, id)?));
-            // A repetition completes a command that was interrupted after the revocation.
-            if (result.is_ok() || has_pending_revocation(directory))
-                && let Err(error) = block_on(async { Ok(publish_revocations(directory, context.build_host()).await?) })
-            {
-                tracing::warn!(%error, "the voucher is revoked, but until the issuer runs, a restore can undo that");
+            revoke_voucher(directory, resolve_voucher(directory, &voucher)?)?;
+            if let Err(error) = block_on(async { Ok(publish_revocations(directory, context.build_host()).await?) }) {
+                tracing::warn!(%error, "the voucher is revoked, but a restore can undo that until the issuer reaches the validators");
             }
-            result
+            Ok(())
         }
     }
 }

@@ -353,3 +353,34 @@ fn keeps_an_unlimited_voucher_revoked_when_its_file_is_restored() {
     network.restart_nodes(&issuer);
     assert_eq!(redeem_voucher(&network.create_client_with_options("alice", &[]), &voucher), 0);
 }
+
+#[test]
+fn keeps_vouchers_revoked_after_a_restore_although_the_ledger_had_no_quorum() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (issuer, validators) = (network.list_ids(Role::Issuer), network.list_ids(Role::Validator));
+    let (directory, copy) = (network.get_node(issuer[0]).node.data_directory.clone(), network.path().join("copy"));
+    let vouchers = [1_000; 2].map(|token_count| network.create_voucher(token_count));
+    let client = network.create_client_with_options("alice", &[]);
+    let revoke_voucher = |voucher: &str| {
+        let output = build_command().arg("--data-dir").arg(&directory).args(["issuer", "revoke", voucher]).output();
+        assert!(output.unwrap().status.success());
+    };
+    network.kill_nodes(&issuer);
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    network.restart_nodes(&issuer);
+    network.kill_nodes(&validators[2..]);
+    revoke_voucher(&vouchers[0]);
+    // This run cannot compare its accounts with the checkpoint.
+    network.kill_nodes(&issuer);
+    network.restart_nodes(&issuer);
+    revoke_voucher(&vouchers[1]);
+
+    network.kill_nodes(&issuer);
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(&copy, &directory)).unwrap();
+    network.restart_nodes(&validators[2..]);
+    network.restart_nodes(&issuer);
+    for voucher in &vouchers {
+        assert_error(&client.get_output(&["voucher", "add", voucher]), "unknown to its issuer");
+    }
+    assert!(redeem_voucher(&client, &network.create_voucher(8)) > 0);
+}

@@ -77,7 +77,9 @@ fn manages_a_voucher_without_its_code() {
     let status = run_issuer_command(&network, &["status"]);
     assert!(status["is_healthy"] == true && status["keys"][0]["signed_token_count"].as_u64() >= Some(3), "{status}");
 
-    run_issuer_command(&network, &["revoke", id]);
+    (0..2).for_each(|_| drop(run_issuer_command(&network, &["revoke", id])));
+    assert_error(&get_output(&network, &["issuer", "revoke", "00000000"]), "is mistyped");
+    assert_error(&get_output(&network, &["issuer", "refill", id, "--tokens", "1"]), "already revoked");
     assert_failed_send(&source.get_output(&["send", "newsroom", "fourth tip"]), "unknown");
     network.kill_nodes(&network.list_ids(Role::Issuer));
     assert_error(&get_output(&network, &["issuer", "status"]), "the issuer does not answer");
@@ -177,4 +179,39 @@ fn an_interrupted_or_repeated_transfer_pays_once() {
     assert_eq!(balances.iter().find(|entry| entry["account"] == operator).unwrap()["balance"], 77);
     let supply = balances.iter().map(|entry| entry["balance"].as_u64().unwrap()).sum();
     assert_eq!(Some(supply), network.genesis.compute_supply());
+}
+
+#[test]
+fn reports_no_paid_transfer_as_rejected_when_a_later_one_follows_at_once() {
+    let network = TestNetwork::start(&[]);
+    let operator = network.genesis.directory.relays[0].operator.to_string();
+    let mut outputs = Vec::new();
+    for first_nonce in (1..=48).step_by(4) {
+        // Each transfer has its own bit of the round's sum.
+        let spawn_transfer = |nonce: u64| {
+            let mut command = build_command();
+            let arguments = [&(1_u64 << (nonce - first_nonce)).to_string(), "--nonce", &nonce.to_string()];
+            command
+                .args(["ledger", "transfer", &operator])
+                .args(arguments)
+                .arg("--network")
+                .arg(network.get_network_file());
+            command.arg("--key").arg(get_issuer_directory(&network).join("identity.key"));
+            std::thread::sleep(std::time::Duration::from_millis(first_nonce));
+            command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        };
+        let get_balance = || {
+            let balances = read_ledger(&network.get_network_file(), &["balances"]);
+            balances.iter().find(|entry| entry["account"] == operator).unwrap()["balance"].as_u64().unwrap()
+        };
+        let previous_balance = get_balance();
+        let processes = Vec::from_iter((first_nonce..first_nonce + 4).map(spawn_transfer));
+        let results = Vec::from_iter(processes.into_iter().map(|process| process.wait_with_output().unwrap()));
+        let paid_bits = get_balance() - previous_balance;
+        outputs.extend(results.into_iter().enumerate().map(|(index, output)| (paid_bits >> index & 1 == 1, output)));
+    }
+    for (is_paid, output) in outputs {
+        let is_reported_unknown = String::from_utf8_lossy(&output.stderr).contains("hides whether this one was paid");
+        assert!(output.status.success() == is_paid || is_reported_unknown, "is_paid={is_paid}: {output:?}");
+    }
 }

@@ -399,3 +399,29 @@ fn a_restart_repeats_each_payment_of_the_lost_blocks_once() {
     assert_eq!(read_credits(&committee), expected_credits);
     committee.assert_supply_is_conserved();
 }
+
+#[test]
+fn a_restored_issuer_recovers_its_debits_from_validators_that_its_backup_does_not_list() {
+    let mut committee = TestCommittee::start("1200");
+    let (issuer, voucher) = (committee.network.list_ids(Role::Issuer), committee.network.create_voucher(1));
+    let directory = committee.network.get_node(issuer[0]).node.data_directory.clone();
+    let backup_directory = committee.network.path().join("issuer-backup");
+    committee.network.kill_nodes(&issuer);
+    copy_directory(&directory, &backup_directory);
+    committee.network.restart_nodes(&issuer);
+    for index in 0..4 {
+        let arguments = ["replace", &committee.ids[index].to_string(), &committee.start_candidate()];
+        committee.decide_proposal(&[index + 1, index + 2, index + 3], &arguments);
+        committee.wait_for_term(&[index + 1, index + 2, index + 3, index + 4], index as u64 + 1);
+    }
+    committee.network.kill_nodes(&committee.ids[..4]);
+    let version = committee.read_ledger("status")[0]["directory_version"].as_u64().unwrap();
+    committee.wait_for_directory(&committee.network.list_ids(Role::Relay), version);
+    committee.network.create_client_with_options("alice", &["--voucher", &voucher]);
+
+    committee.network.kill_nodes(&issuer);
+    fs::remove_dir_all(&directory).and_then(|()| fs::rename(&backup_directory, &directory)).unwrap();
+    committee.network.restart_nodes(&issuer);
+    let bob = committee.network.create_client_with_options("bob", &[]);
+    assert_error(&bob.get_output(&["voucher", "add", &voucher]), "exhausted");
+}
