@@ -217,6 +217,13 @@ impl Service {
         epoch + parameters.token_lifetime_epochs <= parameters.calendar.get_epoch(time)
     }
 
+    /// Returns whether the key of `epoch` gets no further reserve at `time`, and clients can select a newer one.
+    fn is_key_replaced(&self, epoch: Epoch, time: Timestamp) -> bool {
+        let current_epoch = self.genesis.parameters.calendar.get_epoch(time);
+        epoch + 1 < current_epoch
+            && self.list_published_keys().iter().any(|key| epoch < key.epoch && key.epoch <= current_epoch)
+    }
+
     /// Erases the keys that have expired at `certified_time`.
     pub(crate) fn remove_expired_keys(&self, certified_time: Timestamp) -> Result<(), IssuerError> {
         let usage = self.journal.lock_state().accounts().list_usage();
@@ -355,7 +362,8 @@ impl Service {
         }
         if debit_count > accounts.get_usage(epoch).count_available_tokens() {
             self.metrics.escrow_shortages.inc();
-            return Err(Refusal::Overloaded);
+            // A client repeats an overloaded batch before any other, so it must not wait for escrow that never comes.
+            return Err(if self.is_key_replaced(epoch, now) { Refusal::UnknownIssuerKey } else { Refusal::Overloaded });
         }
         if debit_count > 0 {
             let current_epoch = self.genesis.parameters.calendar.get_epoch(now);

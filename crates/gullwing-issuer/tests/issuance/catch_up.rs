@@ -56,3 +56,22 @@ async fn recovers_the_terms_of_each_vouchers_last_debit_and_keeps_later_ones() {
     assert_eq!(issuer.redeem_voucher(vouchers[1], &issuer.blind_tokens(1)).await, Err(Refusal::VoucherExhausted));
     assert_eq!(vouchers.map(|voucher| inspect_voucher(path, (&voucher).into()).unwrap().settings.terms), expected);
 }
+
+/// A client repeats an overloaded batch before any other, also one that it began before the issuer's restore.
+#[tokio::test]
+async fn finally_refuses_a_batch_for_a_replaced_key_whose_escrow_is_used() {
+    let issuer = TestIssuer::new();
+    let network_path = issuer.directory.path().join(NETWORK_FILE_NAME);
+    let mut genesis = read_genesis(&network_path).unwrap();
+    let old_key = create_token_key(issuer.directory.path(), Epoch(CURRENT_EPOCH.0 - 2)).unwrap();
+    genesis.directory.issuers[0].keys[0] = old_key.clone();
+    std::fs::write(network_path, genesis.to_toml()).unwrap();
+    let issuer = TestIssuer { verifier: TokenVerifier::new(&old_key).unwrap(), ..issuer };
+    let (_node, voucher) = (issuer.start_node(), issuer.create_voucher(100));
+    let tokens = issuer.blind_tokens(ESCROWED_TOKEN_COUNT as usize);
+    for batch in tokens.chunks(4) {
+        issuer.redeem_voucher(voucher, batch).await.unwrap();
+    }
+    assert_eq!(issuer.redeem_voucher(voucher, &issuer.blind_tokens(4)).await, Err(Refusal::UnknownIssuerKey));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..4]).await, Ok(100 - ESCROWED_TOKEN_COUNT));
+}
