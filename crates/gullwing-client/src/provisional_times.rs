@@ -14,6 +14,8 @@ const READINGS: Table<(TimeKind, Timestamp), Reading> = Table::local("provisiona
 
 /// A smaller error of a [`TimeKind::Choice`] is one that guards would not correct either.
 const MIN_CHOICE_CORRECTION: Duration = Duration::from_secs(10);
+/// A [`TimeKind::Restore`] that is closer to its check keeps its links. Its error is at most this.
+const MIN_RESTORE_CORRECTION: Duration = Duration::from_mins(10);
 
 /// What a stored time means.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -140,8 +142,12 @@ impl Corrections {
                 TimeKind::Edit | TimeKind::Choice | TimeKind::Restore => reading_time.max(reading.min_time),
             };
             let error = Duration::from_millis(corrected_time.0.abs_diff(time.0));
-            let tolerance = if kind == TimeKind::Choice { MIN_CHOICE_CORRECTION } else { Duration::ZERO };
-            if error > tolerance || kind == TimeKind::Restore {
+            let tolerance = match kind {
+                TimeKind::Choice => MIN_CHOICE_CORRECTION,
+                TimeKind::Restore => MIN_RESTORE_CORRECTION,
+                _ => Duration::ZERO,
+            };
+            if error > tolerance {
                 corrections.insert(key, corrected_time);
             }
         }
