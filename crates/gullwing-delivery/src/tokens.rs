@@ -15,8 +15,10 @@ use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 use gullwing_routing::{Router, RoutingError};
 use gullwing_runtime::store::{Store, StoreError, Table, Transaction};
+use gullwing_transport::cell::ForwardFailure;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, OnceCell};
+use tokio::time::Instant;
 
 use self::redemption::{BATCHES, retry_during_overload};
 pub(crate) use self::refill::MAX_PREFETCH_COUNT;
@@ -86,6 +88,13 @@ pub enum TokenError {
 }
 
 impl TokenError {
+    fn is_overload(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(Refusal::Overloaded) | Self::Routing(RoutingError::NotForwarded(ForwardFailure::Overloaded))
+        )
+    }
+
     /// Returns whether the same request may succeed later without a new voucher.
     pub fn is_retriable(&self) -> bool {
         match self {
@@ -123,11 +132,14 @@ pub struct TokenWallet {
     link_voucher: Option<Voucher>,
 }
 
+/// Orders redemptions. It has the time at which one last gave up on an overloaded issuer.
+type RedemptionLock = tokio::sync::Mutex<Option<Instant>>;
+
 #[derive(Default)]
 struct SharedState {
-    redemption_lock: tokio::sync::Mutex<()>,
+    redemption_lock: RedemptionLock,
     /// One per link voucher, so that its silent issuer delays no other redemption.
-    link_redemption_locks: Mutex<BTreeMap<Voucher, Arc<tokio::sync::Mutex<()>>>>,
+    link_redemption_locks: Mutex<BTreeMap<Voucher, Arc<RedemptionLock>>>,
     /// Signals that a redemption has stored tokens.
     token_arrivals: Notify,
     reserved_ids: Mutex<BTreeSet<TokenId>>,
@@ -284,13 +296,13 @@ impl TokenWallet {
     /// Unless `sufficient_count` tokens are held, redeems `vouchers` up to `get_target_count` of their total quota.
     async fn redeem_vouchers(
         &self,
-        redemption_lock: &tokio::sync::Mutex<()>,
+        redemption_lock: &RedemptionLock,
         vouchers: &[(Voucher, Option<u64>)],
         sufficient_count: usize,
         get_target_count: impl Fn(u64) -> usize,
     ) -> Result<(), TokenError> {
-        let mut lock_request = std::pin::pin!(redemption_lock.lock());
-        let _redemption_guard = loop {
+        let (mut lock_request, start_time) = (std::pin::pin!(redemption_lock.lock()), Instant::now());
+        let mut overload_time = loop {
             let token_arrival = self.shared.token_arrivals.notified();
             if self.count_tokens(sufficient_count)? == sufficient_count {
                 return Ok(());
@@ -305,6 +317,10 @@ impl TokenWallet {
             let missing_count = sufficient_count - self.count_tokens(sufficient_count)?;
             if missing_count == 0 {
                 break;
+            }
+            // Each waiter would otherwise repeat the retries of its predecessor, and delay all that follow it.
+            if *overload_time > Some(start_time) {
+                return Err(TokenError::Refused(Refusal::Overloaded));
             }
             // Stored tokens that look expired may be valid by the corrected clock, which a round obtains first.
             if vouchers.is_empty() && self.store.read(|transaction| TOKENS.count(transaction))? < sufficient_count {
@@ -321,6 +337,10 @@ impl TokenWallet {
                     | Refusal::UnknownIssuerKey
                     | Refusal::TokenExpired,
                 )) if round_number < MAX_ROUND_COUNT => {}
+                Err(error) if error.is_overload() => {
+                    *overload_time = Some(Instant::now());
+                    return Err(error);
+                }
                 result => return result,
             }
         }

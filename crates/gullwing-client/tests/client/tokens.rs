@@ -350,6 +350,17 @@ async fn a_redemption_waits_up_to_a_minute_for_an_overloaded_issuer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn forty_redemptions_share_one_wait_for_an_overloaded_issuer() {
+    let (network, device) = create_device_with_voucher(1000);
+    network.lock().nodes.issuer_overload_end = network.get_time() + Duration::from_secs(86_400);
+    let redemptions = futures::future::join_all((0..40).map(|_| device.wallet.prefetch(1)));
+    let results = tokio::time::timeout(Duration::from_secs(120), redemptions).await.expect("they wait in turn");
+    assert!(results.iter().all(|result| result.as_ref().is_err_and(|error| error.is_retriable())));
+    network.lock().nodes.issuer_overload_end = network.get_time();
+    device.wallet.prefetch(1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_second_voucher_pays_while_the_first_issuer_lacks_its_key() {
     let (network, alice, _bob) = create_conversation();
     let vouchers = [generate_voucher(&network), generate_voucher(&network)];

@@ -16,10 +16,10 @@ use gullwing_protocol::token::{
     BlindSignature, IssuerKeyId, PendingToken, SpendableToken, TokenVerifier, is_token_valid,
 };
 use gullwing_protocol::voucher::Voucher;
-use gullwing_routing::{CircuitKey, EventKind, Priority, Router, RoutingError};
+use gullwing_routing::{CircuitKey, EventKind, Priority, Router};
 use gullwing_runtime::blocking::run_blocking;
 use gullwing_runtime::store::{StoreError, Table};
-use gullwing_transport::cell::{Destination, ForwardFailure};
+use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
 use rand::RngExt as _;
 use tokio::time::Instant;
@@ -71,10 +71,7 @@ pub(super) async fn retry_during_overload<T, F: Future<Output = Result<T, TokenE
     let (deadline, mut failure_count) = (Instant::now() + OVERLOAD_RETRY_PERIOD, 0);
     loop {
         match run_requests().await {
-            Err(
-                TokenError::Refused(Refusal::Overloaded)
-                | TokenError::Routing(RoutingError::NotForwarded(ForwardFailure::Overloaded)),
-            ) if Instant::now() < deadline => {}
+            Err(error) if error.is_overload() && Instant::now() < deadline => {}
             result => return result,
         }
         failure_count += 1;
