@@ -27,8 +27,8 @@ const MAX_IN_FLIGHT_COUNT: usize = 2560;
 /// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of
 /// the link's window.
 const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
-/// With this many unsent acknowledgements, of about 900 bytes each, fetching pauses.
-const MAX_WAITING_COUNT: usize = 25_000;
+/// With this many unsent acknowledgements, each of which takes 1.4 kB of disk, fetching pauses.
+const MAX_WAITING_COUNT: usize = 5_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -171,7 +171,8 @@ impl AcknowledgementQueue {
             return Ok(());
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
-        let max_count = if is_paging { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
+        let max_count =
+            if is_paging && !self.is_full() { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         while self.in_flight.len() < max_count
             && let Some((mut entry, form)) = self.waiting.pop_front()
