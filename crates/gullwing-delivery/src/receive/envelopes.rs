@@ -28,7 +28,7 @@ use crate::inbox::{Acceptance, EnvelopeSink, PendingMessage, ReceivedEnvelope};
 /// erases no part of an incomplete message.
 const ENVELOPES: Table<EnvelopeId, EnvelopeRecord> = Table::backed_up("envelopes");
 /// A cache of verified manifests, without which a late or repeated compact fragment would need the full form. It
-/// omits those of a file's opened parts, which are as long as the file.
+/// omits those of a file's acknowledged parts, which are as long as the file.
 pub(super) const MANIFESTS: Table<(AddressId, TokenPrefix), Manifest> = Table::local("manifests");
 const DISCARDED_COUNT: Table<(), u64> = Table::local("discarded_count");
 
@@ -125,9 +125,6 @@ fn open_assembly(
     let receipt_signer = match content {
         Ok(envelope) => {
             let id = assembly.id;
-            if envelope.part.kind == MessageKind::FILE_CHUNK {
-                MANIFESTS.delete(transaction, &(plan.address, assembly.token_id.into()))?;
-            }
             let Acceptance { has_delivered, is_complete, related_mailbox_ids } = sink.accept_envelope(
                 transaction,
                 &ReceivedEnvelope { id, epoch: plan.address.epoch, content: &envelope },
@@ -148,6 +145,9 @@ fn open_assembly(
                     true => released_ids.push(id),
                     false => defer_acknowledgements(receiver, transaction, address)?,
                 }
+            }
+            if envelope.part.kind == MessageKind::FILE_CHUNK && !withheld_parts::is_withheld(transaction, id)? {
+                MANIFESTS.delete(transaction, &(plan.address, assembly.token_id.into()))?;
             }
             Some(envelope.receipt_signer)
         }

@@ -4,8 +4,8 @@
 //! the only copy with it. Nothing here depends on another mailbox or on a contact, so the time of the erasure shows a
 //! sender neither a block nor that two mailboxes have one owner.
 //!
-//! The parts of a file's chunks do not wait. Its complete chunks are erased in any case, so waiting would keep no file for
-//! another device, and nearly all parts of a backlog would wait until its end, at 7 kB each.
+//! Of the parts of files' chunks, only the first few at an address wait. A complete chunk is erased in any case, and nearly
+//! all parts of a backlog would wait until its end, at 7 kB each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,11 @@ pub(super) const WITHHELD_ENVELOPES: Table<EnvelopeId, AddressId> = Table::backe
 /// Where the next listing of an address resumes. The relays keep serving the withheld parts, so polls that are too short
 /// for a whole listing would otherwise never get past them.
 pub(super) const LISTING_CURSORS: Table<AddressId, TokenPrefix> = Table::local("listing_cursors");
+/// The parts of chunks that were opened at each address, up to [`MAX_CHUNK_PART_COUNT`].
+const CHUNK_PART_COUNTS: Table<AddressId, u16> = Table::local("chunk_part_counts");
+
+/// The parts of a photo.
+const MAX_CHUNK_PART_COUNT: u16 = 256;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct LongMessage {
@@ -50,15 +55,14 @@ pub(super) fn record_part(
         return Ok(Vec::new());
     }
     let key = (address.mailbox_id, part.seed.derive_tag_key(), part.part_count);
-    let is_chunk = part.kind == MessageKind::FILE_CHUNK;
+    let is_exempt = part.kind == MessageKind::FILE_CHUNK && !count_chunk_part(transaction, address)?;
     let mut message = match LONG_MESSAGES.get(transaction, &key)? {
-        None if is_chunk => return Ok(Vec::new()),
-        // Release 0.4.0 may have withheld parts of a chunk.
+        None if is_exempt => return Ok(Vec::new()),
         message => message.unwrap_or_default(),
     };
     message.newest_epoch = message.newest_epoch.max(address.epoch);
     let indexes: BTreeSet<_> = message.part_indexes.values().chain([&part.part_index]).collect();
-    message.is_complete |= has_delivered || is_chunk || indexes.len() >= part.part_count.into();
+    message.is_complete |= has_delivered || is_exempt || indexes.len() >= part.part_count.into();
     let mut released_parts = Vec::new();
     if message.is_complete {
         for id in std::mem::take(&mut message.part_indexes).into_keys() {
@@ -70,6 +74,14 @@ pub(super) fn record_part(
         WITHHELD_ENVELOPES.put(transaction, &id, &address)?;
     }
     LONG_MESSAGES.put(transaction, &key, &message).map(|()| released_parts)
+}
+
+/// Counts a part of a chunk at `address`, and returns whether it may wait.
+fn count_chunk_part(transaction: &mut dyn Transaction, address: AddressId) -> Result<bool, StoreError> {
+    match CHUNK_PART_COUNTS.get(transaction, &address)?.unwrap_or(0) {
+        MAX_CHUNK_PART_COUNT.. => Ok(false),
+        count => CHUNK_PART_COUNTS.put(transaction, &address, &(count + 1)).map(|()| true),
+    }
 }
 
 pub(super) fn is_withheld(transaction: &mut dyn Transaction, id: EnvelopeId) -> Result<bool, StoreError> {
@@ -118,5 +130,6 @@ pub(super) fn list_released_acknowledgements(
 pub(super) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
     LONG_MESSAGES.delete_matching(transaction, |_, message| message.newest_epoch < oldest_epoch)?;
     WITHHELD_ENVELOPES.delete_matching(transaction, |_, address| address.epoch < oldest_epoch)?;
+    CHUNK_PART_COUNTS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
     LISTING_CURSORS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch).map(drop)
 }

@@ -196,15 +196,30 @@ async fn a_complete_poll_erases_a_timed_file_that_its_sender_has_withdrawn() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_part_of_a_chunk_leaves_no_acknowledgement_on_the_device_and_no_fragment_at_the_relays() {
+async fn only_the_first_parts_of_a_backlog_of_chunks_stay_at_the_relays() {
     let (network, alice, bob) = create_mutual_contacts();
-    let file = build_file(4 * CHUNK_LENGTH);
+    let file = build_file(64 * CHUNK_LENGTH);
     let id = save_file(&alice, "bob", &file).await;
     fetch_fraction(&network, &bob, 0.5, Some(&mut StdRng::seed_from_u64(0))).await;
-    assert!(count_records(&bob, "acknowledgements") == 0 && count_records(&bob, "manifests") <= 1);
+    assert!(count_records(&bob, "acknowledgements") <= 5 * 256 && count_records(&bob, "manifests") <= 257);
     let envelopes = take_envelopes(&network);
-    assert_eq!(envelopes.len(), 33);
+    assert!(envelopes.len() <= 513 + 256, "envelope_count={}", envelopes.len());
     restore_envelopes(&network, envelopes);
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).unwrap() == file.content);
+    assert_eq!((count_records(&bob, "acknowledgements"), take_envelopes(&network).len()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_is_lost_before_it_has_a_chunk_leaves_a_short_file_to_its_successor() {
+    let (network, alice, lost_device) = create_mutual_contacts();
+    let (file, bob) = (build_file(12 * CHUNK_LENGTH), lost_device.restore_identity(9));
+    let id = save_file(&alice, "bob", &file).await;
+    let mut envelopes = take_envelopes(&network);
+    let descriptor = envelopes.pop();
+    restore_envelopes(&network, envelopes);
+    fetch_fraction(&network, &lost_device, 0.5, Some(&mut StdRng::seed_from_u64(0))).await;
+    restore_envelopes(&network, descriptor);
     bob.run_poll(Full).await;
     assert!(bob.read_file(id).unwrap() == file.content);
 }
