@@ -1,10 +1,11 @@
 //! Files whose transfer is interrupted, or whose recipient erases a part.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
-use gullwing_client::store::SqliteStore;
+use gullwing_client::store::{AccessMode, SqliteStore};
 use gullwing_client::{Client, ClientOptions, DeliveryState, Event, MessageId, OutgoingFile, SendOptions, SendStatus};
 use gullwing_protocol::message::CHUNK_LENGTH;
 use rand::rngs::StdRng;
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{build_file, count_records, get_last_message, save_file};
 use crate::absences::{refill_tokens, skip_days};
+use crate::indexes::observed_store::ObservedStore;
 use crate::moves::{Envelope, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
 use crate::store::PASSPHRASE;
@@ -239,6 +241,40 @@ async fn a_file_that_one_identity_has_shown_is_confirmed_by_another_only_with_it
         assert_eq!(count_records(&bob, "unacknowledged_messages"), expected_count);
     }
     assert_eq!((count_records(&bob, "file_chunks"), count_records(&bob, "withheld_messages")), (2, 0));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the file needs a resend")]
+async fn erased_chunks_are_repeated_without_a_resend() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let id = interrupt_send(&network, &alice, &build_file(4 * CHUNK_LENGTH), Duration::from_secs(4)).await;
+    bob.run_poll(Full).await;
+    bob.delete_conversation("alice").unwrap();
+    resend_file(&network, &alice, id).await;
+    crate::absences::exchange_messages(&network, [&bob, &alice]).await;
+    query_delivery(&network, [&alice, &bob], id).await;
+    crate::absences::exchange_messages(&network, [&alice, &bob]).await;
+    assert!(bob.read_file(id).is_ok(), "the file needs a resend");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clearing_incomplete_chunks_lists_the_acknowledgements_once() {
+    let (network, alice, bob) = create_mutual_contacts();
+    save_file(&alice, "bob", &build_file(12 * CHUNK_LENGTH)).await;
+    fetch_fraction(&network, &bob, 0.5, Some(&mut StdRng::seed_from_u64(0))).await;
+    let (stored_count, read_count) = (count_records(&bob, "acknowledgements"), Arc::new(AtomicUsize::new(0)));
+    let counter = read_count.clone();
+    let store = ObservedStore::new(bob.store.clone(), move |mode, table, record_count| {
+        if matches!(mode, AccessMode::Read) && table == "acknowledgements" {
+            counter.fetch_add(record_count, Ordering::Relaxed);
+        }
+        Ok(())
+    });
+    let bob = User::open(&network, Arc::new(store), 9);
+    read_count.store(0, Ordering::Relaxed);
+    bob.delete_conversation("alice").unwrap();
+    assert!(stored_count > 400 && count_records(&bob, "partial_messages_v4") == 0);
+    assert_eq!(read_count.load(Ordering::Relaxed), stored_count);
 }
 
 /// Runs one transfer with random interruptions, orders of arrival, absences and erasures.

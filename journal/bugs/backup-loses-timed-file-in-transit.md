@@ -1,0 +1,8 @@
+# A move to a backup lost a timed file in transit
+
+- **Found by:** A model tester, at f4fde224.
+- **Symptom:** The restored device had 248 of 257 chunks for good.
+- **Cause:** The backup omitted the chunks, and kept their delivered ids.
+- **Fix:** A part of a file is a duplicate only while the receiving identity has it, or has completed the file. A `resend` sends every chunk, and gives a confirmed one a new number.
+- **Cost:** A `resend` pays for the whole file. Nothing starts it automatically.
+- **Test:** `one_resend_completes_a_file_of_which_the_recipient_has_erased_acknowledged_chunks`, and the seeded `a_saved_file_arrives_once_and_after_an_erasure_needs_at_most_one_resend`.
