@@ -8,7 +8,7 @@ use gullwing_delivery::receive::delete_parts;
 use gullwing_protocol::envelope::OpenedEnvelope;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::identity::Certificate;
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{MessageId, MessageKind};
 use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
 
@@ -157,7 +157,10 @@ pub(super) fn save_parts(
         return save_partial_message(transaction, id, key, partial);
     }
     let has_same_sender = |other_key: &PartialKey, other: &PartialMessage| {
-        other_key.sender == key.sender || (partial.contact_id.is_some() && other.contact_id == partial.contact_id)
+        // Each identity needs its own copy of a chunk.
+        (other_key.mailbox_id == mailbox_id || envelope.part.kind != MessageKind::FILE_CHUNK)
+            && (other_key.sender == key.sender
+                || (partial.contact_id.is_some() && other.contact_id == partial.contact_id))
     };
     take_parts(transaction, id, has_same_sender).map(drop)
 }

@@ -334,7 +334,9 @@ async fn check_transfer(seed: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn a_saved_file_arrives_once_and_after_an_erasure_needs_at_most_one_resend() {
-    for seed in 0..std::env::var("FILE_SEED_COUNT").map_or(40, |count| count.parse().unwrap()) {
+    // In seed 132, two identities have parts of one chunk.
+    let seed_count = std::env::var("FILE_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
+    for seed in (0..seed_count).chain([132]) {
         check_transfer(seed).await;
     }
 }
