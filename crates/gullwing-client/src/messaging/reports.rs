@@ -138,10 +138,7 @@ pub(crate) fn record_search(
     transaction: &mut dyn Transaction,
     search: Search,
 ) -> Result<Vec<Event>, StoreError> {
-    let mut events = Vec::new();
-    for id in list_due_searches(transaction, search.start_time)?.into_iter().map(|(id, _)| id).unique_by(|id| id.0) {
-        events.extend(take_missing_messages(transaction, id, search)?.into_iter().map(Event::Missing));
-    }
+    let mut events = record_gaps(transaction, search)?;
     let oldest_epoch = get_oldest_retained_epoch(router);
     for conversation_id in PEER_CHANGES.delete_partition(transaction, &())? {
         let version = get_peer_version(transaction, conversation_id)?;
@@ -163,6 +160,15 @@ pub(crate) fn record_search(
             SentMessage { awaits_confirmation: false, ..message }.save(transaction, id)?;
             events.extend(build_delivery_event(router, transaction, id)?);
         }
+    }
+    Ok(events)
+}
+
+/// Returns an event for each message that `search` shows to be missing.
+pub(crate) fn record_gaps(transaction: &mut dyn Transaction, search: Search) -> Result<Vec<Event>, StoreError> {
+    let mut events = Vec::new();
+    for id in list_due_searches(transaction, search.start_time)?.into_iter().map(|(id, _)| id).unique_by(|id| id.0) {
+        events.extend(take_missing_messages(transaction, id, search)?.into_iter().map(Event::Missing));
     }
     Ok(events)
 }

@@ -16,7 +16,7 @@ use super::attempt::connect_outbox_guards;
 use super::erasure::{erase_by_proven_time, erase_timed_messages};
 use super::inbox::ClientInbox;
 use super::poll_report::PollReport;
-use super::reports::{record_answered_poll, record_complete_poll, report_lost_envelopes};
+use super::reports::{record_answered_poll, record_complete_poll, record_poll_after_loss, report_lost_envelopes};
 use super::retry::{attempt_messages, list_released_records};
 use crate::messaging::compose;
 use crate::messaging::file_reception::list_pending_files;
@@ -259,6 +259,9 @@ fn build_report(
         report.retry_deadline = (!is_complete).then(|| receiver.compute_retry_deadline()).transpose()?;
         if answer_count > 0 {
             record_answered_poll(client, None)?;
+        }
+        if outcome.is_searched && inbox.mailbox_id.is_none() {
+            record_poll_after_loss(client, outcome, &mut report)?;
         }
     }
     receiver.erase_expired_state()?;

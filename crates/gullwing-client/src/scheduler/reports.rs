@@ -10,10 +10,11 @@ use gullwing_routing::revocations::has_new_revocations;
 use super::erasure::{erase_abandoned_files, erase_withheld_messages};
 use super::maintenance::{settle_groups, synchronize_groups};
 use super::poll_report::PollReport;
+use crate::conversations::list_due_searches;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
 use crate::messaging::reassembly::{has_expired_messages, take_expired_messages};
 use crate::messaging::reports::{
-    count_due_conclusions, has_automatic_messages, queue_automatic_messages, record_search,
+    count_due_conclusions, has_automatic_messages, queue_automatic_messages, record_gaps, record_search,
 };
 use crate::messaging::revocations::apply_new_revocations;
 use crate::model::stream::Search;
@@ -79,9 +80,7 @@ pub(super) fn record_complete_poll(
     report: &mut PollReport,
 ) -> Result<(), StoreError> {
     let router = client.router();
-    // Like a pending envelope, one at relays that an overdue directory lacks can still fill a gap.
-    let has_pending_envelopes = !report.pending.is_empty() || report.is_directory_overdue;
-    let search = Search { start_time: outcome.search_time.timestamp(), has_pending_envelopes };
+    let search = build_search(outcome, report);
     record_answered_poll(client, Some(outcome.start_time))?;
     let has_conclusions = |transaction: &mut dyn Transaction| {
         Ok::<_, StoreError>(has_new_revocations(transaction)? || count_due_conclusions(router, transaction)? > 0)
@@ -101,13 +100,42 @@ pub(super) fn record_complete_poll(
         let events = record_search(router, transaction, search)?;
         client.log_events(transaction, events)
     })?;
+    publish_conclusions(client, events, report);
+    Ok(())
+}
+
+/// Adds to `report` what is missing after a poll that only the relays' reported losses leave incomplete. Such a loss can
+/// last until the epoch expires, and only the sender can repair it. Final conclusions wait for a complete poll.
+pub(super) fn record_poll_after_loss(
+    client: &Client,
+    outcome: &PollOutcome,
+    report: &mut PollReport,
+) -> Result<(), StoreError> {
+    let search = build_search(outcome, report);
+    if client.store().read(|transaction| list_due_searches(transaction, search.start_time))?.is_empty() {
+        return Ok(());
+    }
+    let events = client.store().write(|transaction| {
+        let events = record_gaps(transaction, search)?;
+        client.log_events(transaction, events)
+    })?;
+    publish_conclusions(client, events, report);
+    Ok(())
+}
+
+fn build_search(outcome: &PollOutcome, report: &PollReport) -> Search {
+    // Like a pending envelope, one at relays that an overdue directory lacks can still fill a gap.
+    let has_pending_envelopes = !report.pending.is_empty() || report.is_directory_overdue;
+    Search { start_time: outcome.search_time.timestamp(), has_pending_envelopes }
+}
+
+fn publish_conclusions(client: &Client, events: Vec<Event>, report: &mut PollReport) {
     for event in &events {
         if let Event::Missing(message) = event {
             report.missing.push(message.clone());
         }
     }
     client.emit_events(events);
-    Ok(())
 }
 
 /// Reports each envelope and long message that was still pending when it expired. Only a complete poll shows that

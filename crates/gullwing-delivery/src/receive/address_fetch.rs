@@ -176,9 +176,14 @@ impl<'a> AddressFetch<'a> {
     }
 
     pub(super) fn build_report(&self) -> FetchReport {
-        let is_complete = self.is_complete() && !self.has_departed_holders();
+        let is_settled = self.has_settled_envelopes() && !self.has_departed_holders();
+        let is_complete = is_settled && self.has_enough_responses();
+        let is_searched = is_complete
+            || (is_settled
+                && self.plan.scope == Scope::All
+                && self.has_few_candidates_except(FetchSource::is_finished));
         let answer_count = self.count_sources(|source| source.has_responded);
-        FetchReport { is_complete, answer_count, ..FetchReport::default() }
+        FetchReport { is_complete, is_searched, answer_count, ..FetchReport::default() }
     }
 
     /// Returns whether a fetch with the current directory and progress may find more than this one did.
@@ -503,16 +508,17 @@ impl<'a> AddressFetch<'a> {
                 self.count_sources(FetchSource::has_complete_listing) + self.count_omitted_sources()
                     >= self.limit_top_count(relay_count)
             }
-            Scope::All => self.count_unlisted_candidates() < self.plan.coding().required_count.into(),
+            Scope::All => self.has_few_candidates_except(FetchSource::has_complete_listing),
         }
     }
 
-    /// Returns whether every envelope that enough relays have listed is also delivered and erased, or reported as pending.
     pub(crate) fn is_complete(&self) -> bool {
-        self.has_enough_responses()
-            && !self.assembler.has_overflowed()
-            && !self.has_unreported_envelopes
-            && !self.has_unerased_envelope(false)
+        self.has_enough_responses() && self.has_settled_envelopes()
+    }
+
+    /// Returns whether every listed envelope is delivered and erased, or reported as pending.
+    fn has_settled_envelopes(&self) -> bool {
+        !self.assembler.has_overflowed() && !self.has_unreported_envelopes && !self.has_unerased_envelope(false)
     }
 
     /// Returns whether k holders of an envelope have not confirmed its deletion. Cover counts, or a guard could drop the
@@ -574,10 +580,14 @@ impl<'a> AddressFetch<'a> {
         self.find_departures_except(|source| source.has_complete_listing() || source.is_deferred()).may_hide_messages
     }
 
-    fn count_unlisted_candidates(&self) -> usize {
+    /// Returns whether fewer than k possible holders are neither `is_listed` nor deferred.
+    fn has_few_candidates_except(&self, is_listed: impl Fn(&FetchSource) -> bool) -> bool {
+        self.count_unlisted_candidates(is_listed) < self.plan.coding().required_count.into()
+    }
+
+    fn count_unlisted_candidates(&self, is_listed: impl Fn(&FetchSource) -> bool) -> usize {
         self.find_departures().unconfirmed_count
-            + self
-                .count_sources(|source| source.is_candidate && !source.has_complete_listing() && !source.is_deferred())
+            + self.count_sources(|source| source.is_candidate && !is_listed(source) && !source.is_deferred())
     }
 
     fn count_sources(&self, predicate: impl Fn(&FetchSource) -> bool) -> usize {

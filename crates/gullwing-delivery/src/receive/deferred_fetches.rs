@@ -112,14 +112,14 @@ impl Receiver<'_> {
             let (is_due, mut limit) = (schedule.rounds_end.run_until_cancelled(start).await.is_some(), limit);
             limit.record_progress();
             if !is_due || limit.get_remaining_time() < DEFERRAL_CHECK_INTERVAL {
-                return Ok(FetchReport::new_complete());
+                return Ok(FetchReport::new(true));
             }
             schedule.early_fetches.lock().extend(fetch.may_hide_messages.then_some(fetch.address));
             let fetch = DeferredFetch { delay: Duration::ZERO, ..fetch };
             self.run_deferred_fetch(&fetch, mode, limit.get_remaining_time()).await
         };
         let (mut fetches, mut scheduled_deferrals, mut report) =
-            (FuturesUnordered::new(), BTreeSet::new(), FetchReport::new_complete());
+            (FuturesUnordered::new(), BTreeSet::new(), FetchReport::new(true));
         let (start_time, mut check_time) = (self.router().now(), Instant::now() + DEFERRAL_CHECK_INTERVAL);
         loop {
             tokio::select! {
@@ -252,9 +252,8 @@ impl Receiver<'_> {
             // A guard would otherwise see its link close when the last fetch ends and the application suspends.
             self.router().close_idle_links(|_| true);
         }
-        let mut report = self.run_fetches(&fetches, mode, timeout).await?;
-        report.is_complete &= !later_fetches.iter().any(|fetch| fetch.may_hide_messages);
-        Ok(report)
+        let report = self.run_fetches(&fetches, mode, timeout).await?;
+        Ok(report.merge(FetchReport::new(!later_fetches.iter().any(|fetch| fetch.may_hide_messages))))
     }
 
     async fn run_fetches(
@@ -264,7 +263,7 @@ impl Receiver<'_> {
         timeout: Duration,
     ) -> Result<FetchReport, StoreError> {
         let reports = try_join_all(fetches.iter().map(|fetch| self.run_deferred_fetch(fetch, mode, timeout))).await?;
-        Ok(reports.into_iter().fold(FetchReport::new_complete(), FetchReport::merge))
+        Ok(reports.into_iter().fold(FetchReport::new(true), FetchReport::merge))
     }
 
     pub(super) async fn run_deferred_fetch(
@@ -281,7 +280,7 @@ impl Receiver<'_> {
         if let Some(fetches) = running_fetches.filter(|_| is_routine)
             && timeout_at(limit.deadline, fetches.closed()).await.is_err()
         {
-            return Ok(FetchReport { is_complete: !fetch.may_hide_messages, ..FetchReport::default() });
+            return Ok(FetchReport::new(!fetch.may_hide_messages));
         }
         let deferral = self.store().read(|transaction| DEFERRALS.get(transaction, &address))?;
         // A concurrent poll may have made the fetch. An explicit poll cannot know whether that succeeded.
@@ -289,7 +288,7 @@ impl Receiver<'_> {
             && (is_routine || !fetch.may_hide_messages)
             && !self.list_addresses_with_unsent_acknowledgements()?.contains(&address)
         {
-            return Ok(FetchReport::new_complete());
+            return Ok(FetchReport::new(true));
         }
         let _registration = {
             let mut fetches = self.running_fetches.lock();
@@ -304,7 +303,7 @@ impl Receiver<'_> {
         let mut report = FetchRound::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
         let has_expired_in_sleep = self.router().get_checked_time_at(&scheduled_at).is_none()
             && address.epoch < self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
-        report.is_complete &= !fetch.may_hide_messages || (is_time_checked && !has_expired_in_sleep);
+        report = report.merge(FetchReport::new(!fetch.may_hide_messages || (is_time_checked && !has_expired_in_sleep)));
         if !is_routine && report.is_complete {
             // A search of the same mailbox at the same time relates it to no other, and so needs no delay of its own.
             let mut addresses = self.list_unsearched_addresses(start_time)?;
@@ -314,7 +313,9 @@ impl Receiver<'_> {
                 report = report.merge(Box::pin(round.fetch_messages(TimeLimit::new(timeout, true))).await?);
             }
         }
-        report.is_complete |= is_routine && !fetch.may_hide_messages;
+        if is_routine && !fetch.may_hide_messages {
+            (report.is_complete, report.is_searched) = (true, true);
+        }
         timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();
         // The user may reply when the poll returns, and one of the relays just asked may be a send guard.
         if mode == PollMode::Full {

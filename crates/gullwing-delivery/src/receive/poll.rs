@@ -132,7 +132,7 @@ impl Receiver<'_> {
         };
         let (Listing { report, is_narrow, start_time, listed_at }, early_report) =
             try_join(run_rounds, self.run_early_fetches(mode, limit, schedule)).await?;
-        let FetchReport { is_complete, is_directory_overdue, answer_count } = report.merge(early_report);
+        let FetchReport { is_complete, is_searched, is_directory_overdue, answer_count } = report.merge(early_report);
         let end_time =
             self.router().get_checked_time().filter(|_| self.router().get_checked_time_at(&listed_at).is_some());
         Ok(PollOutcome {
@@ -140,6 +140,7 @@ impl Receiver<'_> {
             end_time: end_time.unwrap_or(start_time),
             search_time: start_time,
             is_complete,
+            is_searched,
             is_narrow,
             is_directory_overdue,
             answer_count,
@@ -169,7 +170,7 @@ impl Receiver<'_> {
                         continue;
                     };
                     start_time = time;
-                    FetchReport::new_complete()
+                    FetchReport::new(true)
                 }
                 Err(_elapsed) => FetchReport::default(),
             };
@@ -216,7 +217,7 @@ impl Receiver<'_> {
             let listing_time = round.get_listing_time();
             start_time = listing_time.map_or(start_time, |time| time - (listed_at.instant - requested_at));
             let is_complete = (is_synchronized || is_routine) && listing_time.is_some();
-            report = FetchReport { is_complete, is_directory_overdue, ..report };
+            report = FetchReport { is_complete, is_searched: is_complete, is_directory_overdue, ..report };
             (report, is_narrow) = (report.merge(round_report), round.is_narrow());
             if !is_stale {
                 round.pause_old_addresses()?;
@@ -226,7 +227,7 @@ impl Receiver<'_> {
         if is_routine && report.answer_count > 0 {
             report = report.merge(self.run_urgent_fetches(|_| is_polling_rarely, limit.get_remaining_time()).await?);
         }
-        report.is_complete &= is_routine || !self.has_skipped_address()?;
+        report = report.merge(FetchReport::new(is_routine || !self.has_skipped_address()?));
         // A merged poll knows only the stored deferrals.
         if report.is_complete
             && (is_routine || !report.is_directory_overdue)

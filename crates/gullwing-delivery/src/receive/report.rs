@@ -31,6 +31,8 @@ pub struct PollOutcome {
     pub search_time: CheckedTime,
     /// Whether enough of the relays that it had to ask have answered.
     pub is_complete: bool,
+    /// Whether it is complete, or would be if no relay had reported a loss. Another poll would then find no more.
+    pub is_searched: bool,
     /// Whether it has relied on hints for an address, or omitted one that accepts puts.
     pub is_narrow: bool,
     /// Whether it used an overdue directory, so that an envelope may be at relays that it did not ask.
@@ -43,19 +45,21 @@ pub struct PollOutcome {
 #[derive(Default)]
 pub(super) struct FetchReport {
     pub is_complete: bool,
+    pub is_searched: bool,
     pub is_directory_overdue: bool,
     pub answer_count: usize,
 }
 
 impl FetchReport {
-    /// Returns the result of a poll that had nothing to ask.
-    pub(super) fn new_complete() -> Self {
-        Self { is_complete: true, ..Self::default() }
+    /// Returns the result of a part that has asked no relay.
+    pub(super) fn new(is_complete: bool) -> Self {
+        Self { is_complete, is_searched: is_complete, ..Self::default() }
     }
 
     /// Adds the result of another part of the same poll.
     pub(super) fn merge(mut self, other: Self) -> Self {
         self.is_complete &= other.is_complete;
+        self.is_searched &= other.is_searched;
         self.is_directory_overdue |= other.is_directory_overdue;
         self.answer_count += other.answer_count;
         self

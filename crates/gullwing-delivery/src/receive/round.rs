@@ -209,8 +209,7 @@ impl<'a> FetchRound<'a> {
             tracing::warn!(%error, "the polled operators were not saved");
         }
         let is_complete = self.departed_addresses.iter().all(|&address| self.has_address(address));
-        let report = FetchReport { is_complete, ..FetchReport::default() };
-        self.fetches.iter().map(AddressFetch::build_report).fold(report, FetchReport::merge)
+        self.fetches.iter().map(AddressFetch::build_report).fold(FetchReport::new(is_complete), FetchReport::merge)
     }
 
     /// Receives pushes until `end` completes, or a subscription needs a new fetch.

@@ -73,7 +73,10 @@ impl AddressFetch<'_> {
         let unlisted_count = match self.plan.scope {
             Scope::Top(0) => 0,
             Scope::Top(_) => self.count_unread_sources(|source| source.is_first_choice),
-            Scope::All => self.count_unread_sources(|source| source.is_candidate) + self.count_unlisted_candidates(),
+            Scope::All => {
+                self.count_unread_sources(|source| source.is_candidate)
+                    + self.count_unlisted_candidates(FetchSource::has_complete_listing)
+            }
         };
         let can_be_completed = |assembly: &Assembly| {
             let is_searched = assembly.search_start.is_some() && !assembly.is_opened() && !assembly.is_cover();
