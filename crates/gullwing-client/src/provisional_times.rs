@@ -14,7 +14,7 @@ const READINGS: Table<(TimeKind, Timestamp), Reading> = Table::local("provisiona
 
 /// A smaller error of a [`TimeKind::Choice`] is one that guards would not correct either.
 const MIN_CHOICE_CORRECTION: Duration = Duration::from_secs(10);
-/// A [`TimeKind::Restore`] that is closer to its check keeps its links. Its error is at most this.
+/// A [`TimeKind::Restore`] that is closer to its check keeps its links, unless its clock is known to have been wrong.
 const MIN_RESTORE_CORRECTION: Duration = Duration::from_mins(10);
 
 /// What a stored time means.
@@ -129,6 +129,9 @@ impl Corrections {
         let (now, device_time, mut corrections) = (now.timestamp(), router.read_clocks().device_time, BTreeMap::new());
         for (key @ (kind, time), reading) in READINGS.list(transaction)? {
             READINGS.delete(transaction, &key)?;
+            let elapsed_ms = i128::from(device_time.0) - i128::from(reading.device_time.0);
+            let clock_error_ms = (i128::from(now.0) - elapsed_ms).abs_diff(reading.assumed_time.0.into());
+            let was_clock_right = clock_error_ms <= MIN_CHOICE_CORRECTION.as_millis();
             let reading_time = match kind {
                 TimeKind::IncomingExpiry | TimeKind::Restore => now,
                 _ => (now - device_time.saturating_duration_since(reading.device_time))
@@ -144,7 +147,7 @@ impl Corrections {
             let error = Duration::from_millis(corrected_time.0.abs_diff(time.0));
             let tolerance = match kind {
                 TimeKind::Choice => MIN_CHOICE_CORRECTION,
-                TimeKind::Restore => MIN_RESTORE_CORRECTION,
+                TimeKind::Restore if was_clock_right => MIN_RESTORE_CORRECTION,
                 _ => Duration::ZERO,
             };
             if error > tolerance {

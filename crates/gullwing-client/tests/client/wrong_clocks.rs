@@ -284,11 +284,11 @@ async fn a_save_during_an_outage_of_the_validators_keeps_the_known_lag_of_the_cl
 }
 
 /// Restores one backup twice, with a clock that is wrong during each restore. The second must outrank the first.
-async fn assert_later_restore_counts(errors_s: [i64; 2]) {
+async fn assert_later_restore_counts(interval: Duration, errors_s: [i64; 2]) {
     let (network, alice, bob) = create_mutual_contacts();
     let mut revisions = Vec::new();
     for (seed, error_s) in (10..).zip(errors_s) {
-        sleep(HOUR).await;
+        sleep(interval).await;
         let (backup, clock) = (bob.copy_without_tokens(seed), DeviceClock::new(&network, error_s));
         backup.store.write(|transaction| transaction.put_record("pending_restore", &[], &[])).unwrap();
         let device = clock.start_process(&backup);
@@ -303,13 +303,15 @@ async fn assert_later_restore_counts(errors_s: [i64; 2]) {
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_with_a_slow_clock_outranks_an_earlier_one() {
-    assert_later_restore_counts([0, -DAY_S]).await;
+    for interval in [TIMEOUT, HOUR] {
+        assert_later_restore_counts(interval, [0, -DAY_S]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the later restore has the lower revision")]
 async fn a_restore_with_a_fast_clock_does_not_outrank_a_later_one() {
-    assert_later_restore_counts([DAY_S, 0]).await;
+    assert_later_restore_counts(HOUR, [DAY_S, 0]).await;
 }
 
 #[tokio::test(start_paused = true)]
