@@ -12,7 +12,7 @@ use itertools::Itertools as _;
 use parking_lot::Mutex;
 
 use super::abandoned_seals::PartialEnvelope;
-use super::group_view::GroupView;
+use super::group_view::{GroupView, Member};
 use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
 use crate::store::{Digest, EnvelopeKey, Inventory, InventoryEntry, KeyRange};
 
@@ -260,12 +260,16 @@ impl Search<'_> {
             let mut scan = self.scan.lock();
             // Each member that gave no summary may return with an index, even if the directory has unlisted it.
             // So may one that cannot read its disk.
-            let unreadable_count = (members.iter().enumerate())
-                .filter(|(position, member)| {
-                    member.summary.has_unreadable_fragments && holders.iter().all(|(holder, _)| holder != position)
-                })
-                .count();
-            let absent_count = self.group_view.count_missing_members() + unreadable_count;
+            let count_absent_members = |is_absent: fn(&Member) -> bool| {
+                let is_holder = |position| holders.iter().any(|&(holder, _)| holder == position);
+                let others = members.iter().enumerate().filter(|&(position, _)| !is_holder(position));
+                self.group_view.count_missing_members() + others.filter(|(_, member)| is_absent(member)).count()
+            };
+            let absent_count = count_absent_members(|member| member.summary.has_unreadable_fragments);
+            // Until a loss is confirmed, the remaining fragments are the only evidence of the envelopes that it took.
+            let max_lost_count = count_absent_members(|member| {
+                member.summary.has_unreadable_fragments || member.summary.has_unrepaired_loss
+            });
             // The inventory omits an envelope's second fragment, which may be the one that its sender has counted.
             let local_mask = node.replica().get_index_mask(key) | 1 << local_entry.index;
             let count_sole_indexes = |holders: &[Holder]| {
@@ -273,7 +277,7 @@ impl Search<'_> {
             };
             // The other puts of a new fragment's envelope may be on their way.
             scan.has_sole_copy |= count_sole_indexes(counted_holders) > 0
-                && (!has_repair_age(local_entry) || is_recoverable_with(absent_count + count_sole_indexes(holders)));
+                && (!has_repair_age(local_entry) || is_recoverable_with(max_lost_count + count_sole_indexes(holders)));
             if missing_count > 0 && has_repair_age(local_entry) && scan.incomplete_keys.len() < MAX_DEFECT_COUNT {
                 scan.incomplete_keys.push(key);
                 if !is_recoverable_with(absent_count + self.failed_positions.lock().len()) {

@@ -88,6 +88,8 @@ pub(super) struct Node {
     pub round_requested: Notify,
     /// Notified after an erasure that nothing else commits.
     pub maintenance_requested: Notify,
+    /// Notified once relays of k operators have stated which version of the store they have seen.
+    pub version_checked: Notify,
     directory: watch::Receiver<Arc<DirectoryView>>,
     /// The start of the process, by the calendar clock and by the monotonic one.
     process_start: (Timestamp, Instant),
@@ -126,6 +128,7 @@ impl Node {
             requested_rounds: Mutex::default(),
             round_requested: Notify::new(),
             maintenance_requested: Notify::new(),
+            version_checked: Notify::new(),
             directory: context.directory.clone(),
             process_start: (context.clock.now(), Instant::now()),
         }

@@ -95,7 +95,8 @@ impl State {
         if self.loss_detected_at.elapsed() < age {
             return;
         }
-        if self.metadata.first_intact_epoch.is_none() {
+        // Releases up to 0.4.0 dated a new store by the next epoch, which no repair time could cover before it opens.
+        if self.get_replacement_time() > time {
             self.metadata.first_intact_epoch = Some(Epoch(0));
             self.metadata.losses.add_loss(None);
         }
@@ -103,17 +104,19 @@ impl State {
         self.quarantine.losses.date_losses(time);
     }
 
+    /// Returns a time after which this store has not replaced a lost one.
+    fn get_replacement_time(&self) -> Timestamp {
+        let get_time = |epoch| self.parameters.calendar.get_put_opening(epoch) - Duration::from_millis(1);
+        self.metadata.first_intact_epoch.map_or(UNDATED, get_time)
+    }
+
     /// Returns the time of the last loss in `group`, unless its repair is confirmed.
     pub(crate) fn find_unrepaired_loss(&self, group: GroupId) -> Option<Timestamp> {
         let calendar = self.parameters.calendar;
-        let replacement_time = self
-            .metadata
-            .first_intact_epoch
-            .map_or(UNDATED, |epoch| calendar.get_put_opening(epoch) - Duration::from_millis(1));
         let time = [self.metadata.losses.get_time(group), self.quarantine.losses.get_time(group)]
             .into_iter()
             .flatten()
-            .fold(replacement_time, Timestamp::max);
+            .fold(self.get_replacement_time(), Timestamp::max);
         let (put_opening, repair_time) = (calendar.get_put_opening(group.epoch), self.repair_times.get_time(group));
         UnrepairedPeriod { put_opening, repair_time }.contains(time).then_some(time)
     }

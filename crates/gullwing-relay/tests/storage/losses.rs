@@ -208,3 +208,50 @@ async fn a_store_of_an_earlier_release_without_metadata_has_no_loss() {
         assert_eq!(page.has_unrepaired_loss, !is_earlier_release, "has_failed_start={has_failed_start}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn detects_a_rollback_after_a_start_without_peers() {
+    for isolation_s in [20, 200, 900] {
+        let mut group = QuietGroup::start(0).await;
+        block_repairs(&group.cluster, true);
+        group.cluster.cut_links(0..2, 2..group.cluster.relays.len());
+        for rank in [0, 1] {
+            group.apply_loss(rank, Loss::Rollback).await;
+        }
+        sleep_seconds(isolation_s).await;
+        group.cluster.cut_links(0..0, 0..0);
+        group.run_minutes(3).await;
+        assert!(group.reports_loss(0) && group.reports_loss(1), "isolation_s={isolation_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_holders_do_not_retire_beside_unconfirmed_losses() {
+    let mut group = QuietGroup::start(0).await;
+    for rank in 0..3 {
+        group.apply_loss(rank, Loss::NewStore).await;
+    }
+    group.run_minutes(1).await;
+    for rank in [3, 4] {
+        group.cluster.relays[&rank].retirement.cancel();
+        group.cluster.toggle_activity(rank).await;
+    }
+    group.run_minutes(10).await;
+    assert_eq!(group.cluster.count_indexes(&group.envelope, &[]), 2);
+    assert!((0..3).all(|rank| group.reports_loss(rank)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirms_a_loss_that_an_earlier_release_has_dated_by_the_next_epoch() {
+    let mut group = QuietGroup::start(0).await;
+    let disk = MemoryDisk::default();
+    let store = open_store(&disk).await;
+    let replica = gullwing_relay::store::Store::replica(&store);
+    replica.initialize_intact_epoch(EPOCH + 1);
+    replica.run_maintenance(group.cluster.get_directory().timestamp()).await.unwrap();
+    drop(store);
+    group.cluster.start_relay(0, disk).await;
+    assert!(group.reports_loss(0));
+    group.run_minutes(5).await;
+    assert!(!group.reports_loss(0));
+}
