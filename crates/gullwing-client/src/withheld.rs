@@ -1,11 +1,13 @@
 //! The received messages that the history does not list yet, because something that they depend on has not arrived.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_delivery::receive::delete_tag_keys;
 use gullwing_protocol::message::{MessageId, MessageKind};
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::files::release_file;
 use crate::history::{HistoryRecord, Origin};
+use crate::identities::{list_mailbox_identities, list_mailboxes};
 use crate::limits::{MAX_STRANGER_WITHHELD_LENGTH, MAX_TOTAL_WITHHELD_LENGTH};
 use crate::model::ids::{ContactId, ConversationId, LocalIdentityId};
 use crate::received_ids::delete_delivery;
@@ -106,12 +108,24 @@ pub(crate) fn list_expired_ids(
 }
 
 pub(crate) fn delete_messages(transaction: &mut dyn Transaction, ids: &[MessageId]) -> Result<(), StoreError> {
+    let mut identity_ids = Vec::new();
     for id in ids {
-        let file_key = WithheldMessage::take(transaction, *id)?.and_then(|message| message.record.file_key);
-        release_file(transaction, file_key)?;
+        if let Some(message) = WithheldMessage::take(transaction, *id)? {
+            release_file(transaction, message.record.file_key)?;
+            identity_ids.extend(message.record.file_key.map(|_| message.arrival.0));
+        }
         delete_delivery(transaction, *id)?;
     }
-    Ok(())
+    if identity_ids.is_empty() {
+        return Ok(());
+    }
+    // A repeat of a file's part would be deleted as superseded if a fetch found it before all its fragments were stored.
+    let mut mailbox_ids = Vec::new();
+    for mailbox in list_mailboxes(transaction)? {
+        let is_affected = list_mailbox_identities(transaction, mailbox.id)?.iter().any(|id| identity_ids.contains(id));
+        mailbox_ids.extend(is_affected.then_some(mailbox.id));
+    }
+    delete_tag_keys(transaction, &mailbox_ids)
 }
 
 /// Like [`crate::history::reassign_history`].

@@ -61,4 +61,4 @@ pub use self::follow::Follower;
 pub use self::progress::clear_final_responses;
 pub use self::receiver::{ReceiveState, Receiver};
 pub use self::report::{PollMode, PollOutcome};
-pub use self::superseded::{count_lost_envelopes, take_lost_envelopes};
+pub use self::superseded::{count_lost_envelopes, delete_tag_keys, take_lost_envelopes};

@@ -84,6 +84,7 @@ pub(crate) fn accept_envelope(
     }
     let is_forked = headers::apply_header(router, transaction, &attributed, events)?;
 
+    let mut is_kept = true;
     if let Some(partial) = partial {
         let partial = PartialMessage { contact_id: contact.as_ref().map(|(contact, _)| contact.id), ..partial };
         reassembly::save_parts(transaction, mailbox_id, envelope, &partial)?;
@@ -92,7 +93,8 @@ pub(crate) fn accept_envelope(
             let (id, (envelope_ids, body)) = (delivered_id.unwrap_or(id), message.unwrap_or_default());
             let message =
                 CompletedMessage { id, contact, conversation_id, mailbox, received, is_forked, envelope_ids, body };
-            if admit_part(router, transaction, &message, partial.get_first_part(), events)? && delivered_id.is_some() {
+            is_kept = admit_part(router, transaction, &message, partial.get_first_part(), events)?;
+            if is_kept && delivered_id.is_some() {
                 content::apply_content(router, transaction, message, events)?;
             }
         }
@@ -105,7 +107,11 @@ pub(crate) fn accept_envelope(
         conversation.filter(|conversation| attribution.is_verified() && conversation.mailbox_id == mailbox_id);
     Ok(Acceptance {
         has_delivered: delivered_id.is_some(),
-        is_complete: !is_content || received_ids::is_message_delivered(transaction, id)?,
+        is_complete: match part.kind {
+            // An earlier copy may have been erased.
+            MessageKind::FILE | MessageKind::FILE_CHUNK => attributed.is_complete && is_kept,
+            _ => !is_content || received_ids::is_message_delivered(transaction, id)?,
+        },
         related_mailbox_ids: conversation
             .map(|conversation| conversation.former_mailbox_ids.clone())
             .unwrap_or_default(),

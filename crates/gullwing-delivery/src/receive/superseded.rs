@@ -109,6 +109,11 @@ pub(super) fn record_opened_part(
     Ok(superseded)
 }
 
+/// Stops deleting the incomplete seals of the messages that the mailboxes `ids` have had, because one is needed again.
+pub fn delete_tag_keys(transaction: &mut dyn Transaction, ids: &[MailboxId]) -> Result<(), StoreError> {
+    TAG_KEYS.delete_matching(transaction, |(id, _), _| ids.contains(id)).map(drop)
+}
+
 /// The result of [`record_pending_envelopes`].
 pub(super) struct SealChanges {
     /// The seals of delivered messages, for deletion.

@@ -277,6 +277,25 @@ async fn clearing_incomplete_chunks_lists_the_acknowledgements_once() {
     assert_eq!(read_count.load(Ordering::Relaxed), stored_count);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_repeat_of_an_erased_chunk_is_not_deleted_while_it_lacks_fragments() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let file = build_file(2 * CHUNK_LENGTH);
+    let id = save_file(&alice, "bob", &file).await;
+    restore_envelopes(&network, take_envelopes(&network).into_iter().take(24));
+    bob.run_poll(Full).await;
+    assert_eq!(count_records(&bob, "file_chunks"), 1);
+    bob.delete_conversation("alice").unwrap();
+    resend_file(&network, &alice, id).await;
+    let mut fragments = std::mem::take(&mut network.lock().nodes.fragments);
+    fragments.retain(|_, fragments| !fragments.is_empty());
+    restore_envelopes(&network, [Envelope::from_iter(fragments.pop_first())]);
+    bob.run_poll(Full).await;
+    restore_envelopes(&network, [fragments]);
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).is_ok_and(|content| content == file.content));
+}
+
 /// Runs one transfer with random interruptions, orders of arrival, absences and erasures.
 async fn check_transfer(seed: u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
