@@ -70,7 +70,7 @@ pub trait Credentials: Send + Sync + 'static {
     /// Returns the terms of the voucher, if it exists.
     fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError>;
     /// Gives an existing voucher the allowance of a published one, unless its sponsor has decided on an allowance.
-    fn record_publication(&self, _voucher_id: &VoucherId) -> Result<(), IssuerError> {
+    fn record_publication(&self, _voucher_id: &VoucherId, _spent_count: u64) -> Result<(), IssuerError> {
         Ok(())
     }
     /// Returns the last change of the voucher's terms, if it exists and they have changed since its creation.

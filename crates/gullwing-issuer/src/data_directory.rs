@@ -159,8 +159,8 @@ impl Credentials for CredentialFiles {
         Ok(read_settings(&self.data_directory, voucher_id)?.map(|settings| settings.terms))
     }
 
-    fn record_publication(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {
-        crate::vouchers::record_publication(&self.data_directory, voucher_id)
+    fn record_publication(&self, voucher_id: &VoucherId, spent_count: u64) -> Result<(), IssuerError> {
+        crate::vouchers::record_publication(&self.data_directory, voucher_id, spent_count)
     }
 
     fn find_revision(&self, voucher_id: &VoucherId) -> Result<Option<TermsRevision>, IssuerError> {

@@ -271,7 +271,9 @@ impl Service {
         let mut terms = self.find_terms(voucher_id).await?;
         if is_published {
             let credentials = Arc::clone(&self.credentials);
-            let result = tokio::task::spawn_blocking(move || credentials.record_publication(&voucher_id)).await;
+            let spent_count = self.journal.lock_state().accounts().get_spent_count(&voucher_id);
+            let result =
+                tokio::task::spawn_blocking(move || credentials.record_publication(&voucher_id, spent_count)).await;
             result.map_err(report_storage_failure)?.map_err(report_storage_failure)?;
             terms = self.find_terms(voucher_id).await?;
         }

@@ -290,13 +290,13 @@ pub fn update_voucher(
     Reporter { now: SystemClock.now(), ..reporter }.build_report(id)?.ok_or(IssuerError::UnknownVoucher)
 }
 
-/// Covers any file that leaves a quarter of the quota of `token_count` for the day after a flood.
+/// Covers any file that leaves a quarter of the unspent `token_count` for the day after a flood.
 fn compute_default_allowance(token_count: u64) -> u64 {
     (token_count / 4 * 3).clamp(MAX_MESSAGE_COST, MAX_FILE_COST).max(token_count / DEFAULT_ALLOWANCE_DIVISOR)
 }
 
 /// Gives the voucher with `id` the default allowance, unless it has one or its sponsor has removed it.
-pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Result<(), IssuerError> {
+pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId, spent_count: u64) -> Result<(), IssuerError> {
     let read_undecided_settings = || {
         let is_undecided =
             |settings: &VoucherSettings| !settings.is_allowance_decided && settings.terms.daily_token_count.is_none();
@@ -308,7 +308,7 @@ pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId) -> Resul
     }
     let _lock = lock_vouchers(data_directory)?;
     let Some(mut settings) = read_undecided_settings()? else { return Ok(()) };
-    let daily_token_count = compute_default_allowance(settings.terms.token_count);
+    let daily_token_count = compute_default_allowance(settings.terms.token_count.saturating_sub(spent_count));
     settings.terms.daily_token_count = Some(daily_token_count);
     settings.record_change_time();
     tracing::info!(

@@ -248,7 +248,7 @@ impl Ledger {
 
     /// Returns whether a quorum has voted for `proposal`.
     pub fn is_decided(&self, proposal: &Proposal) -> bool {
-        self.state.committee.is_decided(&proposal.compute_id())
+        self.state.is_decided(proposal)
     }
 
     /// Returns the open beacon rounds. Validators sign [`Statement::Beacon`] for these and for no others.

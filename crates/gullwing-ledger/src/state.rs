@@ -82,7 +82,7 @@ pub(crate) struct State {
     /// By the payer. Empty before [`Rules::V4`]. A snapshot has it after `recovery`.
     #[borsh(skip)]
     pub last_transfers: BTreeMap<AccountId, Transfer>,
-    /// The grants that were decided under [`Rules::V5`]. A snapshot has them last.
+    /// The decided grants, and every decision of rules before [`Rules::V5`], whose kind is unknown. A snapshot has them last.
     #[borsh(skip)]
     pub grant_ids: BTreeSet<ProposalId>,
 }

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt as _};
 use gullwing_ledger::api::RelayFault;
 use gullwing_ledger::transaction::Action;
 use gullwing_protocol::address_prefix::AddressPrefix;
@@ -127,14 +128,23 @@ fn is_private(address: &str) -> bool {
 async fn is_local_network(relay_addresses: &[&str], validator_addresses: &[&str], resolver: &dyn Sockets) -> bool {
     let step = relay_addresses.len().div_ceil(MAX_SAMPLED_RELAY_COUNT).max(1);
     let sample = Vec::from_iter(relay_addresses.iter().copied().step_by(step));
-    2 * count_private_hosts(&sample, resolver).await > sample.len()
-        || count_private_hosts(validator_addresses, resolver).await == validator_addresses.len()
+    let mut checks = FuturesUnordered::from_iter([
+        has_private_hosts(&sample, sample.len() / 2 + 1, resolver),
+        has_private_hosts(validator_addresses, validator_addresses.len(), resolver),
+    ]);
+    checks.next().await == Some(true) || checks.next().await == Some(true)
 }
 
-/// A name that does not resolve may be a public one.
-async fn count_private_hosts(addresses: &[&str], resolver: &dyn Sockets) -> usize {
-    let results = futures::future::join_all(addresses.iter().map(|address| resolver.resolve_candidates(address))).await;
-    results.iter().flatten().filter(|candidates| candidates.iter().all(|candidate| is_private(candidate))).count()
+/// Returns whether `min_count` of `addresses` are private, without the lookups that cannot change the result. A name that
+/// does not resolve may be a public one.
+async fn has_private_hosts(addresses: &[&str], min_count: usize, resolver: &dyn Sockets) -> bool {
+    let mut lookups = FuturesUnordered::from_iter(addresses.iter().map(|address| resolver.resolve_candidates(address)));
+    let mut private_count = 0;
+    while private_count < min_count && private_count + lookups.len() >= min_count {
+        let candidates = lookups.next().await.and_then(Result::ok);
+        private_count += usize::from(candidates.is_some_and(|all| all.iter().all(|candidate| is_private(candidate))));
+    }
+    private_count >= min_count
 }
 
 /// Every relay and client can reach IPv4, at worst through NAT64, but many cannot reach IPv6. A local network may
@@ -157,13 +167,14 @@ mod tests {
             match address {
                 _ if address.parse::<SocketAddr>().is_ok() => Ok(vec![address.to_owned()]),
                 "local.test:1" => Ok(vec!["127.0.1.1:1".to_owned()]),
+                "silent.test:1" => std::future::pending().await,
                 "public.test:1" => Ok(vec!["[2001:db8::1]:1".to_owned()]),
                 _ => Err(std::io::ErrorKind::NotFound.into()),
             }
         }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_network_is_local_only_with_a_majority_of_private_relays_or_without_a_public_validator() {
         for (relays, validators, expected) in [
             (&["10.0.0.1:1"][..], ["public.test:1"; 2], true),
@@ -171,6 +182,9 @@ mod tests {
             (&["10.0.0.1:1", "a.test:1"], ["public.test:1"; 2], false),
             (&["10.0.0.1:1", "a.test:1", "[2001:db8::2]:1"], ["public.test:1"; 2], false),
             (&["local.test:1", "local.test:1", "public.test:1"], ["public.test:1"; 2], true),
+            (&["silent.test:1", "10.0.0.1:1", "local.test:1"], ["silent.test:1"; 2], true),
+            (&["silent.test:1", "10.0.0.1:1"], ["local.test:1"; 2], true),
+            (&["silent.test:1", "a.test:1", "public.test:1"], ["silent.test:1", "public.test:1"], false),
             (&[], ["public.test:1"; 2], false),
             (&["a.test:1"], ["local.test:1"; 2], true),
             (&["a.test:1"], ["local.test:1", "absent.test:1"], false),
@@ -178,8 +192,9 @@ mod tests {
             (&["a.test:1"], ["local.test:1", "public.test:1"], false),
             (&["[2001:db8::2]:1"], ["absent.test:1"; 2], false),
         ] {
-            let is_local = is_local_network(relays, &validators, &TestResolver).await;
-            assert_eq!(is_local, expected, "relays={relays:?}, validators={validators:?}");
+            let is_local = is_local_network(relays, &validators, &TestResolver);
+            let is_local = tokio::time::timeout(Duration::from_secs(1), is_local).await;
+            assert_eq!(is_local, Ok(expected), "relays={relays:?}, validators={validators:?}");
         }
     }
 

@@ -78,10 +78,8 @@ impl Committee {
         self.open_votes.values_mut().for_each(|votes| votes.retain(|vote| vote != id));
     }
 
-    /// Marks a proposal that a lost block has decided, so that no vote repeats it.
-    pub(crate) fn import_decision(&mut self, id: ProposalId) {
-        self.remove_votes(&id);
-        self.decided.insert(id);
+    pub(crate) fn list_decided_ids(&self) -> &BTreeSet<ProposalId> {
+        &self.decided
     }
 
     pub(crate) fn is_decided(&self, id: &ProposalId) -> bool {

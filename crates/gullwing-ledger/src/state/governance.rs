@@ -1,6 +1,6 @@
 //! The effects of the validators' votes and resharings on the rest of the state.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::genesis::{Parameters, ValidatorEntry};
@@ -42,11 +42,29 @@ impl State {
             Rejection::UsedNonce,
         )?;
         self.committee.check_vote(signer, &id)?;
+        require_condition(!self.is_decided(proposal), Rejection::AlreadyApplied)?;
         require_condition(
             !self.has_lapsed(proposal),
             Rejection::InvalidCommittee("another change was decided first".into()),
         )?;
         self.check_decision(&proposal.decision, parameters)
+    }
+
+    /// Returns whether a quorum has voted for `proposal`. For a grant, that includes the blocks that a restart has lost.
+    pub(crate) fn is_decided(&self, proposal: &Proposal) -> bool {
+        let id = proposal.compute_id();
+        self.committee.is_decided(&id)
+            || (matches!(proposal.decision, Decision::Grant { .. }) && self.grant_ids.contains(&id))
+    }
+
+    /// Adds the grants of lost blocks, so that no vote repeats them.
+    pub(super) fn import_grants(&mut self, ids: &BTreeSet<ProposalId>) {
+        self.grant_ids.extend(ids);
+        for (id, proposal) in &self.proposals.open {
+            if self.is_decided(proposal) {
+                self.committee.remove_votes(id);
+            }
+        }
     }
 
     fn has_lapsed(&self, proposal: &Proposal) -> bool {

@@ -36,8 +36,7 @@ impl State {
     pub(crate) fn import_holdings(&mut self, holdings: &Holdings, directory: &mut Directory, parameters: &Parameters) {
         self.assign_totals(holdings);
         self.last_transfers.clone_from(&holdings.last_transfers);
-        self.grant_ids.extend(&holdings.grant_ids);
-        holdings.grant_ids.iter().for_each(|id| self.committee.import_decision(*id));
+        self.import_grants(&holdings.grant_ids);
         self.registry.removed_ids.extend(&holdings.removed_ids);
 
         let mut relays = std::mem::take(&mut self.registry.relays);

@@ -59,6 +59,9 @@ impl State {
             let audits = self.settlements.iter().filter(|(_, other)| matches!(other.phase, Phase::Auditing { .. }));
             self.version_1_audits = audits.map(|(key_id, _)| *key_id).collect();
         }
+        if self.rules < Rules::V5 && rules >= Rules::V5 {
+            self.grant_ids.extend(self.committee.list_decided_ids());
+        }
         self.rules = self.rules.max(rules);
     }
 }

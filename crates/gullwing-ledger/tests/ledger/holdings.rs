@@ -1,9 +1,10 @@
 //! A restart or recovery from any earlier state leaves every unit with its owner.
 
-use gullwing_ledger::Rejection;
+use gullwing_ledger::executor::SerialExecutor;
 use gullwing_ledger::membership::SharingId;
 use gullwing_ledger::report::{AccountRole, Query};
 use gullwing_ledger::transaction::{Action, Decision, Proposal, Transfer};
+use gullwing_ledger::{Rejection, Rules};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token_signer::TokenSigner;
 use rand::rngs::StdRng;
@@ -111,4 +112,26 @@ fn a_recovery_from_the_genesis_keeps_a_removal_of_an_earlier_term() {
     assert_eq!(network.sum_balances([OPERATORS[0]]), network.genesis.parameters.relay_bond);
     let registration = network.build_registration(relay, OPERATORS[0]);
     assert_eq!(network.apply_action(OPERATORS[0], registration), Err(Rejection::NodeIdInUse));
+}
+
+#[test]
+fn a_restart_repeats_no_grant_of_earlier_rules_but_their_other_decisions() {
+    let mut network = Network::new(build_plan(24));
+    let mut lost = network.clone();
+    let decisions = [
+        Decision::Grant { account: OPERATORS[2].derive_account(), amount: 100 },
+        Decision::EjectRelay(Party::Relay(0).derive_id()),
+    ];
+    let [grant, ejection] = decisions.map(|decision| Proposal { nonce: 1, decision });
+    let votes = [&grant, &ejection]
+        .into_iter()
+        .flat_map(|proposal| (0..3).map(move |index| (proposal, index)))
+        .map(|(proposal, index)| lost.sign_action(Party::Validator(index), Action::Vote(proposal.clone())));
+    let (votes, time) = (Vec::from_iter(votes), lost.ledger.timestamp());
+    assert!(lost.ledger.apply_block_with_rules(Rules::V4, time, &votes, &SerialExecutor).iter().all(Result::is_ok));
+    lost.advance_time(MINUTE);
+    network.restart_after_loss(&lost);
+    assert_eq!(network.sum_balances([OPERATORS[2]]), 100);
+    assert!(network.ledger.is_decided(&grant) && !network.ledger.is_decided(&ejection));
+    assert_eq!(network.apply_action(Party::Validator(0), Action::Vote(grant)), Err(Rejection::AlreadyApplied));
 }

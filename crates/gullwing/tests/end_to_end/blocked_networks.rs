@@ -71,3 +71,30 @@ fn starts_from_a_mirror_or_a_directory_file_when_every_bootstrap_address_is_gone
     std::fs::copy(&exported_file, network.path().join("network.directory")).unwrap();
     network.create_client("erin").receive_texts();
 }
+
+#[test]
+#[should_panic(expected = "`ledger` has connected directly")]
+fn a_ledger_command_uses_the_proxy_of_its_data_directory() {
+    let network = TestNetwork::start(&[]);
+    let alice = network.create_client("alice");
+    alice.run_command(&["proxy", "set", "127.0.0.1:1"]);
+    let path = network.get_network_file();
+    let output = alice.get_output(&["ledger", "status", "--network", path.to_str().unwrap()]);
+    assert!(!output.status.success(), "`ledger` has connected directly");
+}
+
+#[test]
+#[should_panic(expected = "the confirmation is held")]
+fn a_notice_that_waits_for_a_proxy_holds_no_confirmation() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    alice.run_command(&["mailbox", "create", "other"]);
+    alice.get_output(&["--socks5", "127.0.0.1:1", "mailbox", "move", "bob", "other"]);
+    bob.run_command(&["send", "alice", "alert", "--confirm"]);
+    let is_confirmed = (0..4).any(|_| {
+        alice.get_output(&["receive"]);
+        bob.run_command(&["receive"]);
+        bob.run_command(&["history"]).iter().any(|record| record["delivery"] == "confirmed")
+    });
+    assert!(is_confirmed, "the confirmation is held");
+}

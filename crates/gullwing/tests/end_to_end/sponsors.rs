@@ -128,6 +128,20 @@ fn a_published_voucher_gets_an_allowance_for_which_a_tip_waits_if_it_can_ever_fi
 }
 
 #[test]
+fn the_default_allowance_is_a_part_of_the_unspent_quota() {
+    let network = TestNetwork::start(&[]);
+    let voucher = &network.create_voucher(1_000);
+    let user = network.create_client_with_options("user", &["--voucher", voucher]);
+    user.add_contact(&network.create_client("contact"));
+    user.send_text("contact", "text");
+    let spent_count = run_issuer_command(&network, &["vouchers", voucher])["spent_count"].as_u64().unwrap();
+    assert!(spent_count > 0);
+    create_tip_line(&network, voucher);
+    let expected = (1_000 - spent_count) / 4 * 3;
+    assert_eq!(run_issuer_command(&network, &["vouchers", voucher])["daily_token_count"], expected);
+}
+
+#[test]
 fn a_source_sends_a_photo_within_the_default_allowance() {
     let network = TestNetwork::start(&[]);
     let voucher = &network.create_voucher(1_000);
