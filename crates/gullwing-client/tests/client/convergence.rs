@@ -1,6 +1,7 @@
 //! The property that two contacts agree on their links and messages after random actions at both ends.
 
 mod routes;
+mod unused_routes;
 pub mod used_routes;
 
 use std::collections::BTreeSet;

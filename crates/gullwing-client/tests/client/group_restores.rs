@@ -1,5 +1,7 @@
 //! Groups whose members or administrator come back from a backup.
 
+mod memberships;
+
 use gullwing_client::{GroupState, Notice, RecoveryOptions};
 use tokio::time::sleep;
 

@@ -1,5 +1,7 @@
 //! Groups.
 
+mod removals;
+
 use gullwing_client::PollMode::Full;
 use gullwing_client::{
     ClientError, DeliveryState, GroupState, Message, MessageDirection, Notice, RecoveryCode, SendOptions, SendStatus,

@@ -118,7 +118,8 @@ impl Scenario {
             Action::Readd if is_named => {
                 bob.remove_contact(name).unwrap();
                 bob.add_contact(name, &peer.get_link(None).unwrap()).unwrap();
-                // The removal withdraws the notice of a restore. As for a contact that the backup lacks, the user writes.
+                // This message avoids an open bug, which seeds 767 and 901 meet without it. Its expected-to-fail test is
+                // `a_contact_that_is_removed_and_added_just_after_a_restore_reaches_the_restored_mailbox`.
                 if self.is_restored {
                     bob.send(name, b"text", TIMEOUT).await.unwrap();
                 }

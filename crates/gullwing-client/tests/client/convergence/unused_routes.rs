@@ -1,0 +1,45 @@
+//! The open bugs in which a contact keeps a route at which the user no longer receives.
+
+use super::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens};
+use crate::moves::{find_sender, retire_mailbox, writes_to};
+use crate::network::TestNetwork;
+use crate::user::{TIMEOUT, User, create_mutual_contacts};
+
+/// Asserts that a saved message of Alice reaches Bob, who has not written to her.
+async fn assert_delivery(network: &TestNetwork, alice: &User, bob: &User) {
+    exchange_automatic_messages(network, &[bob, alice]).await;
+    refill_tokens(network, alice);
+    assert_eq!(alice.send("bob", b"probe", TIMEOUT).await.unwrap().status, gullwing_client::SendStatus::Saved);
+    exchange_automatic_messages(network, &[bob, alice]).await;
+    assert!(find_sender(bob, "probe").is_some(), "the message went to an unused route");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message went to an unused route")]
+async fn a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox() {
+    let (network, lost_device, bob) = create_mutual_contacts();
+    let backup = lost_device.copy_identity(20);
+    let link = retire_mailbox(&bob, "default", "new").await;
+    exchange_automatic_messages(&network, &[&lost_device, &bob]).await;
+    assert!(writes_to(&lost_device, "bob", &link));
+    lost_device.save_text("bob", "confirms the move").await;
+    pass_retirements(&network, &[&bob, &lost_device]).await;
+    let alice = backup.restore_identity(21);
+    alice.confirm_contact_list().unwrap();
+    assert_delivery(&network, &alice, &bob).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message went to an unused route")]
+async fn a_contact_that_is_removed_and_added_just_after_a_restore_reaches_the_restored_mailbox() {
+    let (network, alice, lost_device) = create_mutual_contacts();
+    let backup = lost_device.copy_identity(20);
+    let link = retire_mailbox(&lost_device, "default", "new").await;
+    exchange_automatic_messages(&network, &[&alice, &lost_device]).await;
+    assert!(writes_to(&alice, "bob", &link));
+    let bob = backup.restore_identity(21);
+    bob.confirm_contact_list().unwrap();
+    bob.remove_contact("alice").unwrap();
+    bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    assert_delivery(&network, &alice, &bob).await;
+}

@@ -1,0 +1,71 @@
+//! The open bugs in the messages of removed members.
+
+use tokio::time::sleep;
+
+use super::{create_team, create_users, list_members, list_team_texts, poll_users, write_to_team};
+use crate::group_delivery::{accept_invitation, restore_envelopes};
+use crate::moves::take_envelopes;
+use crate::network::{HOUR, TestNetwork};
+use crate::user::TIMEOUT;
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a message from after the removal is shown")]
+async fn a_message_that_follows_and_overtakes_the_removal_of_its_sender_is_not_shown() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    let removal = take_envelopes(&network);
+    sleep(HOUR / 60).await;
+    assert_eq!(write_to_team(&carol, "after").await, 2);
+    poll_users(&[&bob]).await;
+    restore_envelopes(&network, removal);
+    poll_users(&[&bob]).await;
+    assert_eq!(list_members(&bob), ["gusta"]);
+    assert!(list_team_texts(&bob).is_empty(), "a message from after the removal is shown");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a message from after the removal is shown")]
+async fn a_message_between_two_memberships_of_its_sender_is_not_shown() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    poll_users(&[&bob]).await;
+    sleep(HOUR / 60).await;
+    assert_eq!(write_to_team(&carol, "after").await, 2);
+    poll_users(&[&bob, &gusta, &carol]).await;
+    assert_eq!(list_team_texts(&bob), [""; 0]);
+    sleep(HOUR / 60).await;
+    gusta.add_group_member("team", "carol", TIMEOUT).await.unwrap();
+    accept_invitation(&carol).await;
+    poll_users(&[&gusta, &bob]).await;
+    assert_eq!(list_members(&bob), ["carol", "gusta"]);
+    assert!(list_team_texts(&bob).is_empty(), "a message from after the removal is shown");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message stays pending")]
+async fn a_restored_member_shows_the_message_of_one_that_joined_and_was_removed_after_the_backup() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device, carol] = create_users(&network);
+    gusta.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+    accept_invitation(&lost_device).await;
+    poll_users(&[&gusta, &lost_device]).await;
+    let backup = lost_device.copy_identity(20);
+    gusta.add_group_member("team", "carol", TIMEOUT).await.unwrap();
+    accept_invitation(&carol).await;
+    poll_users(&[&gusta, &carol, &lost_device]).await;
+    assert_eq!(write_to_team(&carol, "report").await, 2);
+    let report = take_envelopes(&network);
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    poll_users(&[&lost_device]).await;
+
+    let bob = backup.restore_identity(21);
+    bob.confirm_contact_list().unwrap();
+    bob.mint_tokens(30);
+    restore_envelopes(&network, report);
+    poll_users(&[&bob, &gusta, &bob, &gusta]).await;
+    let pending = bob.run_poll(gullwing_client::PollMode::Full).await.pending;
+    assert!(pending.is_empty(), "the message stays pending");
+    assert_eq!(list_team_texts(&bob), ["report"]);
+}
