@@ -13,6 +13,8 @@ use crate::{contacts, groups, timers};
 const UNSENT_TEXTS: Table<ContactId, String> = Table::local("unsent_texts");
 /// Separate, so that the search for expired texts decrypts none.
 const EDITS: Table<ContactId, Edit> = Table::local("unsent_text_edits");
+/// The conversations whose last text was erased by the timer, and not by the user.
+const EXPIRED_IDS: Table<ContactId, ()> = Table::local("expired_unsent_texts");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Edit {
@@ -23,6 +25,10 @@ struct Edit {
 
 pub(crate) fn get_text(transaction: &mut dyn Transaction, id: ContactId) -> Result<Option<String>, StoreError> {
     UNSENT_TEXTS.get(transaction, &id)
+}
+
+pub(crate) fn is_expired(transaction: &mut dyn Transaction, id: ContactId) -> Result<bool, StoreError> {
+    Ok(EXPIRED_IDS.get(transaction, &id)?.is_some())
 }
 
 pub(crate) fn save_text(
@@ -37,6 +43,7 @@ pub(crate) fn save_text(
     }
     let time = take_time(router, transaction, TimeKind::Edit)?;
     EDITS.put(transaction, &id, &Edit { time, timer_seconds })?;
+    EXPIRED_IDS.delete(transaction, &id)?;
     UNSENT_TEXTS.put(transaction, &id, text)
 }
 
@@ -53,7 +60,14 @@ pub(crate) fn correct_edit_times(
 
 pub(crate) fn delete_text(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {
     EDITS.delete(transaction, &id)?;
+    EXPIRED_IDS.delete(transaction, &id)?;
     UNSENT_TEXTS.delete(transaction, &id).map(drop)
+}
+
+/// Deletes the text of `id`, and records that the timer did so, until the next `save_text` or `delete_text`.
+pub(crate) fn expire_text(transaction: &mut dyn Transaction, id: ContactId) -> Result<(), StoreError> {
+    delete_text(transaction, id)?;
+    EXPIRED_IDS.put(transaction, &id, &())
 }
 
 /// Appends the text of the contact `source_id` to that of `target_id`, with which it is merged.
@@ -62,7 +76,8 @@ pub(crate) fn reassign_text(
     source_id: ContactId,
     target_id: ContactId,
 ) -> Result<(), StoreError> {
-    let Some(edit) = EDITS.get(transaction, &source_id)? else { return Ok(()) };
+    let Some(edit) = EDITS.get(transaction, &source_id)? else { return delete_text(transaction, source_id) };
+    EXPIRED_IDS.delete(transaction, &target_id)?;
     let texts = [get_text(transaction, target_id)?, get_text(transaction, source_id)?];
     UNSENT_TEXTS.put(transaction, &target_id, &Vec::from_iter(texts.into_iter().flatten()).join("\n"))?;
     EDITS.put(transaction, &target_id, &edit)?;

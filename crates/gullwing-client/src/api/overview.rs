@@ -31,6 +31,10 @@ pub struct ConversationSummary {
     pub first_unread_id: Option<MessageId>,
     /// The text of [`Client::save_draft`].
     pub draft: Option<String>,
+    /// Whether the timer erased the last draft, and nothing has saved or erased one since.
+    pub is_draft_expired: bool,
+    /// An opaque value that no rename changes. It is the argument of [`Client::get_conversation_name`].
+    pub id: String,
 }
 
 /// Like [`ConversationSummary`], for a group.
@@ -46,6 +50,10 @@ pub struct GroupSummary {
     pub first_unread_id: Option<MessageId>,
     /// The text of [`Client::save_draft`].
     pub draft: Option<String>,
+    /// Whether the timer erased the last draft, and nothing has saved or erased one since.
+    pub is_draft_expired: bool,
+    /// An opaque value that no rename changes. It is the argument of [`Client::get_conversation_name`].
+    pub id: String,
 }
 
 /// An [`Event::Missing`] or [`Event::ContactChanged`] that the user has not dismissed.
@@ -77,8 +85,27 @@ fn list_unread_messages(transaction: &mut dyn Transaction) -> Result<Vec<UnreadM
     Ok(messages)
 }
 
-/// The last message, the unread count, the first unread message and the draft of a thread.
-type ThreadSummary = (Option<Message>, usize, Option<MessageId>, Option<String>);
+/// Returns the thread whose summary has `id`, and its name.
+fn find_thread(transaction: &mut dyn Transaction, id: &str) -> Result<(ContactId, String), ClientError> {
+    let build_error = || ClientError::UnknownContact(id.to_owned());
+    let thread_id = ContactId(hex::FromHex::from_hex(id).map_err(|_| build_error())?);
+    if let Some(contact) = contacts::get_contact(transaction, thread_id)? {
+        return Ok((thread_id, contact.name));
+    }
+    let group =
+        groups::list_groups(transaction)?.into_iter().find(|group| groups::derive_thread_id(group.id) == thread_id);
+    Ok((thread_id, group.ok_or_else(build_error)?.name))
+}
+
+/// The fields that [`ConversationSummary`] and [`GroupSummary`] share.
+struct ThreadSummary {
+    last_message: Option<Message>,
+    unread_count: usize,
+    first_unread_id: Option<MessageId>,
+    draft: Option<String>,
+    is_draft_expired: bool,
+    id: String,
+}
 
 impl Client {
     /// Returns a summary per contact, in the order in which they were added.
@@ -87,12 +114,17 @@ impl Client {
         Ok(self.store().read(|transaction| {
             let records = contacts::list_contacts(transaction)?;
             let threads = self.summarize_threads(transaction, records.iter().map(|record| record.id))?;
-            let build_summary = |(contact, (last_message, unread_count, first_unread_id, draft))| ConversationSummary {
-                contact,
-                last_message,
-                unread_count,
-                first_unread_id,
-                draft,
+            let build_summary = |(contact, thread)| {
+                let ThreadSummary { last_message, unread_count, first_unread_id, draft, is_draft_expired, id } = thread;
+                ConversationSummary {
+                    contact,
+                    last_message,
+                    unread_count,
+                    first_unread_id,
+                    draft,
+                    is_draft_expired,
+                    id,
+                }
             };
             Ok::<_, StoreError>(
                 build_contacts(transaction, records)?.into_iter().zip(threads).map(build_summary).collect(),
@@ -108,13 +140,16 @@ impl Client {
             let records = groups::list_groups(transaction)?;
             let threads =
                 self.summarize_threads(transaction, records.iter().map(|record| groups::derive_thread_id(record.id)))?;
-            let build_summary = |(record, (last_message, unread_count, first_unread_id, draft))| {
+            let build_summary = |(record, thread)| {
+                let ThreadSummary { last_message, unread_count, first_unread_id, draft, is_draft_expired, id } = thread;
                 Ok(GroupSummary {
                     group: build_group(transaction, record)?,
                     last_message,
                     unread_count,
                     first_unread_id,
                     draft,
+                    is_draft_expired,
+                    id,
                 })
             };
             records.into_iter().zip(threads).map(build_summary).collect()
@@ -135,16 +170,41 @@ impl Client {
             let load_last_message = |key| load_message(self.router(), transaction, key, &mut NameCache::new());
             let unread_ids = unread_ids.remove(&id).unwrap_or_default();
             let last_message = last_key.map_or(Ok(None), load_last_message)?;
-            Ok((last_message, unread_ids.len(), unread_ids.first().copied(), unsent_texts::get_text(transaction, id)?))
+            Ok(ThreadSummary {
+                last_message,
+                unread_count: unread_ids.len(),
+                first_unread_id: unread_ids.first().copied(),
+                draft: unsent_texts::get_text(transaction, id)?,
+                is_draft_expired: unsent_texts::is_expired(transaction, id)?,
+                id: hex::encode(id.0),
+            })
         };
         ids.map(summarize_thread).collect()
+    }
+
+    /// Returns the current name of the contact or group whose summary has `id`.
+    pub fn get_conversation_name(&self, id: &str) -> Result<String, ClientError> {
+        self.store().read(|transaction| Ok(find_thread(transaction, id)?.1))
     }
 
     /// Replaces the unsent text of the contact or group `name`. An empty `text` erases it. So does the deletion of the
     /// conversation, and its timer, which starts at this call. No backup has it.
     pub fn save_draft(&self, name: &str, text: String) -> Result<(), ClientError> {
+        self.write_draft(text, |transaction| find_thread_id(transaction, name))
+    }
+
+    /// Like [`Client::save_draft`], for the conversation whose summary has `id`. No concurrent rename affects it.
+    pub fn save_draft_by_id(&self, id: &str, text: String) -> Result<(), ClientError> {
+        self.write_draft(text, |transaction| Ok(find_thread(transaction, id)?.0))
+    }
+
+    fn write_draft(
+        &self,
+        text: String,
+        find_id: impl FnOnce(&mut dyn Transaction) -> Result<ContactId, ClientError> + Send,
+    ) -> Result<(), ClientError> {
         self.store().write(|transaction| {
-            let id = find_thread_id(transaction, name)?;
+            let id = find_id(transaction)?;
             Ok::<_, ClientError>(match text.is_empty() {
                 true => unsent_texts::delete_text(transaction, id),
                 false => unsent_texts::save_text(self.router(), transaction, id, &text),

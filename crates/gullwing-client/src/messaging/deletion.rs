@@ -117,7 +117,7 @@ impl ExpiredMessages {
         }
         withheld::delete_messages(transaction, &self.withheld_ids)?;
         discard_messages(transaction, &self.partial_ids, |partial| partial.has_timer)?;
-        self.draft_ids.iter().try_for_each(|id| unsent_texts::delete_text(transaction, *id))?;
+        self.draft_ids.iter().try_for_each(|id| unsent_texts::expire_text(transaction, *id))?;
         self.keys.iter().try_for_each(|key| delete_entry(router, transaction, *key).map(drop))?;
         Ok(events)
     }

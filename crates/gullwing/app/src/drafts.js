@@ -1,7 +1,7 @@
 // The texts that the history does not have yet. Each edit goes to the encrypted store, and only later ones are kept here.
 
 import { callMethod, ErrorCode, hasErrorCode } from "./rpc.js";
-import { coalesceCalls, findConversation, notifyChange, store } from "./store.js";
+import { coalesceCalls, findConversationById, notifyChange, store } from "./store.js";
 
 /**
  * @typedef {object} Edit
@@ -13,7 +13,7 @@ import { coalesceCalls, findConversation, notifyChange, store } from "./store.js
  * @property {() => Promise<void>} save
  */
 
-/** @type {Map<string, Edit>} */
+/** By the id of the conversation. @type {Map<string, Edit>} */
 const edits = new Map();
 
 /** @param {Edit} edit */
@@ -21,19 +21,19 @@ function isStored({ savedAtMs, submittedTexts }) {
   return savedAtMs < Infinity && submittedTexts.length === 0;
 }
 
-/** @param {string} name */
-function findEdit(name) {
-  const edit = edits.get(name);
-  if (edit && isStored(edit) && edit.savedAtMs < store.refreshedAtMs) edits.delete(name);
-  return edits.get(name);
+/** @param {string} id */
+function findEdit(id) {
+  const edit = edits.get(id);
+  if (edit && isStored(edit) && edit.savedAtMs < store.refreshedAtMs) edits.delete(id);
+  return edits.get(id);
 }
 
-/** @param {string} name */
-function createEdit(name) {
+/** @param {string} id */
+function createEdit(id) {
   const getContent = () => [...edit.submittedTexts, edit.text].filter(Boolean).join("\n");
   const saveContent = async () => {
     const [text, previousError] = [getContent(), edit.error];
-    edit.error = await callMethod("draft.save", { name, text }).then(
+    edit.error = await callMethod("draft.save", { id, text }).then(
       () => undefined,
       (error) => (hasErrorCode(error, ErrorCode.NOT_FOUND) ? undefined : error),
     );
@@ -42,55 +42,55 @@ function createEdit(name) {
   };
   /** @type {Edit} */
   const edit = {
-    text: getDraft(name),
+    text: getDraft(id),
     submittedTexts: [],
     savedAtMs: Infinity,
     lastSubmission: Promise.resolve(),
     save: coalesceCalls(saveContent),
   };
-  edits.set(name, edit);
+  edits.set(id, edit);
   return edit;
 }
 
 /**
- * @param {string} name
+ * @param {string} id
  * @returns {string}
  */
-export function getDraft(name) {
-  return findEdit(name)?.text ?? findConversation(name)?.draft ?? "";
+export function getDraft(id) {
+  return findEdit(id)?.text ?? findConversationById(id)?.draft ?? "";
 }
 
 /**
  * Returns whether the draft is from an edit on this page that the last refresh has not seen.
- * @param {string} name
+ * @param {string} id
  */
-export function hasLocalEdit(name) {
-  return !!findEdit(name);
+export function hasLocalEdit(id) {
+  return !!findEdit(id);
 }
 
-/** @param {string} name */
-export function findDraftError(name) {
-  return findEdit(name)?.error;
+/** @param {string} id */
+export function findDraftError(id) {
+  return findEdit(id)?.error;
 }
 
 /**
- * @param {string} name
+ * @param {string} id
  * @param {string} text
  */
-export function setDraft(name, text) {
-  const edit = findEdit(name) ?? createEdit(name);
+export function setDraft(id, text) {
+  const edit = findEdit(id) ?? createEdit(id);
   [edit.text, edit.savedAtMs] = [text, Infinity];
   return edit.save();
 }
 
 /**
  * Empties the draft, and calls `submit` after the conversation's earlier texts. If that fails, `text` is a draft again.
- * @param {string} name
+ * @param {string} id
  * @param {string} text
  * @param {() => Promise<void>} submit
  */
-export function submitDraft(name, text, submit) {
-  const edit = findEdit(name) ?? createEdit(name);
+export function submitDraft(id, text, submit) {
+  const edit = findEdit(id) ?? createEdit(id);
   edit.text = "";
   edit.submittedTexts.push(text);
   const run = async () => {
@@ -101,7 +101,7 @@ export function submitDraft(name, text, submit) {
       throw error;
     } finally {
       edit.submittedTexts.shift();
-      void setDraft(name, edit.text);
+      void setDraft(id, edit.text);
     }
   };
   return (edit.lastSubmission = edit.lastSubmission.then(run, run));

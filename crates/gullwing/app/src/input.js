@@ -43,16 +43,21 @@ function endPress(delayMs) {
 export function installInputGuards() {
   /** @type {Element | null} */
   let lastControl = null;
+  // The first click of a double click can put another element under the pointer.
+  const isStrayClick = (/** @type {MouseEvent} */ event) => {
+    const control = findControl(event);
+    return (
+      event.detail > 1 && control !== lastControl && (control?.matches("button") || lastControl?.matches("button"))
+    );
+  };
   const handleClick = (/** @type {MouseEvent} */ event) => {
     // The click's own changes are shown at once, and those that have waited follow its handlers.
     endPress(0);
     press = undefined;
-    const control = findControl(event);
-    // The first click of a double click can put another button under the pointer.
-    if (event.detail > 1 && control !== lastControl && control?.matches("button")) {
+    if (isStrayClick(event)) {
       event.preventDefault();
       event.stopPropagation();
-    } else if (event.detail === 1) lastControl = control;
+    } else if (event.detail === 1) lastControl = findControl(event);
   };
   addEventListener("pointerdown", (event) => event.button === 0 && startPress(event), true);
   addEventListener("keydown", (event) => event.key === " " && startPress(event), true);
@@ -60,5 +65,7 @@ export function installInputGuards() {
   addEventListener("keyup", (event) => event.key === " " && endPress(0), true);
   addEventListener("pointercancel", () => endPress(0), true);
   addEventListener("blur", () => endPress(0));
+  // This event moves the focus.
+  addEventListener("mousedown", (event) => isStrayClick(event) && event.preventDefault(), true);
   addEventListener("click", handleClick, true);
 }

@@ -7,7 +7,8 @@ import { callMethod } from "./rpc.js";
 /** @import {AppState, Conversation, IncomingFile, Mailbox, Message, Setup, Status, Warning} from "./types.js" */
 
 /**
- * @typedef {{kind: "none" | "settings" | "tip-lines"} | {kind: "conversation", name: string, messageId?: string}} Route
+ * `isRemoval` says that the open conversation has ceased to exist.
+ * @typedef {{kind: "none", isRemoval?: boolean} | {kind: "settings" | "tip-lines"} | {kind: "conversation", name: string, messageId?: string}} Route
  */
 
 const MAX_CLOCK_ERROR_MS = 3_600_000;
@@ -27,6 +28,8 @@ export const store = {
   conversations: [],
   /** @type {Map<string, Conversation>} */
   conversationsByName: new Map(),
+  /** @type {Map<string, Conversation>} */
+  conversationsById: new Map(),
   /** @type {IncomingFile[]} */
   incomingFiles: [],
   /** @type {Warning[]} */
@@ -94,6 +97,18 @@ function compareConversations(first, second) {
   return getSortTime(second) - getSortTime(first);
 }
 
+/** Keeps the route on its conversation, while `conversationsById` is new and `conversationsByName` is not yet. */
+function updateRoute() {
+  const { route } = store;
+  if (route.kind !== "conversation") return;
+  const previous = findConversation(route.name);
+  if (!previous) return;
+  const current = findConversationById(previous.id);
+  // The same route object keeps the view, with its focus and its field.
+  if (current) route.name = current.name;
+  else store.route = { kind: "none", isRemoval: true };
+}
+
 const loadStore = coalesceCalls(async () => {
   const methods = ["status", "conversation.list", "warning.list", "mailbox.list", "proxy.show", "setup.show"];
   const refreshedAtMs = performance.now();
@@ -102,6 +117,8 @@ const loadStore = coalesceCalls(async () => {
     refreshIncomingFiles(),
   ]);
   conversations.reverse().sort(compareConversations);
+  store.conversationsById = new Map(conversations.map((/** @type {Conversation} */ row) => [row.id, row]));
+  updateRoute();
   store.conversationsByName = new Map(conversations.map((/** @type {Conversation} */ row) => [row.name, row]));
   Object.assign(store, { status, conversations, warnings, mailboxes, proxy: proxy.address, setup, refreshedAtMs });
   scheduleExpiry(store.conversations.flatMap(({ last_message }) => last_message ?? []));
@@ -148,6 +165,11 @@ export function navigate(route) {
 /** @param {string} name */
 export function findConversation(name) {
   return store.conversationsByName.get(name);
+}
+
+/** @param {string} id */
+export function findConversationById(id) {
+  return store.conversationsById.get(id);
 }
 
 /** @param {Message} message */

@@ -54,6 +54,7 @@
 /**
  * A contact, or a group, which lacks the properties that only a contact can have.
  * @typedef {object} Conversation
+ * @property {string} id No rename changes it. A method takes it as `conversation_id`, instead of `name`.
  * @property {string} name
  * @property {Group} [group]
  * @property {number | null} timer_seconds
@@ -71,6 +72,7 @@
  * @property {string | null} first_unread_id
  * @property {Message | null} last_message
  * @property {string | null} draft
+ * @property {boolean} is_draft_expired
  */
 
 /**

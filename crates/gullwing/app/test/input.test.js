@@ -209,10 +209,12 @@ describe("input", { concurrency: 4 }, () => {
     await page.findRow("Bob").click();
     await page.keyboard.type("short-lived");
     await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), "short-lived"));
-    // The draft expires, and the open field stores it again.
+    // The draft expires. The open field keeps it, and the next edit stores it again.
     await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), null));
-    await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), "short-lived"));
+    await page.evaluate(async () => (await import("/store.js")).refreshStore());
     assert.equal(await findField(page, "Bob").inputValue(), "short-lived");
+    await page.keyboard.type("!");
+    await waitUntil(async () => assert.equal(await readDraft(page, "Bob"), "short-lived!"));
     await page.keyboard.press("Escape");
     await waitUntil(async () => assert.doesNotMatch(await page.content(), /short-lived/));
     assert.equal(await readDraft(page, "Bob"), null);

@@ -48,7 +48,7 @@ enum Call {
     #[serde(rename = "contact.set_verified")]
     SetVerified { name: String, safety_number: Option<String> },
     #[serde(rename = "draft.save")]
-    SaveDraft { name: String, text: String },
+    SaveDraft { id: String, text: String },
     /// Queues nothing, so the page offers to cancel it.
     #[serde(rename = "file.prepare")]
     PrepareFile { name: String, length: usize },
@@ -87,6 +87,11 @@ pub(super) async fn call_session_method(
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
     parameters.insert("method".into(), method.clone().into());
+    // Another program can give a name to another conversation before the page has refreshed.
+    if let Some(id) = parameters.remove("conversation_id") {
+        let id = String::deserialize(id).map_err(RpcError::from_parameter_error)?;
+        parameters.insert("name".into(), client.get_conversation_name(&id)?.into());
+    }
     let network_id = &client.network_id();
     Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
         Call::ListConversations {} => list_conversations(client)?,
@@ -121,7 +126,7 @@ pub(super) async fn call_session_method(
             let reason = format!("text has {} bytes, expected at most {MAX_DRAFT_LENGTH}", text.len());
             return Err(RpcError::from_parameter_error(reason));
         }
-        Call::SaveDraft { name, text } => client.save_draft(&name, text)?.into(),
+        Call::SaveDraft { id, text } => client.save_draft_by_id(&id, text)?.into(),
         Call::PrepareFile { name, length } => client.prepare_file(&name, length, PREPARATION_TIMEOUT).await?.into(),
         Call::SendFile { name, file_name, media_type, base64, needs_prefetch, confirm, idempotency_key } => {
             let file = OutgoingFile { name: file_name, media_type, content: decode_base64(&base64)? };
@@ -150,13 +155,22 @@ fn list_conversations(client: &Client) -> Result<Value, ClientError> {
     // This can create the contacts of new members.
     let groups = client.list_group_conversations()?.into_iter().map(|summary| {
         let group = build_group_record(&summary.group);
-        let record =
-            json!({"draft": summary.draft, "name": group["name"], "confirms_immediately": group["confirms_immediately"], "timer_seconds": group["timer_seconds"], "group": group});
+        let record = json!({
+            "id": summary.id,
+            "draft": summary.draft,
+            "is_draft_expired": summary.is_draft_expired,
+            "name": group["name"],
+            "confirms_immediately": group["confirms_immediately"],
+            "timer_seconds": group["timer_seconds"],
+            "group": group,
+        });
         add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
     });
     let contacts = client.list_conversations()?.into_iter().map(|summary| {
         let mut record = build_contact_record(&summary.contact, &client.network_id());
+        record["id"] = summary.id.into();
         record["draft"] = summary.draft.into();
+        record["is_draft_expired"] = summary.is_draft_expired.into();
         add_summary(record, summary.last_message, summary.unread_count, summary.first_unread_id)
     });
     Ok(contacts.chain(groups).collect())

@@ -7,7 +7,7 @@ import { findDraftError, getDraft, hasLocalEdit, setDraft, submitDraft } from ".
 import { convertError, InputError } from "../errors.js";
 import { translate } from "../i18n.js";
 import { addNotificationListener, ErrorCode, hasErrorCode, RpcError } from "../rpc.js";
-import { applyChange, findConversation, getDisplayName, notifyChange } from "../store.js";
+import { applyChange, findConversationById, getDisplayName, notifyChange } from "../store.js";
 import { offerFiles, recordVoiceNote } from "./send_file.js";
 
 /** @import {Conversation} from "../types.js" */
@@ -45,16 +45,14 @@ export function isWritable({ is_blocked, revoked_contact, group }) {
 }
 
 /**
- * @param {string} name
+ * @param {Conversation} conversation
  * @param {() => void} onSubmit
  */
-export function createComposer(name, onSubmit) {
-  const label = translate("composer.label", { name: getDisplayName(name) });
+export function createComposer({ id, name }, onSubmit) {
   const input = createElement("textarea", {
     rows: 1,
     dir: "auto",
     placeholder: translate("composer.placeholder"),
-    "aria-label": label,
     autocomplete: "off",
   });
   const errorRegion = createElement("div", { class: "form-feedback", role: "alert" });
@@ -71,9 +69,13 @@ export function createComposer(name, onSubmit) {
     if (input.value) input.style.height = `${input.scrollHeight}px`;
   };
   const update = () => {
-    const conversation = findConversation(name);
+    const conversation = findConversationById(id);
     if (!conversation) return;
-    const [draft, draftError, couldWrite] = [getDraft(name), findDraftError(name), canWrite];
+    name = conversation.name;
+    input.ariaLabel = translate("composer.label", { name: getDisplayName(name) });
+    // The timer does not erase the text of an open field. Only an edit stores that again.
+    const draft = conversation.is_draft_expired && !hasLocalEdit(id) ? input.value : getDraft(id);
+    const [draftError, couldWrite] = [findDraftError(id), canWrite];
     canWrite = isWritable(conversation);
     // A text that the user can no longer send stays, to be copied or erased.
     element.hidden = !canWrite && !draft && !submission;
@@ -82,33 +84,30 @@ export function createComposer(name, onSubmit) {
       const { detail } = convertError(draftError);
       setChildren(draftErrorRegion, createNotice({ level: "warning", text: translate("draft.unsaved"), detail }));
     }
-    if (!submission && input.value !== draft) {
-      // The timer does not erase the text of an open field.
-      if (!draft && conversation.timer_seconds && !hasLocalEdit(name)) void setDraft(name, input.value);
-      else input.value = draft;
-    } else if (canWrite === couldWrite) return;
+    if (!submission && input.value !== draft) input.value = draft;
+    else if (canWrite === couldWrite) return;
     updateLayout();
   };
   /** @type {Parameters<typeof offerFiles>[0]["send"]} */
   const send = async (method, content) => {
-    const conversation = findConversation(name);
+    const conversation = findConversationById(id);
     if (conversation?.group?.members.length === 0) throw new InputError(translate("group.noMembers"));
     // A stranger's device sends no confirmation.
-    await submitMessage(method, { name, ...content, confirm: !conversation?.is_stranger });
+    await submitMessage(method, { conversation_id: id, ...content, confirm: !conversation?.is_stranger });
     onSubmit();
   };
   const sendFiles = (/** @type {FileList | null | undefined} */ files) =>
-    canWrite && offerFiles({ name, send }, [...(files ?? [])]);
+    canWrite && offerFiles({ id, name, send }, [...(files ?? [])]);
   const sendText = async () => {
     const text = input.value.trim();
-    if (!text || !canWrite || (submission && input.value === submittedValue)) return;
     input.focus();
+    if (!text || !canWrite || (submission && input.value === submittedValue)) return;
     const excessLength = new Blob([text]).size - MAX_MESSAGE_LENGTH;
     if (excessLength > 0) {
       const error = new InputError(translate("composer.tooLong", { count: excessLength }));
       return setChildren(errorRegion, createErrorNotice(error));
     }
-    const ownSubmission = submitDraft(name, text, () => send("send", { text }));
+    const ownSubmission = submitDraft(id, text, () => send("send", { text }));
     [submission, submittedValue] = [ownSubmission, input.value];
     input.select();
     updateLayout();
@@ -122,7 +121,9 @@ export function createComposer(name, onSubmit) {
   };
   const sendButton = createIconButton("send", translate("composer.send"), sendText);
   sendButton.classList.add("send-button");
-  const recordButton = createIconButton("microphone", translate("voice.record"), () => recordVoiceNote({ name, send }));
+  const recordButton = createIconButton("microphone", translate("voice.record"), () =>
+    recordVoiceNote({ id, name, send }),
+  );
   const fileInput = createElement("input", { type: "file", multiple: true, hidden: true });
   const attachButton = createIconButton("attach", translate("file.attach"), () => fileInput.click());
   fileInput.addEventListener("change", () => {
@@ -135,7 +136,7 @@ export function createComposer(name, onSubmit) {
   });
   input.addEventListener("input", () => {
     submission = undefined;
-    void setDraft(name, input.value);
+    void setDraft(id, input.value);
     updateLayout();
     setChildren(errorRegion);
   });

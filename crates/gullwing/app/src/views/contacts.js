@@ -17,6 +17,7 @@ import {
   applyDeletion,
   coalesceCalls,
   findConversation,
+  findConversationById,
   findTipLine,
   followStore,
   getDisplayName,
@@ -79,7 +80,7 @@ export async function acceptContact(name) {
  * Renames a contact. A stranger is added by its link instead, so that it learns of this user's later moves.
  * @param {Conversation} conversation
  */
-export function openNameDialog({ name, link, mailbox, is_stranger, group }) {
+export function openNameDialog({ id, name, link, mailbox, is_stranger, group }) {
   const field = createNameField(is_stranger ? "" : name);
   const dialog = openFormDialog({
     title: translate(is_stranger ? "contact.addStranger" : "contact.rename"),
@@ -91,7 +92,7 @@ export function openNameDialog({ name, link, mailbox, is_stranger, group }) {
       const change =
         is_stranger && link && isActive
           ? applyChange("contact.create", { name: newName, link, mailbox })
-          : applyChange(group ? "group.rename" : "contact.rename", { name, new_name: newName });
+          : applyChange(group ? "group.rename" : "contact.rename", { conversation_id: id, new_name: newName });
       if ((await change.catch(field.explainError))?.is_own_link) throw new InputError(translate("link.isOwn"));
       dialog.close();
       navigate({ kind: "conversation", name: newName });
@@ -101,15 +102,15 @@ export function openNameDialog({ name, link, mailbox, is_stranger, group }) {
 
 /** @param {string} name */
 export function openReplaceLinkDialog(name) {
-  const link = createLinkField();
+  const [link, id] = [createLinkField(), findConversation(name)?.id ?? ""];
   openFormDialog({
     title: translate("contact.replaceLink"),
     text: translate("contact.replaceLinkText", { name: getDisplayName(name) }),
     content: [link.element],
     submitLabel: translate("common.save"),
     submit: async () => {
-      await applyChange("contact.add", { name, link: link.input.value }).catch(link.explainError);
-      if (findConversation(name)?.is_revoked) throw new InputError(translate("link.revoked"), link.input);
+      await applyChange("contact.add", { conversation_id: id, link: link.input.value }).catch(link.explainError);
+      if (findConversationById(id)?.is_revoked) throw new InputError(translate("link.revoked"), link.input);
     },
   });
 }
@@ -210,12 +211,12 @@ export function openBlockDialog(name) {
     ],
     submitLabel: translate("contact.block"),
     isDangerous: true,
-    submit: () => applyChange("contact.block", { name }),
+    submit: () => applyChange("contact.block", conversation ? { conversation_id: conversation.id } : { name }),
   });
 }
 
-/** @param {string} name */
-export function openClearDialog(name) {
+/** @param {Conversation} conversation */
+export function openClearDialog({ id }) {
   openFormDialog({
     title: translate("contact.clearTitle"),
     text: translate("contact.clearText"),
@@ -223,15 +224,15 @@ export function openClearDialog(name) {
     isDangerous: true,
     submit: async (showProgress) => {
       showProgress(translate("common.deleting"));
-      await setDraft(name, "");
+      await setDraft(id, "");
       notifyChange();
-      await applyDeletion("history.clear", { name });
+      await applyDeletion("history.clear", { conversation_id: id });
     },
   });
 }
 
 /** @param {Conversation} conversation */
-export function openRemoveDialog({ name, is_blocked }) {
+export function openRemoveDialog({ id, name, is_blocked }) {
   const block = createOption(translate("contact.alsoBlock"), { hint: translate("contact.alsoBlockHint") });
   openFormDialog({
     title: translate("contact.removeTitle", { name: getDisplayName(name) }),
@@ -241,8 +242,8 @@ export function openRemoveDialog({ name, is_blocked }) {
     isDangerous: true,
     submit: async (showProgress) => {
       showProgress(translate("common.deleting"));
-      if (block.input.checked) await callMethod("contact.block", { name });
-      await applyDeletion("contact.remove", { name });
+      if (block.input.checked) await callMethod("contact.block", { conversation_id: id });
+      await applyDeletion("contact.remove", { conversation_id: id });
     },
   });
 }

@@ -5,7 +5,14 @@ import { convertNotices } from "../controls/feedback.js";
 import { createAvatar } from "../controls/identity.js";
 import { createElement, createIcon, renderList } from "../dom.js";
 import { formatDuration, translate } from "../i18n.js";
-import { applyChange, findConversation, findTipLine, getDisplayName, listIncomingFiles } from "../store.js";
+import {
+  applyChange,
+  findConversation,
+  findConversationById,
+  findTipLine,
+  getDisplayName,
+  listIncomingFiles,
+} from "../store.js";
 import { createComposer, isWritable } from "./composer.js";
 import {
   openBlockDialog,
@@ -27,14 +34,15 @@ import { listBlockingNotices, listConversationNotices } from "./warnings.js";
 const MAX_INCOMING_FILE_COUNT = 2;
 
 /**
- * @param {string} name
+ * @param {Conversation} initialConversation
  * @param {string | undefined} messageId The message to show first.
  * @param {HTMLElement} backButton
  * @returns {View}
  */
-export function createConversationView(name, messageId, backButton) {
-  const timeline = createTimeline(name, messageId);
-  const composer = createComposer(name, timeline.showNewest);
+export function createConversationView(initialConversation, messageId, backButton) {
+  let { name } = initialConversation;
+  let timeline = createTimeline(name, messageId);
+  const composer = createComposer(initialConversation, () => timeline.showNewest());
   const title = createElement("div", { class: "conversation-title", tabindex: -1 });
   const notices = createElement("div", { class: "conversation-notices", "aria-live": "polite" });
   const incomingFiles = createElement("div", { class: "conversation-notices" });
@@ -59,10 +67,18 @@ export function createConversationView(name, messageId, backButton) {
     composer.element,
   );
   const update = () => {
-    const conversation = findConversation(name);
+    const conversation = findConversationById(initialConversation.id);
     if (!conversation) return;
+    const hadFocus = element.contains(document.activeElement);
+    if (conversation.name !== name) {
+      name = conversation.name;
+      const previousElement = timeline.element;
+      timeline = createTimeline(name, undefined);
+      previousElement.replaceWith(timeline.element);
+    }
     const { is_verified, is_blocked, revoked_contact, group } = conversation;
     const state = [
+      name,
       is_verified,
       is_blocked,
       revoked_contact,
@@ -71,7 +87,6 @@ export function createConversationView(name, messageId, backButton) {
       findTipLine(conversation),
     ];
     renderList(title, [{ key: "title", state, build: () => createTitle(conversation) }]);
-    const hadFocus = element.contains(document.activeElement);
     renderList(notices, convertNotices(listConversationNotices(conversation)));
     renderList(incomingFiles, listIncomingFiles(name).slice(-MAX_INCOMING_FILE_COUNT).map(createIncomingItem));
     renderList(identityNotices, convertNotices(listBlockingNotices()));
@@ -169,7 +184,7 @@ function listActions(conversation) {
         icon: "checkDouble",
         run: () => openConfirmationsDialog(conversation),
       },
-    { label: translate("contact.clear"), icon: "trash", style: "danger", run: () => openClearDialog(name) },
+    { label: translate("contact.clear"), icon: "trash", style: "danger", run: () => openClearDialog(conversation) },
   ];
   if (group) return listGroupActions(conversation, group, commonActions);
   return [

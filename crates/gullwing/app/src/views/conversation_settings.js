@@ -12,7 +12,7 @@ import { applySharedChange } from "./groups.js";
 const TIMER_CHOICES_S = [300, 3600, 8 * 3600, 86_400, 7 * 86_400, 28 * 86_400];
 
 /** @param {Conversation} conversation */
-export function openConfirmationsDialog({ name, confirms_immediately }) {
+export function openConfirmationsDialog({ id: conversation_id, confirms_immediately }) {
   const common = /** @type {const} */ ({ type: "radio", name: generateId() });
   const delayed = createOption(translate("confirmations.delayed"), {
     ...common,
@@ -28,12 +28,12 @@ export function openConfirmationsDialog({ name, confirms_immediately }) {
     title: translate("confirmations.title"),
     content: [createFieldset(translate("confirmations.legend"), delayed.element, immediate.element)],
     submitLabel: translate("common.save"),
-    submit: () => applyChange("confirmations.set", { name, is_immediate: immediate.input.checked }),
+    submit: () => applyChange("confirmations.set", { conversation_id, is_immediate: immediate.input.checked }),
   });
 }
 
 /** @param {Conversation} conversation */
-export function openTimerDialog({ name, timer_seconds }) {
+export function openTimerDialog({ id: conversation_id, timer_seconds }) {
   const [choices, groupName] = [[...new Set([null, ...TIMER_CHOICES_S, timer_seconds])], generateId()];
   const options = choices.map((seconds) =>
     createOption(seconds ? formatDuration(seconds) : translate("timer.off"), {
@@ -54,7 +54,9 @@ export function openTimerDialog({ name, timer_seconds }) {
     submitLabel: translate("common.save"),
     submit: () => {
       const seconds = choices[options.findIndex((option) => option.input.checked)];
-      return seconds ? applySharedChange("timer.set", { name, seconds }) : applySharedChange("timer.clear", { name });
+      return seconds
+        ? applySharedChange("timer.set", { conversation_id, seconds })
+        : applySharedChange("timer.clear", { conversation_id });
     },
   });
 }

@@ -105,7 +105,7 @@ export function openGroupCreationDialog() {
 
 /** @param {Group} group */
 function openAdditionDialog({ name, members: memberNames }) {
-  const members = createMemberField(memberNames);
+  const [members, conversation_id] = [createMemberField(memberNames), findConversation(name)?.id];
   openFormDialog({
     title: translate("group.add"),
     content: [members.element],
@@ -113,7 +113,7 @@ function openAdditionDialog({ name, members: memberNames }) {
     submit: async (showProgress) => {
       const contacts = members.readValue();
       showProgress(translate("group.inviting"));
-      const changes = contacts.map((contact) => applySharedChange("group.add", { name, contact }));
+      const changes = contacts.map((contact) => applySharedChange("group.add", { conversation_id, contact }));
       await Promise.all(changes).catch(explainRefusedMember);
     },
   });
@@ -201,23 +201,25 @@ export function describeGroup({ state, members, invited }) {
 
 /** @param {Group} group */
 function openLeaveDialog({ name, administrator }) {
+  const conversation_id = findConversation(name)?.id;
   openFormDialog({
     title: translate("group.leaveTitle", { name }),
     text: translate(administrator === null ? "group.closeText" : "group.leaveText"),
     submitLabel: translate("group.leave"),
     isDangerous: true,
-    submit: () => applySharedChange("group.leave", { name }),
+    submit: () => applySharedChange("group.leave", { conversation_id }),
   });
 }
 
 /** @param {Group} group */
 function openDeletionDialog({ name }) {
+  const conversation_id = findConversation(name)?.id;
   openFormDialog({
     title: translate("contact.removeTitle", { name }),
     text: translate("group.deleteText"),
     submitLabel: translate("common.delete"),
     isDangerous: true,
-    submit: () => applyDeletion("group.delete", { name }),
+    submit: () => applyDeletion("group.delete", { conversation_id }),
   });
 }
 

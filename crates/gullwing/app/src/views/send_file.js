@@ -14,7 +14,7 @@ import { getDisplayName } from "../store.js";
 import { createFileSummary } from "./attachment.js";
 
 /** @typedef {ReturnType<typeof openDialog>} Dialog */
-/** @typedef {{name: string, send: (method: "send" | "file.send", parameters: object) => Promise<void>}} Destination */
+/** @typedef {{id: string, name: string, send: (method: "send" | "file.send", parameters: object) => Promise<void>}} Destination */
 /** @typedef {{file: File, label?: string, keepsMetadata?: boolean}} Variant */
 
 const MAX_FILE_LENGTH = 10 << 20;
@@ -78,7 +78,7 @@ function createPreview(dialog, file) {
  * @param {Destination} destination
  * @param {Variant[]} variants
  */
-async function showVariants(dialog, { name, send }, variants) {
+async function showVariants(dialog, { id, name, send }, variants) {
   const [{ file: firstFile, keepsMetadata: isDocument }, title] = [variants[0], describeDestination(name)];
   const preview = isDocument ? createFileSummary(firstFile.name, firstFile.size) : createPreview(dialog, firstFile);
   if (firstFile.size > MAX_FILE_LENGTH) {
@@ -89,7 +89,9 @@ async function showVariants(dialog, { name, send }, variants) {
     });
   }
   /** @type {{token_count: number, available_count: number}[]} */
-  const costs = await Promise.all(variants.map(({ file }) => callMethod("send.cost", { name, length: file.size })));
+  const costs = await Promise.all(
+    variants.map(({ file }) => callMethod("send.cost", { conversation_id: id, length: file.size })),
+  );
   const groupName = generateId();
   const options = variants.map(({ file, label = "" }, index) => {
     const hint = `${formatFileSize(file.size)} · ${translate("settings.tokens", { count: costs[index].token_count })}`;
@@ -123,7 +125,7 @@ async function showVariants(dialog, { name, send }, variants) {
     submit: async (showProgress, runCancellable) => {
       const { file } = variants[getIndex()];
       showProgress(translate("voucher.progress"));
-      const preparation = callMethod("file.prepare", { name, length: file.size }).catch(
+      const preparation = callMethod("file.prepare", { conversation_id: id, length: file.size }).catch(
         explainErrors(undefined, { [ErrorCode.VOUCHER_REQUIRED]: "file.tooFewTokens" }),
       );
       const [needs_prefetch, base64] = await runCancellable(Promise.all([preparation, encodeBase64(file)]));

@@ -60,7 +60,8 @@ function showShell() {
   let shown;
   const update = () => {
     if (!shell.isConnected) return;
-    if (store.route.kind === "conversation" && !findConversation(store.route.name)) store.route = { kind: "none" };
+    if (store.route.kind === "conversation" && !findConversation(store.route.name))
+      store.route = { kind: "none", isRemoval: true };
     const { route } = store;
     const unreadCount = store.conversations.reduce((sum, conversation) => sum + conversation.unread_count, 0);
     document.title = unreadCount ? translate("app.unreadTitle", { count: unreadCount }) : translate("app.name");
@@ -73,7 +74,9 @@ function showShell() {
     shown = { route, view: createView(route) };
     setChildren(pane, shown.view.element);
     shown.view.update();
-    if (!isFirstView) (route.kind === "none" ? sidebar : shown.view).focus();
+    // The user may be typing, and a space would open the focused row.
+    if (!isFirstView && !(route.kind === "none" && route.isRemoval))
+      (route.kind === "none" ? sidebar : shown.view).focus();
   };
   store.loadedAtMs = performance.now();
   replaceDocument(shell);
@@ -154,7 +157,10 @@ function handleShortcut(event, sidebar) {
 function createView(route) {
   const backButton = createIconButton("back", translate("common.back"), () => navigate({ kind: "none" }));
   backButton.classList.add("back-button");
-  if (route.kind === "conversation") return createConversationView(route.name, route.messageId, backButton);
+  if (route.kind === "conversation") {
+    const conversation = findConversation(route.name);
+    if (conversation) return createConversationView(conversation, route.messageId, backButton);
+  }
   if (route.kind === "settings") return createSettingsView(backButton);
   if (route.kind === "tip-lines") return createTipLinesView(backButton);
   const element = createElement(

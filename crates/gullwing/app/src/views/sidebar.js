@@ -190,7 +190,7 @@ function createConversationItem(conversation) {
   const { name, last_message: message, unread_count: count } = conversation;
   const isCurrent = store.route.kind === "conversation" && store.route.name === name;
   const [time, tipLine] = [message ? formatRecentTime(message.timestamp_ms) : undefined, findTipLine(conversation)];
-  const draft = isCurrent ? undefined : getDraft(name).trim().slice(0, 100);
+  const draft = isCurrent ? undefined : getDraft(conversation.id).trim().slice(0, 100);
   const [hasWarning, preview] = [needsAttention(conversation), describePreview(conversation, draft)];
   const createMark = (/** @type {string} */ className, /** @type {string} */ label, /** @type {Child} */ content) =>
     createElement("span", { class: className, role: "img", "aria-label": label, title: label }, content);
