@@ -21,11 +21,13 @@ pub struct RecoveryPlan {
 /// The result of `recover`.
 #[derive(uniffi::Record)]
 pub struct RecoveryReport {
-    /// Whether the lost device is locked out. Otherwise the call must be repeated.
+    /// Whether the revocation is certified. Otherwise the call must be repeated.
     is_certified: bool,
     /// The new link. Absent if no key has been replaced yet.
     link: Option<String>,
     pending_reason: Option<String>,
+    /// Whether neither a backup nor a link showed that the lost device has this code. With another, it is not locked out.
+    is_code_unconfirmed: bool,
 }
 
 /// Returns 12 new words. Let the user write them down, and then pass them to `set_recovery_code`.
@@ -114,6 +116,11 @@ impl Client {
             _ = self.run_until_suspended(self.inner.send_move_notices(timeout)).await;
         }
         let link = report.link.map(|link| link.encode(&self.inner.network_id()));
-        Ok(RecoveryReport { is_certified: report.is_certified, link, pending_reason: report.pending_reason })
+        Ok(RecoveryReport {
+            is_certified: report.is_certified,
+            is_code_unconfirmed: report.is_code_unconfirmed,
+            link,
+            pending_reason: report.pending_reason,
+        })
     }
 }

@@ -232,6 +232,7 @@ pub(crate) fn build_plan_record(plan: &RecoveryPlan) -> Value {
 pub(crate) fn build_recovery_record(report: &RecoveryReport, network_id: &NetworkId) -> Value {
     let link = report.link.map(|link| link.encode(network_id));
     match report.is_certified {
+        true if report.is_code_unconfirmed => json!({"status": "recovered", "link": link, "is_code_unconfirmed": true}),
         true => json!({"status": "recovered", "link": link}),
         false => json!({"status": "pending", "link": link, "reason": report.pending_reason}),
     }

@@ -12,11 +12,15 @@ use super::setup::{UNFINISHED_SETUP, UnfinishedSetup, finish_setup};
 use crate::messaging::recovery::{self, Renewal, Scope};
 use crate::messaging::revocations;
 use crate::scheduler::settle_times;
-use crate::store::{StoreError, Transaction};
+use crate::store::{StoreError, Table, Transaction};
 use crate::{Client, ClientError, ErrorKind, Retirement, contacts, identities};
 
 /// The delays between the attempts of a recovery that the network has not answered.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
+
+/// Present if a recovery installed a code that neither the store nor a link confirmed. It outlasts that recovery,
+/// because a repetition would compare the code only with itself.
+const UNCONFIRMED_CODE: Table<(), ()> = Table::local("unconfirmed_recovery_code");
 
 /// What [`Client::recover`] replaces. The default is everything that the store has.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -51,6 +55,9 @@ pub struct RecoveryPlan {
 pub struct RecoveryReport {
     /// Whether the revocations are certified. Otherwise the call must be repeated.
     pub is_certified: bool,
+    /// Whether neither a backup nor one of [`RecoveryOptions::links`] showed that the lost device has this code. If it
+    /// has another, it is not locked out, although the revocations are certified. Only a contact can check that.
+    pub is_code_unconfirmed: bool,
     /// The new link of the recovered mailbox, or of the default one. Absent if no key has been replaced yet.
     pub link: Option<ContactLink>,
     /// Why the revocations are not certified.
@@ -187,6 +194,11 @@ impl Client {
             settle_times(self)?;
             self.get_link(options.successor.as_deref().or(options.mailbox.as_deref()))
         };
+        let build_report = |link, pending_reason: Option<String>| {
+            let is_code_unconfirmed =
+                self.store().read(|transaction| UNCONFIRMED_CODE.get(transaction, &()))?.is_some();
+            Ok(RecoveryReport { is_certified: pending_reason.is_none(), is_code_unconfirmed, link, pending_reason })
+        };
         loop {
             let attempt = async {
                 if let Some(unused_code) = code {
@@ -202,7 +214,7 @@ impl Client {
                 })?)
             };
             let error = match timeout_at(deadline, Box::pin(attempt)).await {
-                Ok(Ok(())) => return Ok(RecoveryReport { is_certified: true, link, pending_reason: None }),
+                Ok(Ok(())) => return build_report(link, None),
                 Ok(Err(error)) if matches!(error.kind(), ErrorKind::Network | ErrorKind::VoucherRequired) => error,
                 Ok(Err(error)) => return Err(error),
                 Err(_) => break,
@@ -213,7 +225,7 @@ impl Client {
                 break;
             }
         }
-        Ok(RecoveryReport { is_certified: false, link, pending_reason: Some(reason) })
+        build_report(link, Some(reason))
     }
 
     fn is_created_for_recovery(&self, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
@@ -303,6 +315,9 @@ impl Client {
         self.store().erase(|transaction| {
             if identities::get_seed(transaction)?.is_none() {
                 recovery::install_code(transaction, code, scope.mailbox_ids.is_empty())?;
+                if options.links.is_empty() {
+                    UNCONFIRMED_CODE.put(transaction, &(), &())?;
+                }
             }
             // Another process may have run the same recovery meanwhile, and one generation must have only one key.
             let list_certificates = |identities: &[identities::IdentityRecord]| {

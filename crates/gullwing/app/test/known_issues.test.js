@@ -3,8 +3,16 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 
-import { openUnlockedApp } from "./browser.js";
-import { createContacts, createUser, createVoucher } from "./programs.js";
+import { openApp, openUnlockedApp } from "./browser.js";
+import {
+  createContacts,
+  createDirectory,
+  createUser,
+  createVoucher,
+  NETWORK_FILE,
+  readVoucher,
+  runCommand,
+} from "./programs.js";
 
 /** @param {() => Promise<unknown>} check */
 function expectFailure(check) {
@@ -30,6 +38,15 @@ describe("known issues", { concurrency: true }, () => {
     await alice.run("timer", "set", "Bob", "3600");
     const history = await alice.run("history");
     await expectFailure(async () => assert.equal(history.length, 1));
+  });
+
+  test("reports no recovery for a code that no device has", async (t) => {
+    const page = await openApp(t);
+    await page.waitForText("Welcome to Gullwing");
+    const variables = { GULLWING_RECOVERY_CODE: (await page.callMethod("app.generate_secrets")).recovery_code };
+    const commandArguments = ["recover", "--network", NETWORK_FILE, "--voucher", readVoucher()];
+    const [{ status }] = await runCommand(createDirectory(), commandArguments, variables);
+    await expectFailure(async () => assert.notEqual(status, "recovered"));
   });
 
   test("refuses names that differ only in case", async () => {

@@ -1,7 +1,9 @@
 // The screens of a lockout and of a setup claim only what has happened, and continue after a reload.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { describe, test } from "node:test";
+import { promisify } from "node:util";
 
 import { openApp, openUnlockedApp, waitUntil } from "./browser.js";
 import {
@@ -118,6 +120,40 @@ describe("lockout", { concurrency: true }, () => {
     assert.doesNotMatch(await page.content(), /The other device is locked out/);
     await page.waitForText("cannot tell whether your lost device had this code");
     await page.checkScreen("unconfirmed code");
+  });
+
+  test("a resumed lockout does not claim a success for a code that the backup lacks", async (t) => {
+    const [alice, directory] = [await createUser({ hasRecoveryCode: false }), createDirectory()];
+    const backupPath = `${createDirectory()}/backup`;
+    await alice.run("backup", backupPath);
+    await alice.run("recovery", "create");
+    await runCommand(directory, ["restore", backupPath]);
+    const page = await openApp(t, directory);
+    await page.getByLabel("Passphrase", { exact: true }).fill(PASSPHRASE);
+    await page.clickButton("Unlock");
+    await page.getByRole("button", { name: "It was lost" }).click();
+    await page.getByLabel("Recovery code").fill((await page.callMethod("app.generate_secrets")).recovery_code);
+    await page.clickButton("Lock out the device");
+    await waitUntil(async () => assert.ok((await page.callMethod("status")).has_pending_revocations));
+    await page.reload();
+    await page.waitForText("The other device is not locked out yet");
+    await page.clickButton("Continue");
+    await page.locator(".link-text").waitFor(RECOVERY_TIMEOUT);
+    assert.ok(!(await page.content()).includes("The other device is locked out"));
+    await page.waitForText("cannot tell whether your lost device had this code");
+  });
+
+  test("the command does not print Recovered for a code that no device has, even when repeated", async (t) => {
+    const [page, directory] = [await openApp(t), createDirectory()];
+    await page.waitForText("Welcome to Gullwing");
+    const variables = { GULLWING_RECOVERY_CODE: (await page.callMethod("app.generate_secrets")).recovery_code };
+    const commandArguments = ["recover", "--network", NETWORK_FILE, "--voucher", readVoucher()];
+    const env = { ...process.env, ...variables, GULLWING_PASSPHRASE: PASSPHRASE };
+    const programArguments = ["--data-dir", directory, ...commandArguments];
+    const { stdout } = await promisify(execFile)(process.env.GULLWING, programArguments, { env });
+    assert.doesNotMatch(stdout, /Recovered/);
+    assert.match(stdout, /cannot tell/);
+    assert.equal((await runCommand(directory, ["recover"], variables))[0].is_code_unconfirmed, true);
   });
 
   test("an incorrect code blocks nobody, and an interrupted lockout stays in view", async (t) => {

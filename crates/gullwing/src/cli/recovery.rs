@@ -165,6 +165,11 @@ pub(super) async fn run_recovery(
     let record = build_recovery_record(&report, &client.network_id());
     let link_text = record["link"].as_str().map(|link| format!("\nYour new link: {link}")).unwrap_or_default();
     let text = match &report.pending_reason {
+        None if report.is_code_unconfirmed => format!(
+            "The revocation is certified, but Gullwing cannot tell whether the lost device has another recovery code, and\n\
+             so still works. Ask a contact: within 2 minutes, it must see that your device is revoked. Otherwise it must\n\
+             stop writing to that device.{link_text}"
+        ),
         None => format!("Recovered. Contacts stop writing to the lost device within 2 minutes.{link_text}"),
         Some(reason) => format!("The lost device is not locked out yet: {reason}. Repeat this command.{link_text}"),
     };

@@ -43,9 +43,12 @@ pub(super) async fn retire_restored_mailbox(
     let code = RecoveryCode::generate(&mut rand::rng());
     let report = match client.recover(&code, &options, DEFAULT_RECOVERY_TIMEOUT).await {
         // The code may be in effect, so the caller must get it.
-        Err(error) if client.get_status().map_or(true, |status| status.has_recovery_code) => {
-            RecoveryReport { is_certified: false, link: None, pending_reason: Some(error.to_string()) }
-        }
+        Err(error) if client.get_status().map_or(true, |status| status.has_recovery_code) => RecoveryReport {
+            is_certified: false,
+            is_code_unconfirmed: true,
+            link: None,
+            pending_reason: Some(error.to_string()),
+        },
         result => result?,
     };
     let mut record = build_recovery_record(&report, &client.network_id());

@@ -94,18 +94,18 @@ async function showRecovery(showStep, finish, goBack) {
     rowCount: 2,
     hint: translate("recovery.linksHint"),
   });
-  const recover = async (/** @type {string} */ recoveryCode, /** @type {boolean} */ isCodeUnconfirmed) => {
+  const recover = async (/** @type {string} */ recoveryCode, /** @type {boolean} */ isCodeNew) => {
     const parameters = { recovery_code: recoveryCode, links: links.input.value.split(/\s+/).filter(Boolean) };
     await callMethod("recover", { dry_run: true, links: parameters.links }).catch(
       explainInvalidValue(links.input, "link.invalid"),
     );
     await callMethod("recovery.check", parameters).catch(explainInvalidValue(code.input, "recovery.refused"));
     for (const name of checklist.listUnchecked()) await callMethod("contact.block", { name });
-    await runRecovery({ showStep, finish, goBack: showForm, isCodeUnconfirmed }, parameters);
+    await runRecovery({ showStep, finish, goBack: showForm, isCodeNew }, parameters);
   };
   const createCode = {
     label: translate("recovery.noCode"),
-    run: () => showRecoveryCodeSteps(showStep, (newCode) => recover(newCode, false), { goBack: showForm }),
+    run: () => showRecoveryCodeSteps(showStep, (newCode) => recover(newCode, true), { goBack: showForm }),
   };
   const form = createForm({
     content: [
@@ -115,7 +115,7 @@ async function showRecovery(showStep, finish, goBack) {
     ],
     submitLabel: translate("recovery.submit"),
     secondaryAction: store.status?.has_recovery_code ? undefined : createCode,
-    submit: async () => recover(await code.readValue(), !store.status?.has_recovery_code),
+    submit: async () => recover(await code.readValue(), false),
   });
   const showForm = () =>
     showStep({ title: translate("recovery.title"), text: translate("recovery.text"), content: [form], goBack });
@@ -147,7 +147,7 @@ export async function resumeRecoveryWithoutBackup(finish) {
  * @param {() => unknown} finish
  */
 export function runRecoveryWithoutBackup(parameters, finish) {
-  return runRecovery({ showStep: showScreen, finish, isCodeUnconfirmed: true, lacksBackup: true }, parameters);
+  return runRecovery({ showStep: showScreen, finish, lacksBackup: true }, parameters);
 }
 
 /**
@@ -155,7 +155,7 @@ export function runRecoveryWithoutBackup(parameters, finish) {
  * @property {ShowStep} showStep
  * @property {() => unknown} finish
  * @property {() => void} [goBack] Returns to the input after a failure.
- * @property {boolean} [isCodeUnconfirmed] Whether the store cannot tell that the lost device has this code.
+ * @property {boolean} [isCodeNew] Whether the user has said that the lost device has no code.
  * @property {boolean} [lacksBackup] Whether the identity is of no use until the recovery has ended.
  */
 
@@ -166,7 +166,7 @@ export function runRecoveryWithoutBackup(parameters, finish) {
  * @returns {Promise<void>}
  */
 async function runRecovery(procedure, parameters) {
-  const { showStep, finish, goBack, isCodeUnconfirmed, lacksBackup } = procedure;
+  const { showStep, finish, goBack, isCodeNew, lacksBackup } = procedure;
   showStep({
     title: translate("recovery.title"),
     text: translate("recovery.runningText"),
@@ -174,6 +174,7 @@ async function runRecovery(procedure, parameters) {
   });
   const result = await applyChange("recover", parameters).catch((error) => ({ error }));
   if (result.status === "recovered") {
+    const isCodeUnconfirmed = result.is_code_unconfirmed && !isCodeNew;
     const content = [
       isCodeUnconfirmed && createNotice({ level: "warning", text: translate("recovery.unconfirmed") }),
       result.link && (await createLinkCard(result.link)),
