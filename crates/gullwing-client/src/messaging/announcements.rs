@@ -57,7 +57,7 @@ pub(crate) fn record_route_save(
     (destination, route_hash): (&Destination, Option<[u8; 16]>),
     epoch: Epoch,
 ) -> Result<Option<MessageId>, StoreError> {
-    if destination.is_route_acknowledged {
+    if destination.is_route_acknowledged || destination.is_route_withheld {
         return Ok(None);
     }
     if let Some(route_hash) = route_hash {

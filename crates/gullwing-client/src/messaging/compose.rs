@@ -190,6 +190,7 @@ impl PreparedMessage {
         let Ok((record, message, destination)) = resolve_message(transaction, self.id)? else { return Ok(None) };
         let is_unchanged = message.and_then(|message| message.position) == self.position
             && destination.version == self.destination.version
+            && destination.is_route_withheld == self.destination.is_route_withheld
             && destination.credentials.certificate() == self.destination.credentials.certificate();
         Ok(is_unchanged.then_some(record))
     }
@@ -207,8 +208,9 @@ impl PreparedMessage {
         FileDescriptor::decode(&body).map_or(0, |descriptor| descriptor.count_chunks())
     }
 
-    fn has_room_for_route(&self, router: &Router, part: &MessagePart) -> bool {
-        has_room_for_route(self.destination.get_sender_route(), part, router.genesis().parameters.coding)
+    fn includes_route(&self, router: &Router, part: &MessagePart) -> bool {
+        !self.destination.is_route_withheld
+            && has_room_for_route(self.destination.get_sender_route(), part, router.genesis().parameters.coding)
     }
 
     /// Returns the time nearest to `timestamp` with which the message may be sealed.
@@ -235,7 +237,7 @@ impl PreparedMessage {
         let destination @ Destination { recipient, .. } = &self.destination;
         let group =
             compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
-        let advertised_key = destination.key_chain.advertise_key(epoch);
+        let advertised_key = destination.key_chain.advertise_key(epoch).filter(|_| !destination.is_route_withheld);
         let (recipient_id, route_proof) = destination.compute_recipient_fields();
         let seal_part = |(part, token): (&MessagePart, _)| {
             let input = SealInput {
@@ -245,7 +247,7 @@ impl PreparedMessage {
                 group,
                 sender: &destination.credentials,
                 sender_route: destination.get_sender_route(),
-                is_route_included: self.has_room_for_route(router, part),
+                is_route_included: self.includes_route(router, part),
                 advertised_key,
                 recipient_id,
                 route_proof: Some(route_proof),
@@ -267,7 +269,7 @@ impl PreparedMessage {
             return Ok(false);
         }
         self.unsaved_position.map(|position| position.record_seal_time(transaction, time)).transpose()?;
-        let has_route = self.parts.iter().any(|part| self.has_room_for_route(router, part));
+        let has_route = self.parts.iter().any(|part| self.includes_route(router, part));
         let route_hash = has_route.then(|| compute_route_hash(&self.destination));
         OutboxRecord { seal: Some(SealRecord { payload: self.record.payload, route_hash }), ..record }
             .save(transaction)?;

@@ -4,7 +4,7 @@
 //! It is therefore sealed only for a peer with [`has_consent`], or as the repeat of a requested one.
 
 use gullwing_protocol::hash::compute_truncated_hash;
-use gullwing_protocol::message::{GroupId, MembershipId, MessageId};
+use gullwing_protocol::message::{GroupId, Instruction, MembershipId, MessageId};
 use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 
 use super::lifecycle::is_unchecked;
@@ -17,7 +17,7 @@ use crate::model::group::{ADMINISTRATOR_ID, Party};
 use crate::model::ids::ConversationId;
 use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::store::{StoreError, Transaction};
-use crate::unlisted::UnlistedMessage;
+use crate::unlisted::{BodySource, UnlistedMessage};
 
 /// Returns whether the peer of the conversation `id` may get messages that the user has not requested: the user has
 /// accepted it as a contact, or both are members of a group. A member list from a backup does not count.
@@ -71,10 +71,17 @@ pub(super) fn check_message(
     if is_unchecked(transaction, id)? {
         return Ok(Some(Hold::Unchecked));
     }
-    if destination.is_moved
-        && let Some(name) = find_disclosing_group(transaction, id)?
+    // A block can follow the queueing of a report that permits the route.
+    if let Some(UnlistedMessage { source: BodySource::Instruction(body), audience: Some(audience), .. }) = unlisted
+        && audience.membership_id == Some(ADMINISTRATOR_ID)
+        && let Ok(Instruction::MemberReport(report)) = borsh::from_slice(body)
+        && let identity_id = destination.credentials.certificate().identity_id()
+        && report.routes.iter().any(|route| route.certificate().identity_id() == identity_id)
+        && let Some(group) = groups::get_group(transaction, audience.group_id)?
+        && let Some((_, conversation)) = find_conversation(transaction, id)?
+        && discloses_mailbox(transaction, &group, &conversation)?
     {
-        return Ok(Some(Hold::BlockedMember(name)));
+        return Ok(Some(Hold::BlockedMember(group.name)));
     }
     let copy = unlisted.filter(|message| message.get_parent_id().is_some()).and_then(|copy| copy.audience);
     if let Some(group) = copy.map_or(Ok(None), |audience| groups::get_group(transaction, audience.group_id))?
@@ -115,24 +122,28 @@ pub(super) fn is_permitted(
     Ok(is_requested || has_consent(transaction, record.conversation_id)?)
 }
 
-/// Returns the name of a group in which the peer of the conversation `id` would pass its new mailbox on to a blocked member.
-fn find_disclosing_group(transaction: &mut dyn Transaction, id: ConversationId) -> Result<Option<String>, StoreError> {
-    let Some((contact, conversation)) = find_conversation(transaction, id)? else { return Ok(None) };
+/// Returns whether listing the mailbox of `conversation`, which is with the administrator of `group`, would give a new
+/// link to a blocked member.
+pub(super) fn discloses_mailbox(
+    transaction: &mut dyn Transaction,
+    group: &GroupRecord,
+    conversation: &Conversation,
+) -> Result<bool, StoreError> {
     if conversation.former_mailbox_ids.is_empty() {
-        return Ok(None);
+        return Ok(false);
     }
-    for group in list_shared_groups(transaction, (&contact, &conversation), |party| party.id == ADMINISTRATOR_ID)? {
-        for party in group.role.list_recipients().iter().filter(|party| party.id != ADMINISTRATOR_ID) {
-            if contacts::is_sender_blocked(transaction, get_sender(party))?
-                && !find_member(transaction, &group, party)?.is_some_and(|(member, index)| {
-                    member.conversations[index].has_used_mailbox(conversation.mailbox_id)
-                })
-            {
-                return Ok(Some(group.name));
-            }
+    for party in group.role.list_recipients().iter().filter(|party| party.id != ADMINISTRATOR_ID) {
+        if contacts::is_sender_blocked(transaction, get_sender(party))?
+            && !find_member(transaction, group, party)?.is_some_and(|(member, index)| {
+                // The block may have withdrawn the announcement of a move.
+                let other = &member.conversations[index];
+                other.mailbox_id == conversation.mailbox_id && !other.is_moved()
+            })
+        {
+            return Ok(true);
         }
     }
-    Ok(None)
+    Ok(false)
 }
 
 /// Returns why the member list of `group` may have a thief's additions.

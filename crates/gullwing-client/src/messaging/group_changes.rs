@@ -11,15 +11,18 @@ use gullwing_protocol::message::{GroupId, Instruction, MemberReport, MembershipI
 use gullwing_protocol::time::{Epoch, Timestamp};
 use rand::RngExt as _;
 
-use super::consent::admit_ending;
+use super::compose::find_hold;
+use super::consent::{admit_ending, discloses_mailbox};
 use super::content::queue_instruction;
 use super::late_copies::queue_late_copies;
 use super::members::{find_member, get_sender, move_to_successor, open_member};
-use super::outbox::{OutboxRecord, sample_reaction_delay};
+use super::outbox::{OutboxRecord, list_instruction_ids, sample_reaction_delay, withdraw_message};
+use super::routes::Hold;
 use super::{moves, release, routes};
 use crate::contacts::{self, Conversation, SenderKey};
 use crate::groups::{self, GroupRecord};
 use crate::identities;
+use crate::limits::MAX_REPORTED_ROUTE_COUNT;
 use crate::model::event::Event;
 use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role};
 use crate::model::ids::ConversationId;
@@ -30,6 +33,15 @@ use crate::unlisted::{Audience, UnlistedMessage};
 
 /// The longest delay of an instruction that a delivery causes. The poll that has fetched the delivery still sends it.
 const MAX_REACTION_DELAY: Duration = Duration::from_secs(8);
+
+/// Whether a member's report lets the administrator list the member's current mailbox.
+pub(crate) enum Listing {
+    Permitted(Box<SignedRoute>),
+    /// A blocked member would get it. Another report follows once that ends.
+    Withheld,
+    /// The report does not concern the listing.
+    Unchanged,
+}
 
 /// The instructions that one transaction has queued, and its events.
 pub(crate) struct GroupChanges<'a> {
@@ -82,7 +94,7 @@ impl<'a> GroupChanges<'a> {
         if let Some(stored) = groups::get_group(transaction, group.id)? {
             *group = stored;
         }
-        queue_late_copies(self.router, transaction, group, &mut self.events)
+        queue_late_copies(self.router, transaction, group, false, &mut self.events)
     }
 
     fn queue_updates(&mut self, transaction: &mut dyn Transaction, group: &mut GroupRecord) -> Result<(), StoreError> {
@@ -129,16 +141,27 @@ impl<'a> GroupChanges<'a> {
         };
         // Anyone can invite the user and remove it, so such a membership permits no report by itself.
         let is_answered = group.role.get_state() == GroupState::Left || group.role.get_reading_end().is_some();
+        let mut listing = Listing::Unchanged;
+        if let Some((contact, index)) = administrator.as_ref().filter(|_| is_member) {
+            let conversation = &contact.conversations[*index];
+            listing = match discloses_mailbox(transaction, group, conversation)? {
+                true => {
+                    withdraw_held_reports(transaction, conversation.id, &group.name)?;
+                    Listing::Withheld
+                }
+                false => routes::sign_own_route(transaction, conversation)?
+                    .map_or(listing, |route| Listing::Permitted(route.into())),
+            };
+        }
         let Role::Member(participation) = &mut group.role else { return Ok(()) };
         let mut own_route = None;
         if let Some((contact, index)) = administrator {
-            // The administrator passes on the route of this conversation.
             let conversation = &contact.conversations[index];
             group.mailbox_id = conversation.mailbox_id;
             participation.administrator = conversation.peer.last_route().map_or(party.peer, |route| (*route).into());
             let routes = if is_member && !is_blocked { participation.list_later_routes() } else { Vec::new() };
             if is_answered || routes::is_accepted(transaction, conversation.id)? {
-                self.queue_report(transaction, (group.id, participation), (party.id, conversation), routes)?;
+                self.queue_report(transaction, (group.id, participation), (party.id, conversation), (listing, routes))?;
             }
             if routes::get_peer_version(transaction, conversation.id)?.is_none() {
                 own_route = routes::sign_own_route(transaction, conversation)?;
@@ -153,7 +176,12 @@ impl<'a> GroupChanges<'a> {
                 && routes::is_accepted(transaction, conversation.id)?
                 && let Role::Member(participation) = &mut group.role
             {
-                self.queue_report(transaction, (group.id, participation), (party.id, conversation), vec![route])?;
+                self.queue_report(
+                    transaction,
+                    (group.id, participation),
+                    (party.id, conversation),
+                    (Listing::Unchanged, vec![route]),
+                )?;
             }
         }
         Ok(())
@@ -164,7 +192,7 @@ impl<'a> GroupChanges<'a> {
         transaction: &mut dyn Transaction,
         (group_id, participation): (GroupId, &mut Participation),
         (party_id, conversation): (MembershipId, &Conversation),
-        routes: Vec<SignedRoute>,
+        routes: (Listing, Vec<SignedRoute>),
     ) -> Result<(), StoreError> {
         let report =
             if self.defers_reports { None } else { take_report(participation, (party_id, conversation), routes) };
@@ -215,9 +243,25 @@ impl<'a> GroupChanges<'a> {
 pub(crate) fn take_report(
     participation: &mut Participation,
     (party_id, conversation): (MembershipId, &Conversation),
-    routes: Vec<SignedRoute>,
+    (listing, routes): (Listing, Vec<SignedRoute>),
 ) -> Option<MemberReport> {
-    participation.take_report(party_id, (conversation.mailbox_id, conversation.peer.last_route()), routes)
+    let ends = (conversation.mailbox_id, conversation.peer.last_route(), matches!(listing, Listing::Withheld));
+    let mut report = participation.take_report(party_id, ends, routes)?;
+    if let Listing::Permitted(route) = listing {
+        report.routes.insert(0, *route);
+        report.routes.truncate(MAX_REPORTED_ROUTE_COUNT);
+    }
+    Some(report)
+}
+
+/// Withdraws the reports in the conversation `id` that a block in the group `name` holds. One without the route replaces them.
+fn withdraw_held_reports(transaction: &mut dyn Transaction, id: ConversationId, name: &str) -> Result<(), StoreError> {
+    for id in list_instruction_ids(transaction, id)? {
+        if find_hold(transaction, id)? == Some(Hold::BlockedMember(name.to_owned())) {
+            withdraw_message(transaction, id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the unsaved instructions of the group `name`, if that is one.
@@ -272,8 +316,11 @@ fn end_lost_memberships(
             Role::Administrator(administration) if is_blocked || is_missing => {
                 administration.remove_member(party.id, take_time(router, transaction, TimeKind::Choice)?)
             }
-            // Without the administrator's removals, the user would keep writing to former members.
-            Role::Member(participation) if is_blocked && party.id == ADMINISTRATOR_ID => {
+            // Without the administrator's removals, the user would keep writing to former members. An invitation stays
+            // unanswered, because only the user may decline it.
+            Role::Member(participation)
+                if is_blocked && party.id == ADMINISTRATOR_ID && participation.get_state() == GroupState::Member =>
+            {
                 participation.leave_group(take_time(router, transaction, TimeKind::Choice)?)
             }
             _ => continue,

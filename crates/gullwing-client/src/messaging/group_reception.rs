@@ -283,6 +283,11 @@ fn apply_report(
         let owner = Party { peer: (*route).into(), name: String::new(), ..sender.clone() };
         let Some((contact, index)) = find_member(transaction, &group, &owner)? else { continue };
         let known_route = contact.conversations[index].peer.last_route();
+        if let Role::Administrator(administration) = &mut group.role
+            && contact.id == message.contact.id
+        {
+            administration.permit_route(sender.id, *route);
+        }
         match &mut group.role {
             Role::Member(participation) if contact.id == message.contact.id => {
                 participation.insert_route(sender.id, *route)

@@ -1,5 +1,5 @@
 //! The copies of a message that was written to a group before its whole member list had arrived, as just after joining.
-//! Each member that lacks one gets it with that list.
+//! Each member that lacks one gets it with that list, or with a later update of the same poll.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_truncated_hash;
@@ -65,11 +65,27 @@ pub(crate) fn find_entry_state(transaction: &mut dyn Transaction, id: MessageId)
     Ok(Some(groups::get_group(transaction, membership.0)?.as_ref().and_then(get_own_membership) == Some(membership)))
 }
 
-/// Queues the copies that the entries of the saved `group` lack, once it has its whole list.
-pub(super) fn queue_late_copies(
+/// Returns the groups that have their whole list, and an entry that may lack copies.
+pub(crate) fn list_unaddressed_groups(transaction: &mut dyn Transaction) -> Result<Vec<GroupRecord>, StoreError> {
+    let mut groups: Vec<GroupRecord> = Vec::new();
+    for (_, UnaddressedMessage { membership, .. }) in UNADDRESSED_MESSAGES.list(transaction)? {
+        if groups.iter().all(|group| group.id != membership.0) {
+            let group = groups::get_group(transaction, membership.0)?;
+            groups.extend(
+                group.filter(|group| get_own_membership(group) == Some(membership) && group.role.has_whole_list()),
+            );
+        }
+    }
+    Ok(groups)
+}
+
+/// Queues the copies that the entries of the saved `group` lack, once it has its whole list. Their recipients are
+/// final only if `is_poll_complete`, because a poll fetches the list and the later updates in any order.
+pub(crate) fn queue_late_copies(
     router: &Router,
     transaction: &mut dyn Transaction,
     group: &GroupRecord,
+    is_poll_complete: bool,
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     let Some(membership) = get_own_membership(group).filter(|_| group.role.has_whole_list()) else { return Ok(()) };
@@ -113,9 +129,11 @@ pub(super) fn queue_late_copies(
             OutboxRecord::new(seed, conversation_id, Payload::Content { written_at: None }).save(transaction)?;
             copy_required_options(transaction, first_id, id)?;
         }
-        delete_entry(transaction, entry_id)?;
-        apply_deferred_expiry(transaction, entry_id)?;
-        events.extend(build_delivery_event(router, transaction, entry_id)?);
+        if is_poll_complete {
+            delete_entry(transaction, entry_id)?;
+            apply_deferred_expiry(transaction, entry_id)?;
+            events.extend(build_delivery_event(router, transaction, entry_id)?);
+        }
     }
     Ok(())
 }

@@ -52,6 +52,9 @@ pub(crate) fn withdraw_conversation_messages(
     for id in list_queued_messages(transaction, &log)?.into_iter().rev().map(|(record, _)| record.seed.derive_id()) {
         if !UnlistedMessage::load(transaction, id)?.is_some_and(|message| message.ends_membership()) {
             withdraw_message(transaction, id)?;
+        } else {
+            // Its stored seal may carry a route that the peer lacks.
+            delete_progress(transaction, id)?;
         }
     }
     Ok(())

@@ -264,6 +264,12 @@ pub(crate) fn set_name(
     contacts::suggestions::delete_suggestion(transaction, contact.id)?;
     files::end_stranger_share(transaction, contact.id)?;
     let index = contact.get_reply_index();
-    (contact.is_stranger, contact.conversations[index].is_accepted) = (false, true);
+    contact.is_stranger = false;
+    // A name does not choose an identity that only the contact has selected.
+    match routes::check_identity(transaction, contact, index) {
+        Ok(()) => contact.conversations[index].is_accepted = true,
+        Err(ClientError::AmbiguousMailbox(_)) => {}
+        Err(error) => return Err(error),
+    }
     Ok(())
 }

@@ -29,6 +29,8 @@ pub(crate) struct Destination {
     pub is_route_acknowledged: bool,
     /// Whether `sender_route` replaces one that the peer may still use.
     pub is_moved: bool,
+    /// Whether the peer is blocked and may lack `sender_route`, so that no envelope may carry it.
+    pub is_route_withheld: bool,
     pub key_chain: KeyChain,
     recipient_route: SignedRoute,
     pub recipient: MailboxKeys,
@@ -165,6 +167,7 @@ pub(super) fn resolve_route(
         sender_route: OnceLock::new(),
         is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,
         is_moved: conversation.is_moved(),
+        is_route_withheld: contact.is_blocked && conversation.route_status != RouteStatus::Acknowledged,
         recipient_route: *route,
         recipient,
         recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),
@@ -231,7 +234,7 @@ pub(crate) fn get_mailbox_name(transaction: &mut dyn Transaction, id: Conversati
     Ok(identities::get_mailbox(transaction, conversation.mailbox_id)?.map(|mailbox| mailbox.name).unwrap_or_default())
 }
 
-/// Fails if only the named `contact` has selected its conversation with `index`, the user has chosen another, and either is
+/// Fails if only `contact` has selected its conversation with `index`, the user has chosen another, and either is
 /// meant to be anonymous. What the user writes to that name would show the contact that both identities have one owner.
 pub(crate) fn check_identity(
     transaction: &mut dyn Transaction,
@@ -239,7 +242,7 @@ pub(crate) fn check_identity(
     index: usize,
 ) -> Result<(), ClientError> {
     let selected = &contact.conversations[index];
-    if contact.is_stranger || selected.is_accepted {
+    if selected.is_accepted {
         return Ok(());
     }
     for chosen in contact.conversations.iter().filter(|other| other.is_accepted) {

@@ -1,6 +1,7 @@
 //! The local work that the passing of time or another transaction has made due.
 
 use crate::messaging::group_changes::GroupChanges;
+use crate::messaging::late_copies::{list_unaddressed_groups, queue_late_copies};
 use crate::messaging::release::list_ended_ids;
 use crate::routing::CheckedTime;
 use crate::store::{StoreError, Transaction};
@@ -21,6 +22,15 @@ pub(crate) fn synchronize_groups(client: &Client, is_reaction: bool) -> Result<(
 
 /// Ends the groups' waiting for messages that a complete poll which has started at `start_time` would have fetched.
 pub(super) fn settle_groups(client: &Client, start_time: CheckedTime) -> Result<(), StoreError> {
+    if !client.store().read(list_unaddressed_groups)?.is_empty() {
+        client.emit_events(client.store().write(|transaction| {
+            let mut events = Vec::new();
+            for group in list_unaddressed_groups(transaction)? {
+                queue_late_copies(client.router(), transaction, &group, true, &mut events)?;
+            }
+            client.log_events(transaction, events)
+        })?);
+    }
     let list_ids =
         |transaction: &mut dyn Transaction| list_ended_ids(client.router(), transaction, start_time.timestamp());
     if client

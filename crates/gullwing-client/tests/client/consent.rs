@@ -31,7 +31,7 @@ pub async fn exchange_messages(users: &[&User]) {
     }
 }
 
-fn knows_mailbox(user: &User, owner: &User) -> bool {
+pub fn knows_mailbox(user: &User, owner: &User) -> bool {
     user.list_contacts().unwrap().iter().any(|contact| has_mailbox(contact, &owner.get_link(None).unwrap()))
 }
 
@@ -137,7 +137,7 @@ async fn a_copy_is_saved_only_after_the_removal_that_precedes_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_administrator_gets_a_new_link_only_once_it_would_pass_it_to_no_blocked_member() {
+async fn an_administrator_passes_a_new_link_to_no_blocked_member() {
     for (is_recovery, is_removed) in [(false, false), (false, true), (true, false)] {
         let network = TestNetwork::new();
         let [gusta, mut bob, carol] = create_team(&network).await;
@@ -150,8 +150,9 @@ async fn an_administrator_gets_a_new_link_only_once_it_would_pass_it_to_no_block
             bob.retire_mailbox("default", Some("new"), Retirement::Immediate).unwrap();
         }
         let report = bob.send("gusta", b"text", TIMEOUT).await.unwrap();
-        assert!(report.pending_reason.is_some_and(|reason| reason.contains("\"team\"")));
+        assert_eq!(report.status, SendStatus::Saved);
         exchange_messages(&[&bob, &gusta, &carol]).await;
+        assert_eq!([&gusta, &carol].map(|user| knows_mailbox(user, &bob)), [true, false], "is_recovery={is_recovery}");
         match is_removed {
             true => gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap(),
             false => bob.leave_group("team", TIMEOUT).await.unwrap(),
@@ -291,4 +292,20 @@ async fn a_restored_contact_gets_back_the_timer_that_its_restore_has_overtaken()
     deliver_envelopes(&network, &gusta, &timer_envelopes).await;
     exchange_messages(&[&gusta, &bob]).await;
     assert_eq!(get_contact(&bob, "gusta").timer_seconds, Some(3600));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unnamed_member_cannot_make_a_reply_leave_from_a_tip_line() {
+    let network = TestNetwork::new();
+    let [_gusta, bob, carol] = create_team(&network).await;
+    let name = bob.list_contacts().unwrap().into_iter().find(|contact| contact.is_stranger).unwrap().name;
+    bob.save_text(&name, "first").await;
+    bob.create_mailbox("tips").unwrap();
+    carol.add_contact_to_mailbox("tip-line", &bob.publish_mailbox("tips").unwrap(), Some("default")).unwrap();
+    carol.save_text("tip-line", "hello").await;
+    bob.run_poll(Full).await;
+    let result = bob.send(&name, b"second", TIMEOUT).await;
+    assert!(matches!(result, Err(ClientError::AmbiguousMailbox(_))), "{result:?}");
+    let result = bob.send(&bob.accept_contact("carol").unwrap(), b"second", TIMEOUT).await;
+    assert!(matches!(result, Err(ClientError::AmbiguousMailbox(_))), "{result:?}");
 }

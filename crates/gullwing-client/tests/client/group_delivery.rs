@@ -332,3 +332,27 @@ async fn the_timer_of_a_message_to_an_invitee_starts_at_the_acceptance() {
     accept_invitation(&bob).await;
     assert_eq!(list_team_texts(&bob), ["timed"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_written_just_after_joining_reaches_the_members_of_all_updates_of_one_poll() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol, dave] = create_users(&network);
+    gusta.create_group("team", &NAMES[1..4], TIMEOUT).await.unwrap();
+    accept_invitation(&dave).await;
+    accept_invitation(&bob).await;
+    gusta.run_poll(Full).await;
+    accept_invitation(&carol).await;
+    poll_users(&[&gusta, &carol, &dave]).await;
+    let updates = take_envelopes(&network);
+    write_to_team(&bob, "report").await;
+    // The seed of a device and the order of the listing determine the order of arrival.
+    for (seed, envelopes) in (20..).zip(updates.into_iter().permutations(2).cycle().take(8)) {
+        take_envelopes(&network);
+        restore_envelopes(&network, envelopes);
+        let (device, recipient) = (bob.copy_without_tokens(seed), carol.copy_without_tokens(seed + 10));
+        device.mint_tokens(5);
+        poll_users(&[&device, &recipient]).await;
+        assert_eq!(list_team_texts(&recipient), ["report"], "seed={seed}");
+        assert!(!get_last_sent_message(&device).is_pending);
+    }
+}

@@ -74,7 +74,8 @@ impl Scenario {
     async fn poll_user(&mut self, index: usize, probability: f64) {
         let user = &self.users[index];
         poll_users(&[user]).await;
-        self.oracle.record_action(Action::Poll, index);
+        self.oracle
+            .record_action(if self.delayed_envelopes.is_empty() { Action::Poll } else { Action::PartialPoll }, index);
         if index != INVITEE_INDEX && get_state(user) == Some(GroupState::Invited) && self.rng.random_bool(probability) {
             user.accept_group("team", TIMEOUT).await.unwrap();
             self.oracle.record_acceptance(index, self.delayed_envelopes.is_empty(), &self.users[0]);

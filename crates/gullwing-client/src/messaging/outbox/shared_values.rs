@@ -73,20 +73,20 @@ fn build_instruction(
     Ok(Some((instruction, hash)))
 }
 
-/// Returns whether the instruction of `agreement` will reach the peer, or `None` if it needs no further delivery.
-fn find_transit_state(
+/// Returns whether the instruction of `agreement` is unconfirmed, and can no longer reach the peer.
+fn is_instruction_lost(
     router: &Router,
     transaction: &mut dyn Transaction,
     agreement: &Agreement,
-) -> Result<Option<bool>, StoreError> {
-    let Some(id) = agreement.message_id else { return Ok(None) };
+) -> Result<bool, StoreError> {
+    let Some(id) = agreement.message_id else { return Ok(false) };
     let Some(message) = SentMessage::load(transaction, id)?.filter(|message| !message.is_confirmed()) else {
-        return Ok(None);
+        return Ok(false);
     };
     let version = get_peer_version(transaction, message.conversation_id)?;
     // An expired one is repeated only at the peer's request, for which a peer without the voucher cannot pay.
     let is_retained = message.last_save.as_ref().is_some_and(|save| save.epoch >= get_oldest_retained_epoch(router));
-    Ok(Some(OutboxRecord::load(transaction, id)?.is_some() || (is_retained && message.is_repeatable(version))))
+    Ok(OutboxRecord::load(transaction, id)?.is_none() && !(is_retained && message.is_repeatable(version)))
 }
 
 /// Queues `value` in the conversation `id` after `delay` if it is due, and returns the id of that instruction.
@@ -98,7 +98,7 @@ pub(crate) fn reconcile_value(
 ) -> Result<Option<MessageId>, StoreError> {
     let Some((instruction, hash)) = build_instruction(transaction, key)? else { return Ok(None) };
     let agreement = AGREEMENTS.get(transaction, &key)?.unwrap_or_default();
-    if agreement.hash == Some(hash) && find_transit_state(router, transaction, &agreement)? != Some(false) {
+    if agreement.hash == Some(hash) && !is_instruction_lost(router, transaction, &agreement)? {
         return Ok(None);
     }
     // The deletion of a saved instruction would make it missing.
@@ -157,7 +157,8 @@ pub(crate) fn record_peer_part(
         let is_restored = header.predecessor.is_some()
             && agreement.restored_stream_id.replace(header.stream_id) != Some(header.stream_id);
         if is_restored || has_other_value || precedes_restore {
-            if find_transit_state(router, transaction, &agreement)?.is_none() {
+            // A block or the peer's former device may have consumed a saved instruction without confirming it.
+            if agreement.message_id.map_or(Ok(None), |id| OutboxRecord::load(transaction, id))?.is_none() {
                 agreement.hash = None;
             }
             AGREEMENTS.put(transaction, &(id, value), &agreement)?;

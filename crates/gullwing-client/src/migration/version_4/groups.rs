@@ -10,7 +10,7 @@ use gullwing_protocol::message::{
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::groups::{self, GroupRecord};
-use crate::messaging::group_changes::take_report;
+use crate::messaging::group_changes::{Listing, take_report};
 use crate::messaging::members::find_member;
 use crate::migration::{delete_table, take_table};
 use crate::model::group::{ADMINISTRATOR_ID, Administration, Era, GroupState, Membership, Participation, Role};
@@ -155,8 +155,10 @@ pub(super) fn record_sent_reports(_: &Router, transaction: &mut dyn Transaction)
             && let Some((contact, index)) = find_member(transaction, &group, &party)?
             && let Role::Member(participation) = &mut group.role
             && participation.has_whole_list()
+            // The administrator may have no report yet that lets it list the new mailbox.
+            && !contact.conversations[index].is_moved()
         {
-            take_report(participation, (party.id, &contact.conversations[index]), Vec::new());
+            take_report(participation, (party.id, &contact.conversations[index]), (Listing::Unchanged, Vec::new()));
             groups::save_group(transaction, &group)?;
         }
     }

@@ -38,7 +38,12 @@ pub(crate) struct Administration {
 pub(crate) struct Membership {
     secret: RemovalSecret,
     name: String,
+    /// The latest route that is known, from any source.
     route: SignedRoute,
+    /// The route that the other members are sent. Only the member knows who may have another mailbox of it.
+    listed_route: SignedRoute,
+    /// The latest route that the member has put into a report, and so permitted to be listed.
+    permitted_route: SignedRoute,
     pub is_joined: bool,
     pub removed_at: Option<Timestamp>,
     /// The version of its last change.
@@ -69,6 +74,8 @@ impl Membership {
             secret,
             name,
             route,
+            listed_route: route,
+            permitted_route: route,
             is_joined: false,
             removed_at: None,
             version,
@@ -83,6 +90,12 @@ impl Membership {
 
     fn can_confirm(&self) -> bool {
         self.is_witness && self.removed_at.is_none()
+    }
+
+    /// Returns the route to list if the member's current one is `route`.
+    fn select_listed_route(&self, route: SignedRoute) -> SignedRoute {
+        let is_permitted = route.route().mailbox == self.permitted_route.route().mailbox;
+        if is_permitted { route } else { self.listed_route }
     }
 
     fn get_removal(&self) -> Option<Removal> {
@@ -201,20 +214,38 @@ impl Administration {
         others.for_each(|(_, other)| other.is_unconfirmed = false);
     }
 
+    /// Records that the member `id` has reported its own verified `route`.
+    pub(crate) fn permit_route(&mut self, id: MembershipId, route: SignedRoute) {
+        let Some(membership) = self.memberships.get_mut(&id) else { return };
+        let get_rank = |route: &SignedRoute| (route.certificate().generation(), route.route().revision);
+        // The revisions of two successors of one generation 0 are not comparable.
+        if get_rank(&route) >= get_rank(&membership.permitted_route)
+            || (route.certificate() == membership.route.certificate()
+                && route.certificate() != membership.permitted_route.certificate())
+        {
+            membership.permitted_route = route;
+        }
+    }
+
     /// Records the current `route` of the member `id`. If that has changed, as at each restore, or the member has asked,
     /// it is sent everything again. Returns false if that must wait for a later epoch than `epoch`.
     pub(crate) fn refresh_member(&mut self, id: MembershipId, route: SignedRoute, epoch: Epoch) -> bool {
-        let membership = self.memberships.get_mut(&id).filter(|other| other.route != route || other.request.1);
-        let Some(membership) = membership else { return true };
+        let Some(membership) = self.memberships.get_mut(&id) else { return true };
+        let (listed_route, needs_list) =
+            (membership.select_listed_route(route), membership.route != route || membership.request.1);
+        if !needs_list && listed_route == membership.listed_route {
+            return true;
+        }
         if !increment_counter(&mut membership.refreshes, epoch, MAX_REFRESH_COUNT) {
             return false;
         }
         let get_keys = |route: &SignedRoute| (*route.certificate(), route.route().mailbox);
-        if get_keys(&route) != get_keys(&membership.route) {
+        if get_keys(&listed_route) != get_keys(&membership.listed_route) {
             self.version += 1;
             membership.version = self.version;
         }
-        (membership.route, membership.sent_version, membership.request.1) = (route, None, false);
+        (membership.route, membership.listed_route, membership.request.1) = (route, listed_route, false);
+        membership.sent_version.take_if(|_| needs_list);
         true
     }
 
@@ -299,7 +330,7 @@ impl Administration {
             _ => return Vec::new(),
         }
         let (mut members, mut removals) = (Vec::new(), Vec::new());
-        for (&other_id, other @ Membership { version, name, route, .. }) in &self.memberships {
+        for (&other_id, other @ Membership { version, name, listed_route: route, .. }) in &self.memberships {
             match other.get_removal() {
                 _ if other_id == id || Some(*version) <= recipient.sent_version => {}
                 Some(removal) => removals.push(removal),

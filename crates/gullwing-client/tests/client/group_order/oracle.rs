@@ -22,6 +22,8 @@ pub enum Action {
     Delete,
     Write,
     Poll,
+    /// A poll while some saved envelopes are delayed.
+    PartialPoll,
     BackUp,
     /// The restore of a current backup, which loses nothing.
     Migrate,
@@ -124,20 +126,38 @@ impl Oracle {
         }
     }
 
+    /// Returns whether the author of `text` has not polled between its acceptance and `text`, and its next poll has
+    /// fetched all updates that were saved.
+    fn precedes_first_list(&self, text: &Text) -> bool {
+        let select_action = |&(action, index): &(Action, usize)| {
+            let is_selected = matches!(action, Action::Accept | Action::Poll | Action::PartialPoll);
+            (is_selected && index == text.author_index).then_some(action)
+        };
+        let (earlier, later) = self.actions.split_at(text.action_index);
+        earlier.iter().rev().find_map(select_action) == Some(Action::Accept)
+            && later.iter().find_map(select_action) == Some(Action::Poll)
+    }
+
     /// Checks the texts that were written while both ends were members, and returns the number of the checks.
     ///
     /// A saved copy is owed even if either is removed afterwards. If neither is, a copy is also owed to everyone who had
-    /// joined before the author. An old backup can lack a membership or an unsent copy, and a recovery abandons a mailbox.
+    /// joined before the author, or before a text that precedes the author's first list.
+    /// An old backup can lack a membership or an unsent copy, and a recovery abandons a mailbox.
     pub fn check_texts(&self) -> usize {
         use Action::{Delete, Leave, Recover, Remove, Restore};
         let mut check_count = 0;
         for text @ Text { body, author_index, .. } in &self.texts {
             let Some(author) = text.memberships.get(author_index) else { continue };
+            let listed_members =
+                &if self.precedes_first_list(text) { &text.memberships[&0] } else { author }.listed_members;
             for (&index, recipient) in text.memberships.iter().filter(|(index, _)| *index != author_index) {
                 let start_index = author.start_index.min(recipient.start_index);
                 let has_lost_device = |index| self.has_action(index, &[Restore, Recover], start_index);
                 let has_ended = |index| self.has_action(index, &[Remove, Leave], text.action_index);
-                let is_addressed = (index == 0 || author.listed_members.get(&index) == Some(&recipient.start_index))
+                let is_addressed = (index == 0
+                    || [&author.listed_members, listed_members]
+                        .iter()
+                        .any(|members| members.get(&index) == Some(&recipient.start_index)))
                     && !(has_ended(*author_index) || has_ended(index) || has_lost_device(*author_index));
                 if (is_addressed || text.saved_indexes.contains(&index))
                     && !(has_lost_device(0)
