@@ -4,7 +4,7 @@
 - **Symptom:** A user blocked an abuser in one of its groups, and retired its mailbox or recovered. The administrator passed the new link on to the
   abuser.
 - **Cause:** An administrator lists the latest route that it has of each member, and does not know their blocks.
-- **Fix:** While a blocked contact is a member, nothing with a new mailbox is sealed for the administrator. The reason names the group.
-- **Cost:** Direct messages to that administrator wait too, and the retired mailbox keeps receiving, until the user leaves, the member is removed, or
-  it is unblocked. A member that joins later gets the link.
-- **Test:** `an_administrator_gets_a_new_link_only_once_it_would_pass_it_to_no_blocked_member`.
+- **Fix:** The administrator lists [only a mailbox that the member has permitted](../listed-routes.md). The first fix held all messages to her, and
+  [deadlocked](recovered-member-never-learns-removal-of-blocked-member.md).
+- **Cost:** See there. A member that joins later gets a link that is already listed.
+- **Test:** `an_administrator_passes_a_new_link_to_no_blocked_member`.
