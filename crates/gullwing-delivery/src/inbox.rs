@@ -40,7 +40,7 @@ pub trait Inbox: Sync {
         now: Timestamp,
     ) -> Result<Vec<(MailboxId, Timestamp)>, StoreError>;
 
-    /// Returns the ids whose status is unknown and must be looked up before any envelope is accepted. They must not
+    /// Returns the ids whose status is unknown and that are looked up before any envelope is opened. They must not
     /// depend on an unread envelope: its lookup would show the guard that it was not cover.
     fn list_required_lookups(&self, transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError>;
 
@@ -56,6 +56,13 @@ pub trait Inbox: Sync {
 
 /// The destination of the envelopes of one fetch. It is dropped if a transaction fails.
 pub trait EnvelopeSink: Send + Sync {
+    /// Returns an id of unknown status on which the attribution of `envelope` depends. The envelope then stays pending.
+    fn find_required_lookup(
+        &self,
+        transaction: &mut dyn Transaction,
+        envelope: &ReceivedEnvelope<'_>,
+    ) -> Result<Option<RevocationId>, StoreError>;
+
     /// Applies `envelope` in the `transaction` that queues its acknowledgements. Each envelope is committed once.
     fn accept_envelope(
         &mut self,

@@ -74,15 +74,25 @@ pub fn watch_revocation(transaction: &mut dyn Transaction, id: &RevocationId) ->
 /// Watches the generation of `certificate`, and after its revocation the later ones up to the first that is not revoked.
 pub fn watch_generations(transaction: &mut dyn Transaction, certificate: &Certificate) -> Result<(), StoreError> {
     let id = certificate.revocation_id();
-    if watch_revocation(transaction, &id)? == RevocationStatus::Unknown {
+    let status = get_generation_status(transaction, certificate)?;
+    set_status(transaction, &id, status)?;
+    CERTIFICATES.put(transaction, &id, certificate)
+}
+
+/// Returns the status of the generation of `certificate`, which is not revoked if a watched earlier one is not.
+pub fn get_generation_status(
+    transaction: &mut dyn Transaction,
+    certificate: &Certificate,
+) -> Result<RevocationStatus, StoreError> {
+    let status = get_revocation_status(transaction, &certificate.revocation_id())?;
+    if status == RevocationStatus::Unknown {
         for earlier_id in certificate.list_earlier_revocation_ids().take(MAX_SKIPPED_GENERATION_COUNT) {
             if WATCHED_IDS.get(transaction, &earlier_id)? == Some(RevocationStatus::NotRevoked) {
-                set_status(transaction, &id, RevocationStatus::NotRevoked)?;
-                break;
+                return Ok(RevocationStatus::NotRevoked);
             }
         }
     }
-    CERTIFICATES.put(transaction, &id, certificate)
+    Ok(status)
 }
 
 /// Watches the successor of the watched generation `id`, whose entry the cursor is passing, so that it has no earlier one.

@@ -1,10 +1,12 @@
 //! Who sent an envelope. It depends on the envelope, the contacts and the revocation log, and is never revised.
 
 use gullwing_protocol::envelope::OpenedEnvelope;
-use gullwing_protocol::identity::{Certificate, IdentityId};
+use gullwing_protocol::identity::{Certificate, IdentityId, RevocationId};
 use gullwing_protocol::message::PartFormat;
 use gullwing_protocol::time::Epoch;
-use gullwing_routing::revocations::get_upgrade_epoch;
+use gullwing_routing::revocations::{
+    RevocationStatus, get_generation_status, get_upgrade_epoch, list_unknown_revocations,
+};
 
 use super::routes::{is_contact_revoked, is_revoked};
 use crate::contacts::{self, Claim, ClaimStatus, ContactRecord, Conversation, FormerMailbox, RouteStatus, SenderKey};
@@ -132,6 +134,33 @@ pub(super) fn identify_sender(
         _ => Attribution::Stranger,
     };
     Ok(IdentifiedSender { attribution, key, contact, relation, identity_id, proven_route, owner_conversation_id })
+}
+
+/// Returns an id of unknown status that may revoke the sender of `envelope`, if [`identify_sender`] would give it a
+/// contact's name, or it writes to a stored group. That includes an unlisted sender, because the list may follow.
+pub(super) fn find_unknown_revocation(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    epoch: Epoch,
+    envelope: &OpenedEnvelope,
+) -> Result<Option<RevocationId>, StoreError> {
+    let is_unknown = get_generation_status(transaction, &envelope.certificate)? == RevocationStatus::Unknown;
+    if !is_unknown && list_unknown_revocations(transaction)?.is_empty() {
+        return Ok(None);
+    }
+    let IdentifiedSender { attribution, contact, .. } = identify_sender(transaction, mailbox_id, epoch, envelope)?;
+    let needs_status = match (attribution, envelope.part.header.group_id) {
+        (Attribution::Contact, _) => true,
+        (Attribution::Stranger, Some(group_id)) => groups::get_name(transaction, group_id)?.is_some(),
+        _ => false,
+    };
+    let known_certificate = contact.map(|contact| *contact.get_shared_state().certificate());
+    for certificate in known_certificate.into_iter().chain([envelope.certificate]).filter(|_| needs_status) {
+        if get_generation_status(transaction, &certificate)? == RevocationStatus::Unknown {
+            return Ok(Some(certificate.revocation_id()));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether the sender of `received` claims to succeed a contact, and the user has not decided that.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gullwing_delivery::inbox::ReceivedEnvelope;
 use gullwing_protocol::directory::Direction;
 use gullwing_protocol::identity::{Credentials, RecoveryKey, Revocation, RevocationId};
 use gullwing_protocol::time::{Epoch, Timestamp};
@@ -9,7 +10,9 @@ use gullwing_routing::revocations::{
     RevocationStatus, get_revocation_status, list_known_revocations, list_unknown_revocations, take_new_revocations,
 };
 
-use super::lifecycle;
+use super::{attribution, lifecycle, members};
+use crate::contacts::ContactRecord;
+use crate::model::ids::MailboxId;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Table, Transaction};
 use crate::tokens::TokenWallet;
@@ -25,21 +28,43 @@ const RECOVERY_START: Table<(), Timestamp> = Table::local("recovery_start");
 /// For this long, a repeated call reports a recovery that a poll has completed. A later one may mean another loss.
 const MAX_RESUMPTION_DELAY: Duration = Duration::from_hours(24);
 
-/// Returns the named contacts' ids whose status is unknown, up to the first generation of each that is not revoked. A
-/// lookup for a stranger would show the guard that an envelope was real.
+/// Returns the unknown id that must be looked up before `received`, which is in the mailbox `mailbox_id`, is accepted.
+pub(crate) fn find_required_lookup(
+    transaction: &mut dyn Transaction,
+    mailbox_id: MailboxId,
+    received: &ReceivedEnvelope<'_>,
+) -> Result<Option<RevocationId>, StoreError> {
+    attribution::find_unknown_revocation(transaction, mailbox_id, received.epoch, received.content)
+}
+
+/// Returns the ids of named contacts and groups' members whose status is unknown, up to the first generation of each that
+/// is not revoked. A lookup for another stranger would show the guard that an envelope was real.
 pub(crate) fn list_required_lookups(transaction: &mut dyn Transaction) -> Result<Vec<RevocationId>, StoreError> {
-    let mut ids = Vec::new();
+    let (mut ids, mut stranger_ids) = (Vec::new(), Vec::new());
+    let mut insert_id = |contact: ContactRecord, id| match contact.is_stranger {
+        true => stranger_ids.push((contact, id)),
+        false => ids.push(id),
+    };
     for id in list_unknown_revocations(transaction)? {
-        ids.extend(contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger).map(|_| id));
+        if let Some(contact) = contacts::find_by_revocation(transaction, id)? {
+            insert_id(contact, id);
+        }
     }
     for id in list_known_revocations(transaction)? {
-        if let Some(contact) = contacts::find_by_revocation(transaction, id)?.filter(|contact| !contact.is_stranger)
+        if let Some(contact) = contacts::find_by_revocation(transaction, id)?
             && let Some(id) =
                 contacts::list_later_revocation_ids(transaction, contact.get_shared_state().certificate())?.pop()
             && get_revocation_status(transaction, &id)? == RevocationStatus::Unknown
         {
-            ids.push(id);
+            insert_id(contact, id);
         }
+    }
+    if !stranger_ids.is_empty() {
+        let groups = groups::list_groups(transaction)?;
+        let parties = groups.iter().flat_map(|group| group.role.list_recipients());
+        let senders = Vec::from_iter(parties.map(|party| members::get_sender(&party)));
+        stranger_ids.retain(|(contact, _)| contact.list_senders().any(|sender| senders.contains(&sender)));
+        ids.extend(stranger_ids.into_iter().map(|(_, id)| id));
     }
     Ok(ids)
 }

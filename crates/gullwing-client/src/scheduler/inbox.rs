@@ -21,7 +21,7 @@ use crate::identities::{self, MailboxRecord};
 use crate::messaging::accept::accept_envelope;
 use crate::messaging::messages::refresh_deliveries;
 use crate::messaging::moves;
-use crate::messaging::revocations::list_required_lookups;
+use crate::messaging::revocations::{find_required_lookup, list_required_lookups};
 use crate::messaging::routes::list_mailbox_ids;
 use crate::messaging::submission::delete_expired_submissions;
 use crate::store::{StoreError, Transaction};
@@ -166,6 +166,14 @@ impl MailboxSink<'_> {
 }
 
 impl EnvelopeSink for MailboxSink<'_> {
+    fn find_required_lookup(
+        &self,
+        transaction: &mut dyn Transaction,
+        envelope: &ReceivedEnvelope<'_>,
+    ) -> Result<Option<RevocationId>, StoreError> {
+        find_required_lookup(transaction, self.mailbox_id, envelope)
+    }
+
     fn accept_envelope(
         &mut self,
         transaction: &mut dyn Transaction,

@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
+use crate::groups::{create_users, get_code, list_team_texts, poll_users, write_to_team};
 use crate::lost_devices::REVOCATION_DELAY;
 use crate::moves::{flush_outbox, take_envelopes};
 use crate::network::TestNetwork;
@@ -85,7 +86,7 @@ async fn a_proof_with_an_older_certificate_of_the_same_entries_is_accepted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn guards_that_withhold_the_log_cannot_stop_a_delivery() {
+async fn guards_that_withhold_the_log_cannot_stop_a_delivery_while_it_is_confirmed() {
     let (network, alice, bob) = create_conversation();
     network.certify_revocations(&[RevocationId([0; _])]);
     bob.run_poll(Routine).await;
@@ -96,6 +97,98 @@ async fn guards_that_withhold_the_log_cannot_stop_a_delivery() {
     let relays = network.genesis.directory.relays.iter();
     network.lock().nodes.log.faults = relays.map(|relay| (relay.index, LogFault::Silent)).collect();
     assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn guards_that_withhold_certified_entries_delay_a_delivery_until_one_serves_them() {
+    let (network, alice, bob) = create_conversation();
+    network.certify_revocations(&[RevocationId([0; _])]);
+    bob.run_poll(Routine).await;
+    bob.suspend();
+    alice.save_text("bob", "hello").await;
+    // The entries do not fit a greeting.
+    network.certify_revocations(&Vec::from_iter((1..100_u128).map(|index| RevocationId(index.to_le_bytes()))));
+    network.set_fault_everywhere(&LogFault::Silent);
+    sleep(REVOCATION_DELAY).await;
+    let report = bob.run_poll(Routine).await;
+    assert!(report.delivered.is_empty() && !report.is_complete, "{report:?}");
+    network.lock().nodes.log.faults.clear();
+    sleep(REVOCATION_DELAY).await;
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_envelope_is_opened_during_the_download_of_a_segment() {
+    for timeout_s in [5, 10, 20] {
+        let (network, alice, thief, code) = create_recoverable_contacts();
+        alice.run_poll(Routine).await;
+        alice.suspend();
+        thief.recover_identity(&code, 3).await;
+        take_envelopes(&network);
+        network.certify_revocations(&Vec::from_iter((0..4000_u128).map(|index| RevocationId(index.to_le_bytes()))));
+        network.lock().nodes.chunk_length = 1000;
+        sleep(REVOCATION_DELAY).await;
+        thief.save_text("alice", "forged").await;
+        network.lock().faults.byte_duration = Duration::from_micros(500);
+        for _ in 0..20 {
+            alice.poll(Routine, Duration::from_secs(timeout_s)).await.ok();
+        }
+        let senders = alice.list_history(None).unwrap().into_iter().map(|message| message.revoked_contact);
+        assert_eq!(Vec::from_iter(senders), [Some("bob".to_owned())], "timeout_s={timeout_s}");
+    }
+}
+
+/// The seed decides whether the member list precedes the texts in the listing.
+#[tokio::test(start_paused = true)]
+async fn a_long_log_admits_no_revoked_device_of_an_unnamed_member() {
+    for (seed, has_member_list) in (0..8).map(|seed| (seed, seed % 4 == 0)) {
+        let network = TestNetwork::new();
+        network.certify_revocations(&Vec::from_iter((0..5000_u128).map(|index| RevocationId(index.to_le_bytes()))));
+        network.lock().nodes.chunk_length = 1000;
+        let [gusta, bob, carol, dave] = create_users(&network);
+        gusta.create_group("team", &["bob", "carol", "dave"], TIMEOUT).await.unwrap();
+        for user in [&dave, &bob, &carol] {
+            user.run_poll(Full).await;
+            user.accept_group("team", TIMEOUT).await.unwrap();
+        }
+        poll_users(&[&gusta, &bob, &carol]).await;
+        if has_member_list {
+            dave.run_poll(Full).await;
+        }
+        dave.suspend();
+        let thief = carol.copy_identity(10 + seed);
+        // The thief writes first, so that Dave's envelopes are the same as if it ignored the log.
+        write_to_team(&thief, "forged").await;
+        write_to_team(&bob, "authentic").await;
+        let id = carol.get_link(None).unwrap().certificate().revocation_id();
+        assert_eq!(id, get_code(2).derive_default_recovery_key().compute_revocation_id(1));
+        network.certify_revocations(&[id]);
+        sleep(REVOCATION_DELAY).await;
+        dave.run_poll(Full).await;
+        assert_eq!(list_team_texts(&dave), ["authentic"], "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_proof_delays_only_the_messages_of_its_contact() {
+    let (network, alice, bob, _) = create_long_log().await;
+    let carol = User::new(&network, 3);
+    carol.set_first_recovery_code(&get_code(3)).unwrap();
+    carol.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
+    carol.save_text("alice", "from carol").await;
+    bob.save_text("alice", "from bob").await;
+    alice.add_contact("carol", &carol.get_link(None).unwrap()).unwrap();
+    network.set_fault_everywhere(&LogFault::WrongProof);
+    assert_eq!(alice.receive_texts(Routine).await, ["from bob"]);
+    // The address of the deferred envelope must stay open after its epoch.
+    for _ in 0..3 {
+        let report = alice.run_poll(Full).await;
+        assert!(report.delivered.is_empty() && !report.is_complete, "{report:?}");
+        sleep(network.genesis.parameters.calendar.epoch_duration()).await;
+        network.publish_directory(&[]);
+    }
+    network.lock().nodes.log.faults.clear();
+    assert_eq!(alice.receive_texts(Routine).await, ["from carol"]);
 }
 
 #[tokio::test(start_paused = true)]

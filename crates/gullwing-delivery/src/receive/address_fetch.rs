@@ -234,25 +234,26 @@ impl<'a> AddressFetch<'a> {
     }
 
     async fn run_until_idle(&mut self, mut limit: TimeLimit) -> Result<(), StoreError> {
-        let (mut saved_deferral, mut has_update_failed, mut is_busy) = (None, false, false);
+        let (mut saved_deferral, mut log_update, mut is_busy) = (None, LogUpdate::Complete, false);
         let mut deferral_time =
             self.plan.deferral.as_ref().map(|deferral| Instant::now() + deferral.get_remaining_delay(self.receiver));
         loop {
             self.verify_compact_fragments().await?;
             self.verify_proofs();
-            if !has_update_failed && self.has_complete_envelope() {
-                match Box::pin(self.update_revocations(limit.deadline)).await {
-                    LogUpdate::Complete => {}
-                    LogUpdate::Unconfirmed => has_update_failed = true,
-                    LogUpdate::LacksProofs => {
-                        self.abandon_complete_envelopes();
-                        break;
-                    }
+            if self.has_complete_envelope() {
+                if log_update == LogUpdate::Complete {
+                    log_update = Box::pin(self.update_revocations(&mut limit)).await;
+                }
+                if !self.prepare_commit(log_update) {
+                    break;
                 }
             }
             if self.commit_changes()? || self.active_relays.len() >= self.plan.coding().required_count.into() {
                 self.active_relays.clear();
                 limit.record_progress();
+            }
+            if log_update == LogUpdate::Complete && self.retry_unattributed_envelopes() {
+                continue;
             }
             self.enforce_capacity();
             self.lock_backlog(limit.deadline).await;
@@ -518,7 +519,10 @@ impl<'a> AddressFetch<'a> {
 
     /// Returns whether every listed envelope is delivered and erased, or reported as pending.
     fn has_settled_envelopes(&self) -> bool {
-        !self.assembler.has_overflowed() && !self.has_unreported_envelopes && !self.has_unerased_envelope(false)
+        !self.assembler.has_overflowed()
+            && !self.has_unreported_envelopes
+            && !self.has_unerased_envelope(false)
+            && self.list_envelope_lookups().next().is_none()
     }
 
     /// Returns whether k holders of an envelope have not confirmed its deletion. Cover counts, or a guard could drop the

@@ -6,6 +6,7 @@ use gullwing_protocol::compact::{CompactFragment, TokenPrefix};
 use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::envelope::{OpenedEnvelope, UnverifiedEnvelope};
 use gullwing_protocol::fragment::{EnvelopeId, Fragment, Manifest, VerifiedFragment, verify_put};
+use gullwing_protocol::identity::RevocationId;
 use gullwing_protocol::mailbox::EpochKey;
 use gullwing_protocol::token::TokenId;
 use itertools::Itertools as _;
@@ -59,6 +60,8 @@ pub(crate) struct Assembly {
     pub acknowledgements: Vec<Acknowledgement>,
     /// Whether `acknowledgements` wait for the last part of its message.
     pub is_withheld: bool,
+    /// The id whose unknown status has kept the inbox from accepting the envelope, which has k fragments.
+    pub required_lookup: Option<RevocationId>,
     /// From when further relays are asked for the missing indexes, if at all.
     pub search_start: Option<Instant>,
 }
@@ -78,6 +81,7 @@ impl Assembly {
             committed_count: 0,
             acknowledgements: Vec::new(),
             is_withheld: false,
+            required_lookup: None,
             search_start: None,
         }
     }

@@ -73,7 +73,7 @@ pub(crate) fn commit_assembly(
     assembly: &mut Assembly,
     released_ids: &mut Vec<EnvelopeId>,
 ) -> Result<(), StoreError> {
-    assembly.is_modified = false;
+    (assembly.is_modified, assembly.required_lookup) = (false, None);
     let manifest_key = (plan.address, assembly.token_id.into());
     if let Some(fragment) = assembly.fragments.first().filter(|_| !assembly.is_opened())
         && !MANIFESTS.contains(transaction, &manifest_key)?
@@ -90,7 +90,10 @@ pub(crate) fn commit_assembly(
         }
         None if assembly.count_indexes() < plan.coding().required_count.into() => return Ok(()),
         None if assembly.is_cover() => EnvelopeRecord::new(plan.address, None),
-        None => open_assembly(receiver, sink, transaction, plan, assembly, released_ids)?,
+        None => match open_assembly(receiver, sink, transaction, plan, assembly, released_ids)? {
+            Some(record) => record,
+            None => return Ok(()),
+        },
     };
     assembly.is_withheld = withheld_parts::is_withheld(transaction, assembly.id)?;
     if is_new {
@@ -110,6 +113,7 @@ pub(crate) fn commit_assembly(
     ENVELOPES.put(transaction, &assembly.id, &record)
 }
 
+/// Returns `None` if the envelope has a [`Assembly::required_lookup`].
 fn open_assembly(
     receiver: &Receiver<'_>,
     sink: &mut dyn EnvelopeSink,
@@ -117,7 +121,7 @@ fn open_assembly(
     plan: &Plan,
     assembly: &mut Assembly,
     released_ids: &mut Vec<EnvelopeId>,
-) -> Result<EnvelopeRecord, StoreError> {
+) -> Result<Option<EnvelopeRecord>, StoreError> {
     let content = match assembly.content.take() {
         Some(content) => Ok(*content),
         None => open_envelope(&assembly.fragments, plan.coding(), &plan.secrets.secret, &plan.secrets.key_chain),
@@ -125,10 +129,13 @@ fn open_assembly(
     let receipt_signer = match content {
         Ok(envelope) => {
             let id = assembly.id;
-            let Acceptance { has_delivered, is_complete, related_mailbox_ids } = sink.accept_envelope(
-                transaction,
-                &ReceivedEnvelope { id, epoch: plan.address.epoch, content: &envelope },
-            )?;
+            let received = &ReceivedEnvelope { id, epoch: plan.address.epoch, content: &envelope };
+            assembly.required_lookup = sink.find_required_lookup(transaction, received)?;
+            if assembly.required_lookup.is_some() {
+                return Ok(None);
+            }
+            let Acceptance { has_delivered, is_complete, related_mailbox_ids } =
+                sink.accept_envelope(transaction, received)?;
             let mut seals = superseded::record_opened_part(
                 transaction,
                 plan.address,
@@ -158,7 +165,7 @@ fn open_assembly(
             None
         }
     };
-    Ok(EnvelopeRecord::new(plan.address, receipt_signer))
+    Ok(Some(EnvelopeRecord::new(plan.address, receipt_signer)))
 }
 
 /// Queues the tombstones of `seals`, which are of any address, and marks them as opened.

@@ -90,6 +90,11 @@ impl Confirmation {
         }
     }
 
+    /// Returns whether a guard has offered a certified head that the cursor has not reached.
+    pub fn has_pending_head(&self) -> bool {
+        self.pending_head.is_some()
+    }
+
     fn get_state(&self, scope: ConfirmationScope) -> ScopeState {
         self.scopes.get(&scope).copied().unwrap_or_default()
     }

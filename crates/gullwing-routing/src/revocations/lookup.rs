@@ -139,6 +139,11 @@ impl Router {
         self.shared().update_context(|context| context.is_log_confirmed(ConfirmationScope::Send))
     }
 
+    /// Returns whether a guard has shown that the log has certified entries which the cursor has not passed.
+    pub fn has_unread_revocations(&self) -> bool {
+        self.shared().read_context(|context| context.revocations.has_pending_head())
+    }
+
     /// Confirms the log, watches `id` and returns whether it is revoked. If its status is unknown, a relay is asked through
     /// a guard of `direction`.
     pub async fn look_up_revocation(&self, id: RevocationId, direction: Direction) -> Result<bool, RoutingError> {
