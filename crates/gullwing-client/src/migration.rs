@@ -91,7 +91,7 @@ const OBSOLETE_TABLES: &[&str] = &[
     "withdrawals",
 ];
 
-/// Returns whether the mailbox `id` is from a store of format 3 or earlier, which does not show whether it was restored.
+/// Returns whether the mailbox `id` may be from a store of format 3 or earlier, which does not show whether it was restored.
 pub(crate) fn predates_restore_records(transaction: &mut dyn Transaction, id: MailboxId) -> Result<bool, StoreError> {
     EARLY_MAILBOXES.contains(transaction, &id)
 }
@@ -121,7 +121,13 @@ pub(crate) fn prepare_store(
         let is_empty = identities::list_mailboxes(transaction)?.is_empty();
         match RECORD_VERSION.get(transaction, &())? {
             Some(CURRENT_RECORD_VERSION) => {}
-            Some(4) => version_4::convert_records(router, transaction)?,
+            Some(4) => {
+                // Release 0.4.0 adds no record to this table, so only its migration can have put it in the catalog.
+                if BACKUP_CATALOG.contains(transaction, &"blocked_mailboxes".to_owned())? {
+                    record_early_mailboxes(transaction)?;
+                }
+                version_4::convert_records(router, transaction)?;
+            }
             None if is_empty => {
                 identities::create_mailbox(
                     router,
@@ -151,15 +157,18 @@ fn migrate_records(router: &Router, transaction: &mut dyn Transaction, version: 
     OBSOLETE_TABLES.iter().try_for_each(|table| delete_table(transaction, table))?;
     UNCHANGED_TABLES.iter().try_for_each(|table| BACKUP_CATALOG.put(transaction, &table.to_string(), &()))?;
     contacts::write_identities(transaction)?;
-    for mailbox in identities::list_mailboxes(transaction)? {
-        EARLY_MAILBOXES.put(transaction, &mailbox.id, &())?;
-    }
+    record_early_mailboxes(transaction)?;
     let targets = contacts::write_contacts(router, transaction, released)?;
     history::write_history(router, transaction, released, &targets)?;
     history::write_partial_messages(transaction, released)?;
     streams::write_streams(router, transaction, released, &targets)?;
     contacts::write_pending_moves(router, transaction)?;
     events::write_events(router, transaction, released)
+}
+
+fn record_early_mailboxes(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    let mailboxes = identities::list_mailboxes(transaction)?;
+    mailboxes.iter().try_for_each(|mailbox| EARLY_MAILBOXES.put(transaction, &mailbox.id, &()))
 }
 
 fn delete_table(transaction: &mut dyn Transaction, name: &str) -> Result<(), StoreError> {

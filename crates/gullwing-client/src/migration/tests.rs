@@ -108,3 +108,20 @@ fn a_version_2_history_is_in_the_order_of_its_numbers_in_every_order_of_commits(
         );
     }
 }
+
+#[test]
+fn a_version_4_store_refuses_an_immediate_move_only_if_it_was_migrated() {
+    for was_migrated in [false, true] {
+        let store: Arc<dyn Store> = Arc::new(MemoryStore::default());
+        open_client(store.clone()).create_mailbox("new").unwrap();
+        put_record(&store, "record_version", (), 4_u32);
+        if was_migrated {
+            put_record(&store, "backup_catalog", "blocked_mailboxes", ());
+        }
+        let result = open_client(store).retire_mailbox(FIRST_MAILBOX_NAME, Some("new"), crate::Retirement::Immediate);
+        match was_migrated {
+            true => assert!(matches!(result, Err(ClientError::AmbiguousRetirement(_))), "{result:?}"),
+            false => result.unwrap(),
+        }
+    }
+}
