@@ -1,6 +1,7 @@
 //! A model-based test. Four users and a stranger run random commands while envelopes are delayed and reordered, and an
 //! oracle without client code checks what each of them is shown. A failure prints its seed and its shortest steps.
 
+mod known_issues;
 mod oracle;
 mod quiescence;
 mod scenario;
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
+use tokio::runtime::{Builder, RngSeed};
 
 use self::oracle::Verdict;
 use self::scenario::{Operation, Scenario, Step, USER_COUNT};
@@ -47,8 +49,9 @@ fn draw_steps(seed: u64) -> Vec<Step> {
 }
 
 fn run_steps(steps: &[Step]) -> Verdict {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    runtime.block_on(async {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(b"model"));
+    builder.build().unwrap().block_on(async {
         let mut scenario = Scenario::new().await;
         for step in steps {
             scenario.run_step(step).await;
@@ -70,11 +73,12 @@ fn shrink_steps(mut steps: Vec<Step>, name: &str) -> Verdict {
     run_steps(&steps)
 }
 
-/// `MODEL_SEEDS=200..10000` selects other seeds.
+/// `MODEL_SEEDS=200..10000` selects other seeds. Only the check `timer` may fail: [`known_issues`] has its open bugs.
 #[test]
-#[ignore = "some checks still fail"]
+#[should_panic(expected = r#"failed checks: ["timer"]"#)]
 fn every_saved_message_reaches_the_right_users_under_the_right_name() {
-    let seeds = std::env::var("MODEL_SEEDS").map_or(0..SEED_COUNT, |range| {
+    let selected_range = std::env::var("MODEL_SEEDS").ok();
+    let seeds = selected_range.as_ref().map_or(0..SEED_COUNT, |range| {
         let (start, end) = range.split_once("..").expect("MODEL_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
@@ -92,15 +96,22 @@ fn every_saved_message_reaches_the_right_users_under_the_right_name() {
         verdict.outcomes.iter().for_each(|outcome| *counts.entry(*outcome).or_default() += 1);
     }
     println!("outcomes of the saved copies: {counts:?}");
+    println!("failed seeds: {failed_seeds:?}");
     std::thread::scope(|scope| {
-        for (name, seeds) in &failed_seeds {
+        for (name, seeds) in failed_seeds.iter().filter(|(name, _)| **name != "timer" || selected_range.is_some()) {
             scope.spawn(move || {
                 let Verdict { violations, trace, .. } = shrink_steps(draw_steps(seeds[0]), name);
                 println!("{name} fails for seeds {seeds:?}: {}\n  {}", violations[name], trace.join("\n  "));
             });
         }
     });
-    assert!(failed_seeds.is_empty(), "failed checks: {:?}", failed_seeds.keys());
     let total_count: usize = counts.values().sum();
     assert!(counts["shown"] * 10 > total_count * 8, "the oracle excuses too many copies: {counts:?}");
+    assert!(failed_seeds.is_empty(), "failed checks: {:?}", failed_seeds.keys());
+}
+
+#[test]
+fn a_seed_determines_its_trace_and_outcomes() {
+    let [first, second] = [(); 2].map(|()| run_steps(&draw_steps(SEED_COUNT)));
+    assert_eq!((first.trace, first.outcomes), (second.trace, second.outcomes));
 }

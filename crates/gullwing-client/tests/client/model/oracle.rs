@@ -23,6 +23,8 @@ pub struct SavedCopy {
     pub recipient: usize,
     pub is_for_group: bool,
     pub is_file: bool,
+    /// Whether it is a file of which the recipient can have erased a part before it was shown.
+    pub may_be_erased: bool,
     /// The key of the mailbox at which it waits.
     pub mailbox: Vec<u8>,
     pub excuse: Option<&'static str>,
@@ -64,6 +66,13 @@ impl Oracle {
             .values_mut()
             .filter(|copy| is_affected(copy))
             .for_each(|copy| _ = copy.excuse.get_or_insert(reason));
+    }
+
+    /// Records that the recipient has erased its parts of the incomplete files that `is_affected` selects.
+    pub fn record_erasure(&mut self, is_affected: impl Fn(&SavedCopy) -> bool) {
+        for copy in self.copies.values_mut().filter(|copy| copy.is_file && is_affected(copy)) {
+            copy.may_be_erased |= !self.shown_labels[copy.recipient].contains(&copy.label);
+        }
     }
 
     pub fn record_copy(&mut self, id: MessageId, mut copy: SavedCopy) {
@@ -112,13 +121,10 @@ impl Oracle {
     /// Checks that every saved copy has been shown, unless the manual says that it need not be.
     pub fn check_deliveries(&mut self) {
         for copy in std::mem::take(&mut self.copies).into_values() {
-            // The recipient's lost device can have fetched chunks, which the sender's backup lacks too.
-            let are_chunks_lost =
-                copy.is_file && self.has_rolled_back[copy.sender] && self.has_rolled_back[copy.recipient];
             let outcome = match self.shown_labels[copy.recipient].contains(&copy.label) {
                 true => Some("shown"),
                 false if self.lost_mailboxes.contains(&copy.mailbox) => Some("lost mailbox"),
-                false => copy.excuse.or(are_chunks_lost.then_some("lost chunks")),
+                false => copy.excuse,
             };
             let name = if copy.is_for_group { "group delivery" } else { "delivery" };
             self.check_condition(name, outcome.is_some(), || format!("{} lacks {}", NAMES[copy.recipient], copy.label));

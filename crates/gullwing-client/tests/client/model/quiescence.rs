@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gullwing_client::PollMode::Immediate;
-use gullwing_client::{DeliveryState, Event, GroupState};
+use gullwing_client::{ClientError, DeliveryState, Event, GroupState};
 use itertools::Itertools as _;
 use tokio::time::sleep;
 
@@ -63,6 +63,23 @@ impl Scenario {
         }
     }
 
+    /// Runs `resend` for each file of which the recipient has erased a part, because nothing else repeats that part.
+    /// The expected-to-fail test `erased_chunks_are_repeated_without_a_resend` shows that known issue.
+    async fn resend_erased_files(&mut self) {
+        for (id, copy) in self.oracle.copies.iter_mut().filter(|(_, copy)| copy.may_be_erased) {
+            if self.oracle.shown_labels[copy.recipient].contains(&copy.label) {
+                continue;
+            }
+            refill_tokens(&self.users[copy.sender]);
+            let result = self.users[copy.sender].resend_message(*id, crate::user::TIMEOUT).await;
+            self.oracle.verdict.trace.push(format!("{} resends {}", NAMES[copy.sender], copy.label));
+            // The sender has cleared its history too, or its backup lacks the file.
+            if matches!(result, Err(ClientError::UnknownMessage(_))) {
+                copy.excuse.get_or_insert("erased at both ends");
+            }
+        }
+    }
+
     fn check_agreement(&mut self, user: usize, other: usize) {
         let [contact, reverse_contact] =
             [(user, other), (other, user)].map(|(user, other)| get_contact(&self.users[user], NAMES[other]));
@@ -109,6 +126,7 @@ impl Scenario {
             let outbox = user.list_outbox().unwrap();
             self.oracle.check_condition("outbox", outbox.is_empty(), || format!("{name} has {outbox:?}"));
         }
+        self.resend_erased_files().await;
         self.send_probes().await;
         for device in &self.lost_devices {
             device.poll(Immediate, crate::user::TIMEOUT).await.ok();

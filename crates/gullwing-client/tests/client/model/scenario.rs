@@ -187,7 +187,16 @@ impl Scenario {
                 let mailbox = get_mailbox_key(&get_contact(user, &contact).link.unwrap());
                 let (label, recipient) = (label.to_owned(), self.owners[&mailbox]);
                 recipients.insert(recipient);
-                let copy = SavedCopy { label, sender, recipient, is_for_group, is_file, mailbox, excuse: None };
+                let copy = SavedCopy {
+                    label,
+                    sender,
+                    recipient,
+                    is_for_group,
+                    is_file,
+                    mailbox,
+                    may_be_erased: false,
+                    excuse: None,
+                };
                 self.oracle.record_copy(report.id, copy);
             }
         }
@@ -205,6 +214,7 @@ impl Scenario {
         let device = store.restore_identity(seed);
         self.oracle.lost_mailboxes.extend(lacking_mailboxes.iter().cloned());
         self.oracle.has_rolled_back[index] = true;
+        self.oracle.record_erasure(|copy| copy.recipient == index);
         self.oracle.blocks.retain(|block| block.0 != index);
         self.oracle.blocks.extend(&*blocks);
         let is_blocked = |copy: &SavedCopy| blocks.contains(&(copy.recipient, copy.sender));
@@ -243,7 +253,10 @@ impl Scenario {
                 self.run_poll(index).await;
                 return Ok(format!("with {} delayed envelopes", self.delayed_envelopes.len()));
             }
-            Operation::ClearHistory => _ = user.delete_conversation(name)?,
+            Operation::ClearHistory => {
+                user.delete_conversation(name)?;
+                self.oracle.record_erasure(|copy| (copy.sender, copy.recipient) == (other, index));
+            }
             Operation::Move => user.create_mailbox(label).and_then(|_| user.move_contact(name, label))?,
             Operation::Retire => {
                 let mailbox = get_contact(user, name).mailbox;
