@@ -118,8 +118,13 @@ pub(crate) fn queue_late_copies(
             else {
                 continue;
             };
-            let seed =
-                MessageSeed(compute_truncated_hash("gullwing/v5/late-copy-seed", &(message.seed, membership_id)));
+            // The recipient may have another membership by the time that a restored backup sends the copy again.
+            let key = (message.seed, contact.list_senders().last());
+            let mut seed = MessageSeed(compute_truncated_hash("gullwing/v5/late-copy-seed", &key));
+            // That id may belong to the unsaved copy for an ended membership.
+            if SentMessage::load(transaction, seed.derive_id())?.is_some() {
+                seed = MessageSeed(compute_truncated_hash("gullwing/v5/renewed-copy-seed", &(key, membership_id)));
+            }
             let (id, audience) =
                 (seed.derive_id(), Some(Audience { group_id: group.id, membership_id: Some(membership_id) }));
             UnlistedMessage { timestamp, audience, source: BodySource::Copy(entry_id) }.save(transaction, id)?;

@@ -22,8 +22,8 @@ use crate::user::{TIMEOUT, User};
 
 const SEED_COUNT: u64 = 24;
 /// 174: Gusta's backup has answered a member that she has since invited again. 1099 and 1233: a member deletes the group,
-/// and a recovery loses its leave.
-const REGRESSION_SEEDS: [u64; 3] = [174, 1099, 1233];
+/// and a recovery loses its leave. 707: a recovered member sends a late copy again, to a member that has left and rejoined.
+const REGRESSION_SEEDS: [u64; 4] = [174, 707, 1099, 1233];
 const STEP_COUNT: usize = 80;
 const USER_COUNT: usize = 5;
 /// This user is invited and removed like the others, and never accepts.
