@@ -27,6 +27,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until, timeout};
 
 use self::recovery::Progress;
 use crate::accounts::{RunId, VoucherState};
+use crate::checkpoint::{RevocationChecksum, compute_revocation_checksum};
 use crate::journal::Journal;
 use crate::{Credentials, TermsRevision, VoucherId};
 
@@ -48,7 +49,24 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 struct Record {
     /// See [`crate::accounts::Accounts::count_attributed_debits`].
     attributed_count: u64,
+    /// A revocation may debit nothing, so `attributed_count` does not show that one is missing.
+    revocations: RevocationSummary,
     entries: Vec<(VoucherState, TermsRevision)>,
+}
+
+/// Identifies a set of revoked vouchers in an encoding of constant length.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct RevocationSummary {
+    voucher_count: u64,
+    checksum: RevocationChecksum,
+}
+
+impl RevocationSummary {
+    fn from_ids<'a>(ids: impl Iterator<Item = &'a VoucherId>) -> Self {
+        let mut voucher_count = 0;
+        let checksum = compute_revocation_checksum(ids.inspect(|_| voucher_count += 1));
+        Self { voucher_count, checksum }
+    }
 }
 
 /// The result of sending one record.
@@ -172,6 +190,7 @@ impl DebitLog {
         };
         let (states, attributed_count) =
             (Vec::from_iter(ids.into_iter().map(get_state)), accounts.count_attributed_debits());
+        let revocations = RevocationSummary::from_ids(accounts.revoked_ids().union(&queue.revoked_ids));
         queue.record_count = queue.record_count.checked_add(1).expect("a run lasts less than 27 years");
         let prefix = encode_value(&(run_id, queue.record_count));
         let waiters = if queue.voucher_ids.is_empty() { std::mem::take(&mut queue.waiters) } else { Vec::new() };
@@ -180,7 +199,7 @@ impl DebitLog {
         // The terms are read last, so they are at least as new as those under which the debits were made.
         let find_revision = |id| self.credentials.find_revision(&id).ok().flatten().unwrap_or_default();
         let entries = states.into_iter().map(|state| (state, find_revision(state.id))).collect();
-        let mut bytes = encode_value(&Record { attributed_count, entries });
+        let mut bytes = encode_value(&Record { attributed_count, revocations, entries });
         let nonce = Nonce::try_assume_unique_for_key(&prefix).expect("the prefix has 12 bytes");
         self.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).expect("the record is short");
         ([prefix, bytes].concat(), waiters)

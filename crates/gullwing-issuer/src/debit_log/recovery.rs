@@ -10,7 +10,7 @@ use gullwing_transport::ledger_client::{LedgerClient, ValidatorConnection};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{DebitLog, REQUEST_TIMEOUT};
+use super::{DebitLog, REQUEST_TIMEOUT, RevocationSummary};
 use crate::accounts::RunId;
 use crate::journal::Journal;
 use crate::{TermsRevision, VoucherId};
@@ -73,6 +73,7 @@ impl Reader<'_> {
     /// Returns whether `validator` has answered every request.
     async fn read_log(&self, validator: &ValidatorConnection) -> bool {
         let (mut end_position, mut expected_count) = (u64::MAX, 0);
+        let mut expected_revocations = RevocationSummary::default();
         for _ in 0..=MAX_DEBIT_LOG_LENGTH / DEBIT_LOG_PAGE_LENGTH {
             let request = Request::ReadDebitLog { end_position };
             let response = timeout(PAGE_TIMEOUT, validator.send_request(&request, REQUEST_TIMEOUT)).await;
@@ -86,10 +87,16 @@ impl Reader<'_> {
                 let Some(record) = self.log.open_record(&mut bytes) else { return true };
                 (expected_count, oldest_count) =
                     (expected_count.max(record.attributed_count), Some(record.attributed_count));
+                if record.revocations.voucher_count > expected_revocations.voucher_count {
+                    expected_revocations = record.revocations;
+                }
                 self.apply_record(record);
             }
             let known_count = self.initial_count.saturating_add(*self.recovered_count.lock());
-            if oldest_count.is_some_and(|count| count <= self.initial_count || known_count >= expected_count) {
+            let has_all_debits =
+                oldest_count.is_some_and(|count| count <= self.initial_count || known_count >= expected_count);
+            let revocations = RevocationSummary::from_ids(self.journal.lock_state().accounts().revoked_ids().iter());
+            if has_all_debits && revocations == expected_revocations {
                 break;
             }
             end_position = page.start_position;

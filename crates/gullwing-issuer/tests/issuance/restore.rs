@@ -13,13 +13,25 @@ use super::*;
 
 const QUOTA: u64 = 12;
 
+/// The revoked vouchers that the validator may lack, each with its last quota.
+type PendingRevocations = Arc<Mutex<Vec<(VoucherId, u64)>>>;
+
 /// Every voucher has [`QUOTA`], and only the current key exists.
-struct UniformCredentials(Arc<TokenSigner>);
+struct UniformCredentials(Arc<TokenSigner>, PendingRevocations);
 
 #[async_trait]
 impl Credentials for UniformCredentials {
     fn find_terms(&self, _: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError> {
         Ok(Some(VoucherTerms::from_quota(QUOTA)))
+    }
+
+    fn list_revocations(&self) -> Result<Vec<(VoucherId, u64)>, IssuerError> {
+        Ok(self.1.lock().clone())
+    }
+
+    fn remove_revocation(&self, voucher_id: &VoucherId) -> Result<(), IssuerError> {
+        self.1.lock().retain(|(id, _)| id != voucher_id);
+        Ok(())
     }
 
     fn find_signer(&self, epoch: Epoch) -> Result<Option<Arc<TokenSigner>>, IssuerError> {
@@ -42,6 +54,7 @@ struct World {
     relay_network: Arc<dyn Network>,
     sequencer: Sequencer,
     disk: Arc<MemoryDisk>,
+    revocations: PendingRevocations,
     rng: StdRng,
     issuer_task: Option<AbortOnDropHandle<Result<(), IssuerError>>>,
     validator_task: Option<AbortOnDropHandle<()>>,
@@ -63,6 +76,7 @@ impl World {
             network,
             sequencer: Sequencer::new(key),
             disk: Arc::default(),
+            revocations: Arc::default(),
             rng,
             issuer_task: None,
             validator_task: None,
@@ -106,7 +120,10 @@ impl World {
             network: self.network.start_machine(Machine::Issuer, Some(&identity)),
             identity,
             disk: self.disk.clone(),
-            credentials: Arc::new(UniformCredentials(Arc::new(load_token_signer(path, CURRENT_EPOCH).unwrap()))),
+            credentials: Arc::new(UniformCredentials(
+                Arc::new(load_token_signer(path, CURRENT_EPOCH).unwrap()),
+                Arc::clone(&self.revocations),
+            )),
             rng: StdRng::from_rng(&mut self.rng),
             monitoring_listener: None,
         };
@@ -199,6 +216,28 @@ async fn recovers_more_vouchers_than_one_page_holds_after_a_long_idle_period() {
     world.restart_issuer(MemoryDisk::default()).await;
     for voucher in vouchers {
         assert_eq!(world.redeem_voucher(voucher, Vec::new()).await, Ok(QUOTA - 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_revocations_without_a_debit_that_precede_the_newest_page() {
+    let mut world = World::start(0).await;
+    let vouchers = world.create_vouchers(2_000);
+    for vouchers in vouchers.chunks(4) {
+        let tokens = world.create_tokens(4);
+        let requests = vouchers.iter().zip(tokens).map(|(voucher, token)| world.redeem_voucher(*voucher, vec![token]));
+        futures::future::try_join_all(requests).await.unwrap();
+    }
+    let backup = world.disk.copy_disk();
+    for revoked_vouchers in vouchers[..48].chunks(12) {
+        // Each has spent its last quota of 1, so its revocation debits nothing.
+        world.revocations.lock().extend(revoked_vouchers.iter().map(|voucher| (VoucherId::from(voucher), 1)));
+        sleep(Duration::from_secs(world.rng.random_range(45..200))).await;
+        assert!(world.revocations.lock().is_empty());
+        world.restart_issuer(backup.copy_disk()).await;
+        for voucher in revoked_vouchers {
+            assert_eq!(world.redeem_voucher(*voucher, Vec::new()).await, Err(Refusal::UnknownVoucher));
+        }
     }
 }
 
