@@ -209,13 +209,12 @@ impl TokenWallet {
 
     /// Redeems the stored vouchers until `token_count` tokens are held.
     pub async fn prefetch(&self, token_count: usize) -> Result<(), TokenError> {
-        let vouchers = self.store.read(|transaction| VOUCHERS.list(transaction))?;
         let demand = Demand::new(&self.shared.demanded_count, token_count);
         let get_target_count = |quota: u64| {
             let max_count = quota.min(MAX_BURST_PREFETCH_COUNT) as usize;
             demand.total_count.load(Ordering::Relaxed).min(max_count).max(token_count)
         };
-        self.redeem_vouchers(&self.shared.redemption_lock, &vouchers, token_count, get_target_count).await
+        self.redeem_vouchers(&self.shared.redemption_lock, None, token_count, get_target_count).await
     }
 
     /// Redeems `token_count` new tokens and then deletes the others, unless this process has done so before. One spent
@@ -242,7 +241,7 @@ impl TokenWallet {
             locks.entry(*voucher).or_default().clone()
         };
         self.with_link_voucher(Some(*voucher))
-            .redeem_vouchers(&lock, &[(*voucher, None)], token_count, |_| token_count)
+            .redeem_vouchers(&lock, Some(*voucher), token_count, |_| token_count)
             .await
     }
 
@@ -271,8 +270,10 @@ impl TokenWallet {
 
     /// Stores `voucher` unless its issuer reports that it is unusable.
     pub async fn check_and_add_voucher(&self, voucher: Voucher) -> Result<(), TokenError> {
-        let _redemption_guard = self.shared.redemption_lock.lock().await;
+        let mut overload_time = self.shared.redemption_lock.lock().await;
         let result = self.check_voucher(voucher).await;
+        // An earlier overload says nothing about `voucher`, which the waiting redemptions have not tried.
+        overload_time.take_if(|_| result.is_ok());
         if result.as_ref().err().is_none_or(TokenError::is_retriable) {
             let quota = result.as_ref().ok().copied();
             self.store.write(|transaction| VOUCHERS.put(transaction, &voucher, &quota))?;
@@ -293,11 +294,12 @@ impl TokenWallet {
             .len())
     }
 
-    /// Unless `sufficient_count` tokens are held, redeems `vouchers` up to `get_target_count` of their total quota.
+    /// Unless `sufficient_count` tokens are held, redeems `link_voucher`, or else the stored vouchers, up to
+    /// `get_target_count` of their total quota.
     async fn redeem_vouchers(
         &self,
         redemption_lock: &RedemptionLock,
-        vouchers: &[(Voucher, Option<u64>)],
+        link_voucher: Option<Voucher>,
         sufficient_count: usize,
         get_target_count: impl Fn(u64) -> usize,
     ) -> Result<(), TokenError> {
@@ -312,6 +314,11 @@ impl TokenWallet {
                 guard = &mut lock_request => break guard,
                 () = token_arrival => {}
             }
+        };
+        // Read under the lock, because a voucher may have been added during the wait.
+        let vouchers = &match link_voucher {
+            Some(voucher) => vec![(voucher, None)],
+            None => self.store.read(|transaction| VOUCHERS.list(transaction))?,
         };
         for round_number in 1.. {
             let missing_count = sufficient_count - self.count_tokens(sufficient_count)?;

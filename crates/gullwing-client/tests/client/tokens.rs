@@ -361,6 +361,27 @@ async fn forty_redemptions_share_one_wait_for_an_overloaded_issuer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_voucher_pays_while_redemptions_wait_for_an_overloaded_one() {
+    for (delay_s, retry_delay_ms) in [(1, 1), (20, 10), (59, 100), (70, 1000)] {
+        let network = TestNetwork::new();
+        let (alice, vouchers) = (User::new(&network, 1), [generate_voucher(&network), generate_voucher(&network)]);
+        alice.add_voucher(&vouchers[0]).unwrap();
+        network.lock().nodes.voucher_refusals.push((vouchers[0], Refusal::Overloaded));
+        let retry_prefetch = async |_| {
+            while alice.prefetch_tokens(1).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(retry_delay_ms)).await;
+            }
+        };
+        let add_voucher = async {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            timeout(Duration::from_secs(90), alice.redeem_voucher(&vouchers[1])).await
+        };
+        let (_, result) = tokio::join!(futures::future::join_all((0..40).map(retry_prefetch)), add_voucher);
+        assert!(matches!(result, Ok(Ok(()))), "delay_s={delay_s}: {result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_second_voucher_pays_while_the_first_issuer_lacks_its_key() {
     let (network, alice, _bob) = create_conversation();
     let vouchers = [generate_voucher(&network), generate_voucher(&network)];

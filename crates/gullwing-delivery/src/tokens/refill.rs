@@ -38,7 +38,7 @@ impl TokenWallet {
             return Ok(());
         }
         let max_count = if recent_refill.is_some() { MAX_BURST_PREFETCH_COUNT.min(2 * last_count) } else { last_count };
-        self.redeem_vouchers(&self.shared.redemption_lock, &vouchers, sufficient_count, |quota| {
+        self.redeem_vouchers(&self.shared.redemption_lock, None, sufficient_count, |quota| {
             get_target_count(max_count, quota)
         })
         .await?;
