@@ -239,6 +239,15 @@ impl Accounts {
         self.unconfirmed_runs.is_empty()
     }
 
+    /// Orders the recorded runs, whose ids are from before release 0.5.0 and have no time, before every unknown run.
+    pub(crate) fn end_untimed_runs(&mut self) {
+        self.last_start_time = 0;
+        if !self.is_run_confirmed() {
+            // `count_debits_through` compares no start time beyond this empty run, whose own is 0.
+            self.unconfirmed_runs.push((RunId::default(), 0));
+        }
+    }
+
     /// Returns the id of a run that starts at `now`. Its time exceeds that of each run in these accounts.
     pub(crate) fn create_run_id(&self, now: Timestamp, random_bits: u32) -> RunId {
         let start_time = u32::try_from(now.0 / 1000).unwrap_or(u32::MAX).max(self.last_start_time.saturating_add(1));

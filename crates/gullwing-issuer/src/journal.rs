@@ -268,9 +268,8 @@ pub(crate) fn decode_file(mut bytes: &[u8]) -> io::Result<Accounts> {
     while let Some(changes) = decode_frame::<Vec<Change>>(&mut bytes) {
         changes.iter().for_each(|change| accounts.apply_change(change));
     }
-    // The run ids of earlier versions have no time.
     if !matches!(header, Ok((_, FORMAT_VERSION))) {
-        accounts.last_start_time = 0;
+        accounts.end_untimed_runs();
     }
     if bytes.len() > MAX_TORN_LENGTH { Err(build_damage_error()) } else { Ok(accounts) }
 }

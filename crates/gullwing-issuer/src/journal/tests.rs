@@ -139,6 +139,29 @@ fn opens_a_version_3_file() {
 }
 
 #[tokio::test]
+async fn orders_the_unconfirmed_runs_of_a_version_3_file_before_any_unknown_run() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..50 {
+        let mut accounts = Accounts::default();
+        for digest in 0..2 {
+            accounts.apply_change(&Change::Start { run_id: rng.random() });
+            accounts.apply_change(&Change::Debit { voucher_id: VOUCHER_ID, epoch: Epoch(3), digests: [digest].into() });
+        }
+        let bytes = [encode_value(&(MAGIC, 3_u32)), encode_frame(&(&accounts, &accounts.allowances))].concat();
+        let disk = Arc::new(MemoryDisk::default());
+        replace_file(&*disk, FILE_NAME, &bytes).await.unwrap();
+        // The second start reads version 4.
+        for digest in 2..4 {
+            let journal = Journal::open(disk.clone()).unwrap();
+            journal.lock_state().record_change(Change::Start { run_id: [0xff, 0xff, 0xff, digest, 0, 0, 0, 0] });
+            record_debit(&journal, digest.into());
+            journal.commit_changes().await.unwrap();
+            assert_eq!(journal.lock_state().accounts().count_debits_through(rng.random()), 2);
+        }
+    }
+}
+
+#[tokio::test]
 async fn charges_lost_debits_to_escrow_that_is_recorded_after_a_restart_but_before_the_confirmation() {
     let disk = Arc::new(MemoryDisk::default());
     let escrow = |token_count| Change::Escrow { epoch: Epoch(3), token_count };
