@@ -114,3 +114,22 @@ async fn a_step_of_the_hosts_clock_renews_no_allowance() {
         () = check_allowance => {}
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the restore has removed the allowance")]
+async fn a_restore_keeps_an_allowance_that_release_0_4_0_has_set() {
+    let issuer = TestIssuer::new();
+    let (_validator, voucher) = (issuer.start_validator(0), issuer.create_voucher(8));
+    let (directory, id) = (issuer.directory.path(), VoucherId::from(&voucher));
+    let (path, backup) = (directory.join(format!("vouchers/{id}.toml")), "format_version = 1\ntoken_count = 8\n");
+    std::fs::write(&path, format!("{backup}daily_token_count = 3\nis_allowance_decided = true\n")).unwrap();
+    run_on_day(&issuer, 0, async {
+        issuer.wait_for_checkpoint().await;
+        assert_eq!(issuer.redeem_voucher(voucher, &issuer.blind_tokens(3)).await, Ok(0));
+    })
+    .await;
+    std::fs::write(&path, backup).unwrap();
+    run_on_day(&issuer, 0, async { _ = issuer.redeem_voucher(voucher, &[]).await }).await;
+    let allowance = inspect_voucher(directory, id).unwrap().settings.terms.daily_token_count;
+    assert_eq!(allowance, Some(3), "the restore has removed the allowance");
+}
