@@ -156,13 +156,11 @@ fn check_upgrade(version: u32, is_restored: bool) {
     assert_eq!(list_texts(bob, "frank"), expected);
     assert_eq!(list_texts(bob, "erin"), ["hello from erin", "long partly sent", "after the upgrade"]);
 
-    // The user resolves the conflict with the thief.
-    bob.run_command(&[
-        "contact",
-        "add",
-        "carol",
-        carol.run_command(&["invite", "--mailbox", "second"])[0]["link"].as_str().unwrap(),
-    ]);
+    // The user resolves the conflict with the thief. Format 4 has none, and that link would be of another identity.
+    if version < 4 {
+        let records = carol.run_command(&["invite", "--mailbox", "second"]);
+        bob.run_command(&["contact", "add", "carol", records[0]["link"].as_str().unwrap()]);
+    }
     names.push(source_name);
     for (name, client) in names.into_iter().zip([alice, carol, dave, erin, frank, grace, heidi, source]) {
         bob.send_text(name, "last reply");
