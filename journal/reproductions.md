@@ -43,3 +43,9 @@ An early proof is now kept, and applied directly after the move that it continue
 
 Two limits remain. A contact that was blocked while its mailbox was erased can get no proof, because only a MAC key of the old format is left, and accepting that format after the upgrade
 would give a thief its moves back. A contact whose notice expired unread would need an announcement from the former identity too, which is not built. Neither was reproduced on processes.
+
+## Scripts that a held proxy changes
+
+Since version 0.5.0, a message that is queued with `--socks5` waits for a process with that option. Four scripts of `client` use a dead `--socks5` to leave a message
+pending: `concurrent-retries-spend-extra-tokens`, `naming-stranger-cancels-pending-reply`, `outbox-flush-causes-false-missing` and `pending-message-goes-to-replaced-link`.
+Unchanged, the second fails and the last passes without a check. A model tester replaced the option by `proxy set` before the sends and `proxy clear` directly after them. All four then hold.

@@ -157,3 +157,25 @@ A further model read the last changes, and made two tests stricter. Nobody has c
 
 A second model read abf14569, 1d32512c, 32237f0f, eee304b1, ff8930af and 55a11481, and found no looser test and no wrong answer. It found four rules of the team checker [too loose](promise-checks-teams.md). Nobody has reviewed their stricter versions, or 0df6d565.
 Two gaps are open. A validator ignores the names of other validators that do not resolve, so one private answer can make it treat a public network as local, and probe private addresses. The balance in `relay status` is stale while the relay is unreachable.
+
+## Version 0.5.0
+
+Model testers who had not written these changes read them. The changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+| --- | --- |
+| b2938f55: `an_update_that_changes…` and five dropped regression seeds | Narrower. `group_restores/memberships.rs` restores the coverage |
+| b2938f55: the fuzz target `typed_content` | Looser for the encodings of 0.4.0. **Open** |
+| ac89d998: `a_timer_that_follows_an_invitation…` | Looser: the erasure needs the recipient's poll, as documented |
+| `an_idle_follower_learns…` | Weaker: it needs `follow_revocations`, which a daemon does not run |
+| `server.test.js`, the wipe | It no longer covers `app.restore` without contacts. **Open** |
+| c35261a1 | It dropped `mod model;` by mistake. 927eb718 restored that |
+| `confirms_joint_departures_…`, `a_wiped_relay_gives_no_final_response_…` | Stricter for safety and weaker for liveness: four absent members prevent a confirmation |
+| `gullwing-bench completeness` | Weaker: it bounds no `relistings`. **Open** |
+| The simulator's `check_repairs` and `check_acknowledgements` | The same for earlier seeds. They excuse damaged slots even after their detection. **Open** |
+| `compares_a_checkpoint_only…` | As exact, but the guarantee is weaker: a later run that is unknown can hide losses |
+| `opens_a_version_1_backup_with_an_nfd_passphrase_and_names`, `a_wrong_code_changes_nothing` | They no longer compare the restored link's certificate. **Open** |
+
+Only their authors have read these later changes: `a timer erases a draft once its conversation is closed`, `an_administrator_passes_a_new_link_to_no_blocked_member`,
+the oracle of the groups' property test, `guards_that_withhold_the_log_cannot_stop_a_delivery_while_it_is_confirmed`, the model's excuse "erased at both ends",
+and the fixture `conversations-v4`, which has no conflict to resolve.

@@ -21,3 +21,21 @@ Models found each of these. None has a fix, so none has a cost.
 With about 300 runnable tasks on 32 cores, `a_restart_repeats_each_payment_of_the_lost_blocks_once` once timed out while it waited for the restarted validators to be healthy. None
 had panicked or logged a cause. Two other tests with short epochs failed in that run, for an expired token key and an incomplete poll. All three passed in the one run on
 a less loaded machine, with the same binary.
+
+## Version 0.5.0
+
+- Simulator seed 10057 has `unrepaired`. The other 449 seeds that ran have no violation.
+- A history of real processes with seed 7741 failed five checks on b2938f55. Three came from redemptions that waited in turn for an overloaded issuer, and one
+  from a file's chunk; both causes are fixed. One `expired` is untraced, and the history was not run again.
+- In 1 of 18 runs of `clock-correction-during-wait-erases-group-messages`, the second `receive` was incomplete, on a loaded machine.
+- `saved-file-expires-before-retention` once did not save its file, at a load average of about 120. The guess is that renewals outlasted its epochs of 20 s.
+- After the procedure for a lost phone with three mailboxes, a tester's second and third contacts saw a stranger even with the successor's link. It may have given them the wrong link.
+
+These leads come from reading, and nobody has run them:
+
+- Blocking an administrator whose groups two of your identities have accepted sends both leaves at once, which could link them.
+- A group's text that one identity has shown is acknowledged at another that does not know the group.
+- A stranger's text for a group is not looked up in a long revocation log if it precedes the group's invitation.
+- `verify_route_proof` accepts a revoked generation 0, which may let a thief link new mailboxes.
+- `recover --mailbox` marks the groups of other identities as restored.
+- Four members with permanently unreadable slots renew their losses at a joint restart.

@@ -255,3 +255,45 @@ async fn confirms_a_loss_that_an_earlier_release_has_dated_by_the_next_epoch() {
     group.run_minutes(5).await;
     assert!(!group.reports_loss(0));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the loss has ended")]
+async fn a_reported_read_error_outlasts_a_copy_of_the_disk_without_that_slot() {
+    let mut group = QuietGroup::start(0).await;
+    block_repairs(&group.cluster, true);
+    let disk = group.cluster.relays[&0].disk.clone();
+    let shard = &group.envelope.fragments[0].data;
+    let offset = disk.read_files()["fragments.slots"].windows(shard.len()).position(|bytes| bytes == shard).unwrap();
+    group.apply_loss(0, Loss::ReadError).await;
+    group.run_minutes(1).await;
+    assert!(group.reports_loss(0));
+    disk.set_reads_failing(false);
+    let disk = group.cluster.stop_relay(0);
+    let slot_offset = 64 + (offset - 64) / 1344 * 1344;
+    disk.open_file("fragments.slots").unwrap().write_all_at(&[0; 1344], slot_offset as u64).unwrap();
+    group.cluster.start_relay(0, disk).await;
+    assert!(group.reports_loss(0), "the loss has ended");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is_restarted=true")]
+async fn a_restart_of_its_holders_does_not_make_an_abandoned_seal_prevent_confirmations() {
+    for is_restarted in [false, true] {
+        let (mut cluster, seals) = (Cluster::start().await, seal_envelopes(2, 1));
+        sleep_seconds(5).await;
+        for rank in [2, 3] {
+            cluster.put_fragments(&seals, rank, rank).await;
+        }
+        sleep_seconds(200).await;
+        let disks = [2, 3].map(|rank| is_restarted.then(|| (rank, cluster.stop_relay(rank))));
+        let time = unlist_together(&mut cluster, &[0, 1]).await;
+        for (rank, disk) in disks.into_iter().flatten() {
+            cluster.start_relay(rank, disk).await;
+        }
+        sleep_seconds(300).await;
+        assert!(count_confirmations(&cluster, time) > 0 || is_restarted);
+        let time = unlist_together(&mut cluster, &[4]).await;
+        sleep_seconds(300).await;
+        assert!(count_confirmations(&cluster, time) > 0, "is_restarted={is_restarted}");
+    }
+}
