@@ -20,7 +20,7 @@ const MIN_RESTORE_CORRECTION: Duration = Duration::from_mins(10);
 /// What a stored time means.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum TimeKind {
-    /// The expiry of a received message. The check follows within the same poll, and restarts its timer.
+    /// The expiry of a message that a poll has received. The check follows within the same poll, and restarts its timer.
     IncomingExpiry,
     /// The expiry of a message that the user has written.
     OutgoingExpiry,
@@ -30,6 +30,8 @@ pub(crate) enum TimeKind {
     Choice,
     /// The time from which the revisions of a restored store were derived.
     Restore,
+    /// The expiry of a received message that a call of the user has released. The check can follow at any later time.
+    ReleasedExpiry,
 }
 
 /// The clocks when a time was stored.
@@ -37,7 +39,7 @@ pub(crate) enum TimeKind {
 struct Reading {
     device_time: Timestamp,
     assumed_time: Timestamp,
-    /// The least value that the corrected time may have.
+    /// The least value that the corrected time may have. If it is 1 ms after a provisional time, it is corrected with that.
     min_time: Timestamp,
 }
 
@@ -73,7 +75,8 @@ pub(crate) fn take_time(
     take_later_time(router, transaction, kind, Timestamp(0))
 }
 
-/// Like [`take_time`], but the result is at least `min_time`, also after its correction.
+/// Like [`take_time`], but the result is at least `min_time`, which is 1 ms after the time that it replaces. Their
+/// corrections keep that order.
 pub(crate) fn take_later_time(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -82,6 +85,13 @@ pub(crate) fn take_later_time(
 ) -> Result<Timestamp, StoreError> {
     let time = router.now().max(min_time);
     record_reading(router, transaction, (kind, time), min_time).map(|()| time)
+}
+
+/// Makes `time` a [`TimeKind::ReleasedExpiry`], if it is a provisional [`TimeKind::IncomingExpiry`].
+pub(crate) fn record_release(transaction: &mut dyn Transaction, time: Timestamp) -> Result<(), StoreError> {
+    let Some(reading) = READINGS.get(transaction, &(TimeKind::IncomingExpiry, time))? else { return Ok(()) };
+    delete_time(transaction, TimeKind::IncomingExpiry, time)?;
+    READINGS.put(transaction, &(TimeKind::ReleasedExpiry, time), &reading)
 }
 
 /// Forgets the provisional `time`, which its record no longer has.
@@ -126,8 +136,10 @@ impl Corrections {
         transaction: &mut dyn Transaction,
         now: CheckedTime,
     ) -> Result<Self, StoreError> {
-        let (now, device_time, mut corrections) = (now.timestamp(), router.read_clocks().device_time, BTreeMap::new());
-        for (key @ (kind, time), reading) in READINGS.list(transaction)? {
+        let (now, device_time, mut corrections) =
+            (now.timestamp(), router.read_clocks().device_time, BTreeMap::<_, Timestamp>::new());
+        // In the order of time, because a `min_time` can depend on an earlier correction.
+        for (key @ (kind, time), reading) in BTreeMap::from_iter(READINGS.list(transaction)?) {
             READINGS.delete(transaction, &key)?;
             let elapsed_ms = i128::from(device_time.0) - i128::from(reading.device_time.0);
             let clock_error_ms = (i128::from(now.0) - elapsed_ms).abs_diff(reading.assumed_time.0.into());
@@ -139,10 +151,13 @@ impl Corrections {
                     .min(now),
             };
             let corrected_time = match kind {
-                TimeKind::IncomingExpiry | TimeKind::OutgoingExpiry => {
+                TimeKind::IncomingExpiry | TimeKind::OutgoingExpiry | TimeKind::ReleasedExpiry => {
                     reading_time + time.saturating_duration_since(reading.assumed_time)
                 }
-                TimeKind::Edit | TimeKind::Choice | TimeKind::Restore => reading_time.max(reading.min_time),
+                TimeKind::Edit | TimeKind::Choice | TimeKind::Restore => {
+                    let previous_time = corrections.get(&(kind, Timestamp(reading.min_time.0.saturating_sub(1))));
+                    reading_time.max(previous_time.map_or(reading.min_time, |time| *time + Duration::from_millis(1)))
+                }
             };
             let error = Duration::from_millis(corrected_time.0.abs_diff(time.0));
             let tolerance = match kind {

@@ -26,7 +26,7 @@ use crate::limits::MAX_REPORTED_ROUTE_COUNT;
 use crate::model::event::Event;
 use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role};
 use crate::model::ids::ConversationId;
-use crate::provisional_times::{TimeKind, take_time};
+use crate::provisional_times::{TimeKind, record_release, take_time};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{Audience, UnlistedMessage};
@@ -89,12 +89,27 @@ impl<'a> GroupChanges<'a> {
             Role::Member(_) => self.queue_reports(transaction, group)?,
         }
         groups::save_group(transaction, group)?;
-        release::release_group_messages(self.router, transaction, group.id, &mut self.events)?;
+        self.release_messages(transaction, group.id)?;
         // A released instruction has changed the stored group.
         if let Some(stored) = groups::get_group(transaction, group.id)? {
             *group = stored;
         }
         queue_late_copies(self.router, transaction, group, false, &mut self.events)
+    }
+
+    /// Releases the messages of the group `id`. If the user has caused that, their timers run without a check of the clock.
+    fn release_messages(&mut self, transaction: &mut dyn Transaction, id: GroupId) -> Result<(), StoreError> {
+        let first_index = self.events.len();
+        release::release_group_messages(self.router, transaction, id, &mut self.events)?;
+        for event in &self.events[first_index..] {
+            if !self.is_reaction
+                && let Event::Delivered(delivery) = event
+                && let Some(time) = delivery.message.expires_at
+            {
+                record_release(transaction, time)?;
+            }
+        }
+        Ok(())
     }
 
     fn queue_updates(&mut self, transaction: &mut dyn Transaction, group: &mut GroupRecord) -> Result<(), StoreError> {

@@ -22,6 +22,7 @@ use crate::model::content::Notice;
 use crate::model::event::Event;
 use crate::model::group::{Administration, GroupState, Participation, Party, Role};
 use crate::model::ids::{ConversationId, MailboxId};
+use crate::provisional_times::{TimeKind, take_time};
 use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -299,7 +300,9 @@ fn apply_report(
         }
     }
     if let Role::Administrator(administration) = &mut group.role {
-        administration.apply_report(&report, router.now());
+        let may_end_membership = !report.is_member || !report.removals.is_empty();
+        let now = if may_end_membership { take_time(router, transaction, TimeKind::Choice)? } else { router.now() };
+        administration.apply_report(&report, now);
     }
     groups::save_group(transaction, &group)?;
     groups::request_synchronization(transaction, Epoch(0))?;

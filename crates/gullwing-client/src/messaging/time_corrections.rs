@@ -2,7 +2,7 @@
 
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::message::Instruction;
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::moves::renew_routes;
 use super::outbox::OutboxRecord;
@@ -32,7 +32,7 @@ pub(crate) fn correct_times(router: &Router, transaction: &mut dyn Transaction) 
 }
 
 fn correct_expiries(transaction: &mut dyn Transaction, corrections: &Corrections) -> Result<(), StoreError> {
-    let kinds = [TimeKind::IncomingExpiry, TimeKind::OutgoingExpiry];
+    let kinds = [TimeKind::IncomingExpiry, TimeKind::OutgoingExpiry, TimeKind::ReleasedExpiry];
     let Some(latest_time) = corrections.find_latest_time(&kinds) else { return Ok(()) };
     let find_correction = |time| kinds.iter().filter_map(|kind| corrections.get_time(*kind, time)).max();
     for key in history::list_expired_keys(transaction, latest_time)? {
@@ -61,6 +61,8 @@ fn correct_choices(transaction: &mut dyn Transaction, correct_time: &dyn Fn(&mut
         group.role.list_end_times().into_iter().for_each(correct_time);
         groups::save_group(transaction, &group)?;
     }
+    // That releases the withheld messages which precede a corrected end.
+    groups::request_synchronization(transaction, Epoch(0))?;
     for (id, _) in OutboxRecord::list(transaction)? {
         let Some(message) = UnlistedMessage::load(transaction, id)? else { continue };
         let BodySource::Instruction(body) = &message.source else { continue };

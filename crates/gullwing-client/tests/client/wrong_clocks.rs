@@ -14,7 +14,7 @@ use gullwing_testnet::clock::MachineClock;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::absences::{refill_tokens, skip_days};
 use crate::groups::{NAMES, create_team, create_users, list_team_texts, poll_users, write_to_team};
@@ -206,9 +206,7 @@ async fn a_short_poll_corrects_the_clock_although_one_class_is_silent() {
     let (network, alice, bob) = create_mutual_contacts();
     wait_with_directory(&network, DAY).await;
     alice.save_text("bob", "today").await;
-    let class = OperatorClass { phase: (FIRST_EPOCH + 2).phase(), direction: Direction::Send };
-    let silent_guards = network.lock().nodes.directory.get_active_relays(class).to_vec();
-    network.lock().faults.handshake_delays = silent_guards.into_iter().map(|guard| (guard, HOUR)).collect();
+    delay_clock_check(&network);
     let bob = DeviceClock::new(&network, -DAY_S).start_process(&bob);
     for _ in 0..2 {
         let report = bob.poll(Routine, Duration::from_secs(3)).await.unwrap();
@@ -322,6 +320,137 @@ async fn a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked() {
     bob.run_poll(Full).await;
     let bob = DeviceClock::new(&network, DAY_S).start_process(&bob);
     assert_eq!(list_texts(&bob), ["secret"], "erased early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timer_of_a_message_that_an_offline_acceptance_shows_is_not_restarted() {
+    for error_s in [0, -2 * HOUR_S, 2 * HOUR_S] {
+        let network = TestNetwork::new();
+        let [administrator, invitee] = create_users(&network);
+        administrator.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+        set_timer(&administrator, "team", Some(HOUR)).await;
+        write_to_team(&administrator, "secret").await;
+        invitee.run_poll(Full).await;
+        sleep(3 * HOUR).await;
+        let (clock, expiry) = (DeviceClock::new(&network, error_s), Instant::now() + HOUR);
+        network.lock().faults.is_device_offline = true;
+        let invitee = clock.start_process(&invitee);
+        invitee.accept_group("team", TIMEOUT).await.unwrap();
+        sleep(HOUR / 2).await;
+        network.lock().faults.is_device_offline = false;
+        let invitee = clock.start_process(&invitee);
+        invitee.run_poll(Full).await;
+        sleep_until(expiry - TIMEOUT).await;
+        assert_eq!(list_team_texts(&invitee), ["secret"], "error_s={error_s}");
+        // A fast clock can delay the erasure by its error, because the later of two possible times counts.
+        sleep(2 * TIMEOUT + Duration::from_secs(error_s.max(0) as u64)).await;
+        assert_eq!(list_team_texts(&invitee), [""; 0], "error_s={error_s}");
+    }
+}
+
+/// Delays the handshakes of one class of send guards, so that a poll fetches before the clock is checked.
+fn delay_clock_check(network: &TestNetwork) {
+    let class = OperatorClass { phase: (FIRST_EPOCH + 2).phase(), direction: Direction::Send };
+    let guards = network.lock().nodes.directory.get_active_relays(class).to_vec();
+    network.lock().faults.handshake_delays = guards.into_iter().map(|guard| (guard, HOUR)).collect();
+}
+
+/// Removes a member offline with a clock that is 1 hour slow. Its error is `later_error_s` at the next poll.
+async fn assert_offline_removal_hides_nothing(mode: PollMode, later_error_s: i64) {
+    let network = TestNetwork::new();
+    let [administrator, member, removed_member] = create_team(&network).await;
+    administrator.suspend();
+    sleep(2 * HOUR).await;
+    write_to_team(&removed_member, "before").await;
+    let clock = DeviceClock::new(&network, -HOUR_S);
+    network.lock().faults.is_device_offline = true;
+    let administrator = clock.start_process(&administrator);
+    administrator.mint_tokens(4);
+    administrator.remove_group_member("team", NAMES[2], TIMEOUT).await.unwrap();
+    network.lock().faults.is_device_offline = false;
+    clock.set_error(later_error_s);
+    let administrator = clock.start_process(&administrator);
+    administrator.run_poll(mode).await;
+    poll_users(&[&administrator, &member]).await;
+    let texts = [list_team_texts(&administrator), list_team_texts(&member)];
+    assert_eq!(texts, [["before"], ["before"]], "an earlier message is hidden: mode={mode:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offline_removal_by_a_slow_clock_hides_no_earlier_message() {
+    for mode in [Full, Routine] {
+        assert_offline_removal_hides_nothing(mode, -HOUR_S).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an earlier message is hidden")]
+async fn an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right() {
+    assert_offline_removal_hides_nothing(Full, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leave_that_is_fetched_with_a_slow_clock_hides_no_earlier_message() {
+    let network = TestNetwork::new();
+    let [administrator, member, former_member] = create_team(&network).await;
+    administrator.suspend();
+    sleep(2 * HOUR).await;
+    let texts = ["0", "1", "2", "3"];
+    for text in texts {
+        write_to_team(&former_member, text).await;
+    }
+    former_member.leave_group("team", TIMEOUT).await.unwrap();
+    delay_clock_check(&network);
+    let administrator = DeviceClock::new(&network, -HOUR_S).start_process(&administrator);
+    timeout(TIMEOUT, administrator.follow()).await.unwrap_err();
+    network.lock().faults.handshake_delays.clear();
+    for _ in 0..2 {
+        sleep(HOUR).await;
+        poll_users(&[&administrator]).await;
+    }
+    poll_users(&[&member]).await;
+    for user in [&administrator, &member] {
+        let mut shown_texts = list_team_texts(user);
+        shown_texts.sort();
+        assert_eq!(shown_texts, texts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_timer_outranks_several_offline_settings_by_a_fast_clock() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let clock = DeviceClock::new(&network, DAY_S);
+    network.lock().faults.is_device_offline = true;
+    let alice = clock.start_process(&alice);
+    alice.mint_tokens(6);
+    for seconds in [70_000, 60_000, 50_000] {
+        alice.set_timer("bob", Some(seconds), TIMEOUT).await.unwrap();
+    }
+    network.lock().faults.is_device_offline = false;
+    let alice = clock.start_process(&alice);
+    alice.run_poll(Full).await;
+    sleep(TIMEOUT).await;
+    set_timer(&bob, "alice", Some(HOUR)).await;
+    poll_users(&[&alice, &bob]).await;
+    assert_eq!([get_contact(&alice, "bob").timer_seconds, get_contact(&bob, "alice").timer_seconds], [Some(3600); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "withdrawn early")]
+async fn a_slow_clock_that_is_set_right_withdraws_no_new_message() {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    alice.suspend();
+    wait_with_directory(&network, 2 * DAY + HOUR).await;
+    let clock = DeviceClock::new(&network, -2 * DAY_S);
+    network.lock().faults.is_device_offline = true;
+    let alice = clock.start_process(&alice);
+    assert_eq!(alice.send("bob", b"secret", TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    network.lock().faults.is_device_offline = false;
+    clock.set_error(0);
+    let alice = clock.start_process(&alice);
+    alice.mint_tokens(2);
+    alice.run_poll(Full).await;
+    assert_eq!(bob.receive_texts(Full).await, ["secret"], "withdrawn early");
 }
 
 /// Runs `operation` until it has waited `await_count` times. Returns its output if it ends before that.
