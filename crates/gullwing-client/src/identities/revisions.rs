@@ -105,7 +105,11 @@ pub(crate) fn issue_route(
     now: Option<Timestamp>,
 ) -> Result<u32, StoreError> {
     let revision = get_issued_revision(transaction, end)?;
-    if !is_in_use(transaction, mailbox_id)? || revision == Some(get_identity(transaction, id)?.last_revision) {
+    let last_revision = get_identity(transaction, id)?.last_revision;
+    // A restore of release 0.4.0 has given the routes to several mailboxes one revision.
+    let is_highest = revision == Some(last_revision)
+        && ISSUED_ROUTES.list(transaction, &id)?.iter().all(|route| route.0 == mailbox_id || route.1 < last_revision);
+    if is_highest || !is_in_use(transaction, mailbox_id)? {
         return Ok(revision.unwrap_or(0));
     }
     let revision = advance_revision(transaction, id, now)?;

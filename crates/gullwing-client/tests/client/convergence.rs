@@ -1,5 +1,6 @@
 //! The property that two contacts agree on their links and messages after random actions at both ends.
 
+mod revisions;
 mod routes;
 mod unused_routes;
 pub mod used_routes;
