@@ -103,6 +103,7 @@ fn record_own_stream(
             let ids = Vec::from_iter(stream.record_fork(transaction)?.into_iter().map(|message| message.id));
             history::order_by_time(transaction, &ids)?;
         }
+        stream.reapply_statement(transaction, id, message)?;
         is_forked = stream.is_forked();
     }
     if is_verified {

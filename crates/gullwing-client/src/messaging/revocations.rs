@@ -12,6 +12,7 @@ use gullwing_routing::revocations::{
 
 use super::{attribution, lifecycle, members};
 use crate::contacts::ContactRecord;
+use crate::conversations::ConversationLog;
 use crate::model::ids::MailboxId;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Table, Transaction};
@@ -69,12 +70,19 @@ pub(crate) fn list_required_lookups(transaction: &mut dyn Transaction) -> Result
     Ok(ids)
 }
 
-/// Reports the messages that were saved for the devices which the log has revoked since the last call.
+/// Reports the messages that were saved for the devices which the log has revoked since the last call, and
+/// disowns the messages from them.
 pub(crate) fn apply_new_revocations(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for id in take_new_revocations(transaction)? {
-        for conversation in
-            contacts::find_by_revocation(transaction, id)?.iter().flat_map(|contact| &contact.conversations)
-        {
+        let Some(contact) = contacts::find_by_revocation(transaction, id)? else { continue };
+        let certificate = *contact.get_shared_state().certificate();
+        for conversation in &contact.conversations {
+            // Only a recovery revokes a generation, and its announcement may never arrive.
+            if certificate.revocation_id() == id {
+                let mut log = ConversationLog::load(transaction, conversation.id)?;
+                log.record_generation(certificate.generation().saturating_add(1));
+                log.save(transaction)?;
+            }
             lifecycle::record_peer_change(transaction, conversation.id)?;
             groups::request_synchronization(transaction, Epoch(0))?;
         }

@@ -28,6 +28,14 @@ struct Statement {
     streams: Vec<VouchedStream>,
 }
 
+impl Statement {
+    /// Returns the last message of `log` for which this statement vouches.
+    fn find_last_message(&self, log: &ReceivedLog) -> Option<MessageReference> {
+        let stream = self.streams.iter().find(|stream| stream.stream_id == log.id)?;
+        log.precedes_recovery(self.generation).then_some(stream.last_message)
+    }
+}
+
 impl ReceivedLog {
     /// A stream without a generation may be the current device's, and has only messages that are flagged anyway.
     fn precedes_recovery(&self, generation: u16) -> bool {
@@ -58,6 +66,24 @@ impl ReceivedLog {
                 };
             }
             expected_message = vouched_entry.and_then(|(_, previous)| *previous);
+        }
+        Ok(())
+    }
+
+    /// Applies the stored statement of the conversation `id` again after the insertion of `message`, which may show
+    /// that a vouched message is from the other branch of a fork.
+    pub(crate) fn reapply_statement(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        id: ConversationId,
+        message: MessageReference,
+    ) -> Result<(), StoreError> {
+        if self.is_forked
+            && let Some(statement) = STATEMENTS.get(transaction, &id)?
+            && let Some(last_message) = statement.find_last_message(self)
+            && message.sequence <= last_message.sequence
+        {
+            self.vouch_for_chain(transaction, last_message)?;
         }
         Ok(())
     }
@@ -97,9 +123,9 @@ impl ConversationLog {
         if STATEMENTS.get(transaction, &self.id)?.as_ref() == Some(&statement) {
             return Ok(());
         }
-        for log in self.received.iter_mut().filter(|log| log.precedes_recovery(generation)) {
-            if let Some(stream) = statement.streams.iter().find(|stream| stream.stream_id == log.id) {
-                log.vouch_for_chain(transaction, stream.last_message)?;
+        for log in &mut self.received {
+            if let Some(last_message) = statement.find_last_message(log) {
+                log.vouch_for_chain(transaction, last_message)?;
             }
         }
         STATEMENTS.put(transaction, &self.id, &statement)

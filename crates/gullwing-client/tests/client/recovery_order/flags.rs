@@ -6,15 +6,17 @@ use std::time::Duration;
 use gullwing_client::MessageDirection::Incoming;
 use gullwing_client::PollMode::Full;
 use gullwing_client::RecoveryOptions;
+use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
 use crate::groups::get_code;
+use crate::lost_devices::REVOCATION_DELAY;
 use crate::moves::{deliver_envelopes, get_contact, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
-use crate::user::User;
+use crate::user::{User, create_recoverable_contacts};
 
 const SCENARIO_COUNT: u64 = 96;
 
@@ -91,9 +93,7 @@ async fn check_scenario(seed: u64) {
     }
 
     let context = format!("seed={seed}, has_code={has_code}, is_in_backup={is_in_backup}, is_copy={is_copy}");
-    let messages = alice.list_history(Some("bob")).unwrap().into_iter();
-    let flagged = messages.filter(|message| message.direction == Incoming && message.may_be_forged);
-    let flagged_texts = BTreeSet::from_iter(flagged.map(|message| String::from_utf8(message.body).unwrap()));
+    let flagged_texts = BTreeSet::from_iter(list_flagged_texts(&alice));
     assert_eq!(flagged_texts, BTreeSet::from_iter(forged_texts), "{context}");
 }
 
@@ -102,4 +102,49 @@ async fn a_recovery_flags_exactly_the_messages_that_its_store_lacks_in_any_order
     for seed in 0..SCENARIO_COUNT {
         check_scenario(seed).await;
     }
+}
+
+fn list_flagged_texts(alice: &User) -> Vec<String> {
+    let messages = alice.list_history(Some("bob")).unwrap().into_iter();
+    let flagged = messages.filter(|message| message.direction == Incoming && message.may_be_forged);
+    flagged.map(|message| String::from_utf8(message.body).unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_message_of_a_copy_is_flagged_even_if_the_announcement_precedes_the_genuine_messages() {
+    for order in (0..3).permutations(3) {
+        let (network, alice, bob, code) = create_recoverable_contacts();
+        bob.save_text("alice", "before the copy").await;
+        bob.copy_without_tokens(3).save_text("alice", "forged").await;
+        deliver_envelopes(&network, &alice, &take_envelopes(&network)).await;
+        let mut batches = Vec::new();
+        for text in ["first", "second"] {
+            bob.save_text("alice", text).await;
+            batches.push(take_envelopes(&network));
+        }
+        bob.run_recovery(&code, &RecoveryOptions::default()).await;
+        batches.push(take_envelopes(&network));
+        for index in &order {
+            deliver_envelopes(&network, &alice, &batches[*index]).await;
+        }
+        assert_eq!(list_flagged_texts(&alice), ["forged"], "order={order:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_flags_all_messages_until_an_announcement_vouches_for_some() {
+    let (network, alice, phone, code) = create_recoverable_contacts();
+    phone.save_text("alice", "genuine").await;
+    let backup = phone.copy_without_tokens(3);
+    phone.save_text("alice", "forged").await;
+    deliver_envelopes(&network, &alice, &take_envelopes(&network)).await;
+    backup.recover_identity(&code, 4).await;
+    let announcement = take_envelopes(&network);
+    sleep(REVOCATION_DELAY).await;
+    alice.run_poll(Full).await;
+    assert!(get_contact(&alice, "bob").is_revoked);
+    assert_eq!(list_flagged_texts(&alice), ["genuine", "forged"]);
+
+    deliver_envelopes(&network, &alice, &announcement).await;
+    assert_eq!(list_flagged_texts(&alice), ["forged"]);
 }

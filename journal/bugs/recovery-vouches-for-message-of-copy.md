@@ -1,0 +1,9 @@
+# recovery-vouches-for-message-of-copy
+
+- Found by: a model tester.
+- Symptom: A copy of Bob's data directory writes one message, which Alice fetches. Bob writes two, and runs `recover` on his own device. If Alice opened the announcement before both of his, the copy's message had no `may_be_forged`. If she opened it between them, his first had the flag too.
+- Cause: The statement was applied once, to the messages that had arrived. The copy's was then the only one with its number, and a repeated statement is skipped.
+- Fix: A message that arrives in the vouched part of a forked stream applies the stored statement again.
+- Test: `the_message_of_a_copy_is_flagged_even_if_the_announcement_precedes_the_genuine_messages`, in all six orders.
+- Cost: Each such message reads the predecessors of its whole stream. Not measured.
+- Open: Until one of Bob's two messages arrives, nothing shows the fork, and the copy's message has no flag.
