@@ -175,7 +175,10 @@ Model testers who had not written these changes read them. The changes that are 
 | The simulator's `check_repairs` and `check_acknowledgements` | The same for earlier seeds. They excuse damaged slots even after their detection. **Open** |
 | `compares_a_checkpoint_only…` | As exact, but the guarantee is weaker: a later run that is unknown can hide losses |
 | `opens_a_version_1_backup_with_an_nfd_passphrase_and_names`, `a_wrong_code_changes_nothing` | They no longer compare the restored link's certificate. **Open** |
+| `…pays_once_for_each_confirmed_chunk` | Weaker: no test bounds the tokens of unconfirmed chunks. **Open** |
+| The unit test of the strangers' shares | As exact, but narrower: nothing tests the share of unidentified parts. **Open** |
 
-Only their authors have read these later changes: `a timer erases a draft once its conversation is closed`, `an_administrator_passes_a_new_link_to_no_blocked_member`,
+Only their authors have read these later changes: the bound for a fast clock in the test of an offline `group accept`,
+`a timer erases a draft once its conversation is closed`, `an_administrator_passes_a_new_link_to_no_blocked_member`,
 the oracle of the groups' property test, `guards_that_withhold_the_log_cannot_stop_a_delivery_while_it_is_confirmed`, the model's excuse "erased at both ends",
 and the fixture `conversations-v4`, which has no conflict to resolve.

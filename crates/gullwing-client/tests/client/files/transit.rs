@@ -359,3 +359,28 @@ async fn a_saved_file_arrives_once_and_after_an_erasure_needs_at_most_one_resend
         check_transfer(seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has_failed_attempts=true")]
+async fn attempts_that_save_nothing_do_not_end_the_renewal_of_chunks() {
+    for has_failed_attempts in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let file = build_file(4 * CHUNK_LENGTH);
+        let id = interrupt_send(&network, &alice, &file, Duration::from_secs(4)).await;
+        for _ in 0..4 {
+            skip_days(&network, 1).await;
+            refill_tokens(&network, &alice, 140);
+            if has_failed_attempts {
+                network.lock().faults.byte_duration = Duration::from_millis(1);
+                timeout(Duration::from_secs(10), alice.resend_message(id, TIMEOUT)).await.ok();
+                alice.suspend();
+                network.lock().faults.byte_duration = Duration::ZERO;
+            }
+        }
+        skip_days(&network, 1).await;
+        resend_file(&network, &alice, id).await;
+        skip_days(&network, 4).await;
+        bob.run_poll(Full).await;
+        assert!(bob.read_file(id).is_ok(), "has_failed_attempts={has_failed_attempts}");
+    }
+}
