@@ -102,7 +102,9 @@ async function unlockApp(page, passphrase = PASSPHRASE) {
 
 /** Clicks the button with `name` in the topmost dialog, or else in the page. */
 async function clickButton(page, name) {
-  const scope = (await page.getByRole("dialog").count()) ? page.getByRole("dialog").last() : page;
+  // A dialog can close at any time, so each attempt selects the scope again.
+  const dialogs = page.getByRole("dialog");
+  const scope = dialogs.last().or(page.locator("body").filter({ hasNot: dialogs }));
   await scope.getByRole("button", { name, exact: true }).last().click();
 }
 
