@@ -83,6 +83,8 @@ pub(crate) struct RunPlan {
     pub device_network: DeviceNetwork,
     /// Whether devices report the link events of their slow operations.
     pub has_traces: bool,
+    /// Whether only the devices that report their phases are traced.
+    pub has_sampled_traces: bool,
     /// Whether each circuit costs a packet of its own between relays.
     pub has_unshared_packets: bool,
     /// Whether the devices' polls run only on idle cores.
@@ -100,6 +102,7 @@ impl RunPlan {
             relay_core_count: None,
             device_network: DeviceNetwork::default(),
             has_traces: false,
+            has_sampled_traces: false,
             has_unshared_packets: false,
             has_idle_polls: false,
         }

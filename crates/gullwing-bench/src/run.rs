@@ -64,10 +64,13 @@ pub struct RunOptions {
     /// Write the slowest twentieth of the sends after the warm-up to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     slow_sends: Option<PathBuf>,
-    /// Write the link events of operations that took over 3 s, and the undelivered and undeleted messages, to this
-    /// file.
+    /// Write the link events of sends over 0.6 s and polls over 3 s, and the undelivered and undeleted messages, to
+    /// this file.
     #[arg(long, value_name = "FILE")]
     traces: Option<PathBuf>,
+    /// Trace only every 13th device, which adds no CPU time.
+    #[arg(long, requires = "traces")]
+    sampled_traces: bool,
     /// Confine the relays to this many cores, and the devices and services to the others, to overload only the relays.
     #[arg(long)]
     relay_core_count: Option<NonZero<u16>>,
@@ -108,6 +111,7 @@ async fn run_on_hosts(options: &RunOptions, workload: Workload, hosts: Vec<HostE
         relay_core_count,
         device_network,
         has_traces,
+        has_sampled_traces: options.sampled_traces,
         has_unshared_packets: options.unshared_packets,
         has_idle_polls: options.idle_polls,
         ..RunPlan::new(workload, hosts)

@@ -13,9 +13,6 @@ use tokio::runtime::{Builder, Handle};
 /// Waking costs more than most of what a wake-up does. The wait counts in the polls' latency (`journal/device-cpu.md`).
 const BATCH_INTERVAL_DIVISOR: u32 = 15;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(10);
-/// Relays and sends get a core before the polls, which stand for phones with processors of their own. The polls' wait
-/// counts in their latency.
-const NICE_INCREMENT: i32 = 5;
 
 /// Lets every other thread preempt the calling one at once, which no nice value does.
 #[expect(unsafe_code, reason = "sched_setscheduler has no safe binding")]
@@ -25,7 +22,8 @@ fn set_idle_policy() {
     assert_eq!(result, 0, "a thread may lower its own priority");
 }
 
-/// Starts a runtime that runs until the process exits. If `is_idle`, it runs only on idle cores.
+/// Starts a runtime that runs until the process exits. It has the priority of the sends, unless `is_idle` confines it
+/// to idle cores.
 pub(super) fn start_poll_thread(round_trip_time: Duration, is_idle: bool) -> io::Result<Handle> {
     let (interval, next_batch_time) =
         (MAX_BATCH_INTERVAL.min(round_trip_time / BATCH_INTERVAL_DIVISOR), Mutex::new(Instant::now()));
@@ -37,8 +35,6 @@ pub(super) fn start_poll_thread(round_trip_time: Duration, is_idle: bool) -> io:
     let runtime = Builder::new_current_thread().enable_all().on_thread_park(wait_for_batch).build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name("bench-polls".to_owned()).spawn(move || {
-        // On Linux this applies to the calling thread only.
-        rustix::process::nice(NICE_INCREMENT).expect("a thread may lower its own priority");
         if is_idle {
             set_idle_policy();
         }

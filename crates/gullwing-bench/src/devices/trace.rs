@@ -22,7 +22,8 @@ use crate::phases::{OperationKind, PhaseSample};
 use crate::time::Time;
 
 /// An operation that takes longer from its scheduled time is reported.
-const MAX_NORMAL_DURATION: Duration = Duration::from_secs(3);
+const MAX_NORMAL_SEND_DURATION: Duration = Duration::from_millis(600);
+const MAX_NORMAL_POLL_DURATION: Duration = Duration::from_secs(3);
 /// The most events that a device keeps. Later ones are dropped.
 const MAX_EVENT_COUNT: usize = 400;
 /// The most operations of each kind that one worker reports for one minute of the schedule.
@@ -82,7 +83,8 @@ pub(super) struct DeviceTrace {
 impl DeviceTrace {
     /// Starts to observe the network of `environment`, if the run has traces or `device` reports its phases.
     pub(super) fn attach_to(environment: &mut Environment, worker: &Arc<Worker>, device: u32) -> Option<Arc<Self>> {
-        if !worker.emulator.plan.has_traces && !device.is_multiple_of(PHASE_SAMPLE_INTERVAL) {
+        let plan = &worker.emulator.plan;
+        if (!plan.has_traces || plan.has_sampled_traces) && !device.is_multiple_of(PHASE_SAMPLE_INTERVAL) {
             return None;
         }
         let trace = Arc::new(Self { worker: Arc::clone(worker), device, state: Mutex::default() });
@@ -190,7 +192,8 @@ impl Drop for TracedOperation<'_> {
     fn drop(&mut self) {
         let DeviceTrace { worker, state, .. } = self.trace;
         let (mut state, duration) = (state.lock(), worker.emulator.clock.now() - self.scheduled_time);
-        if worker.emulator.plan.has_traces && duration > MAX_NORMAL_DURATION && self.reserve_report() {
+        let max_duration = if self.kind == "send" { MAX_NORMAL_SEND_DURATION } else { MAX_NORMAL_POLL_DURATION };
+        if worker.emulator.plan.has_traces && duration > max_duration && self.reserve_report() {
             worker.records.lock().traces.push(self.build_row(duration, &state.events).to_string());
         }
         state.operation_count -= 1;
