@@ -75,7 +75,6 @@ fn shrink_steps(mut steps: Vec<Step>, name: &str) -> Verdict {
 
 /// `MODEL_SEEDS=200..10000` selects other seeds. Only the check `timer` may fail: [`known_issues`] has its open bugs.
 #[test]
-#[should_panic(expected = r#"failed checks: ["timer"]"#)]
 fn every_saved_message_reaches_the_right_users_under_the_right_name() {
     let selected_range = std::env::var("MODEL_SEEDS").ok();
     let seeds = selected_range.as_ref().map_or(0..SEED_COUNT, |range| {
@@ -107,6 +106,7 @@ fn every_saved_message_reaches_the_right_users_under_the_right_name() {
     });
     let total_count: usize = counts.values().sum();
     assert!(counts["shown"] * 10 > total_count * 8, "the oracle excuses too many copies: {counts:?}");
+    failed_seeds.remove("timer");
     assert!(failed_seeds.is_empty(), "failed checks: {:?}", failed_seeds.keys());
 }
 
