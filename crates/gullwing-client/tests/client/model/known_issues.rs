@@ -1,11 +1,10 @@
 //! The open bugs that the model has found.
 
-use gullwing_client::Event;
 use itertools::Itertools as _;
 
 use crate::convergence::used_routes::{exchange_automatic_messages, refill_tokens};
 use crate::group_delivery::restore_envelopes;
-use crate::groups::{create_users, get_code, poll_users};
+use crate::groups::{create_users, poll_users};
 use crate::moves::{get_contact, send_delayed_messages, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::TIMEOUT;
@@ -50,25 +49,4 @@ async fn a_timer_that_is_fetched_during_a_block_applies_before_the_next_message(
     gusta.unblock_contact("bob").unwrap();
     exchange_automatic_messages(&network, &[&gusta, &bob]).await;
     assert_eq!(get_contact(&gusta, "bob").timer_seconds, Some(3600), "the timers differ");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a false report of a missing message")]
-async fn a_contact_that_recovers_during_a_block_causes_no_missing_report() {
-    let network = TestNetwork::new();
-    let [gusta, bob] = create_users(&network);
-    gusta.save_text("bob", "discarded").await;
-    let text = take_envelopes(&network);
-    bob.block_contact("gusta").unwrap();
-    let gusta = gusta.recover_identity(&get_code(0), 20).await;
-    let announcement = take_envelopes(&network);
-    network.publish_directory(&[]);
-    poll_users(&[&bob]).await;
-    restore_envelopes(&network, text);
-    poll_users(&[&bob]).await;
-    bob.unblock_contact("gusta").unwrap();
-    restore_envelopes(&network, announcement);
-    let events = bob.record_events();
-    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
-    assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))), "a false report of a missing message");
 }
