@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::contacts::find_contact;
 use crate::messaging::drafts::Draft;
+use crate::messaging::file_sending::is_descriptor_sealed;
 use crate::messaging::group_changes::list_queued_instructions;
 use crate::messaging::lifecycle::{confirm_conversation, is_unchecked};
 use crate::messaging::outbox::shared_values::list_queued_values;
@@ -19,6 +20,7 @@ use crate::messaging::submission::{QueuedMessage, has_submission, queue_message,
 use crate::scheduler::{
     RetryPolicy, attempt_messages, build_pending_report, read_clocks, run_attempts, synchronize_groups,
 };
+use crate::send::SendError;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, ErrorKind, SendOptions, SendReport, SendStatus};
 
@@ -181,8 +183,11 @@ impl Client {
     ) -> Result<SendReport, ClientError> {
         let result = self.run_send(id, deadline, group_progress).await;
         let Err(error) = result else { return result };
-        // After a failure of the store, the relays may have the message.
+        // After a failure of the store, the relays may have the message. So they may if only a file's renewal lacks tokens.
+        let is_renewal = matches!(error, ClientError::Send(SendError::Token(_)))
+            && self.store().read(|transaction| is_descriptor_sealed(transaction, id)).unwrap_or(true);
         if error.kind() != ErrorKind::Storage
+            && !is_renewal
             && let Ok(saved_report) = self.store().write(|transaction| match read_saved_report(transaction, id)? {
                 None => withdraw_message(transaction, id).map(|_| None),
                 report => Ok(report),

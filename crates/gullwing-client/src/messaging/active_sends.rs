@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce};
 use tokio::time::{Instant, timeout_at};
 
+use crate::model::ids::FileKey;
 use crate::model::send_report::SendReport;
 
 /// The most attempts at once that no send is waiting for.
@@ -63,7 +64,11 @@ impl Default for ActiveSends {
         Self {
             sends: Mutex::default(),
             interruption: Notify::new(),
-            chunk_window: ChunkWindow { permits: Semaphore::new(1), state: Mutex::new((1, Duration::MAX)) },
+            chunk_window: ChunkWindow {
+                permits: Semaphore::new(1),
+                file_locks: Mutex::default(),
+                state: Mutex::new((1, Duration::MAX)),
+            },
             background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
         }
     }
@@ -86,6 +91,8 @@ impl ActiveSends {
 /// Sends only as many chunks at once as the link carries without a queue, in which a short message would wait.
 pub(crate) struct ChunkWindow {
     permits: Semaphore,
+    /// Only one chunk of each file waits for a permit, so files alternate, however many recipients each has.
+    file_locks: Mutex<BTreeMap<Option<FileKey>, Arc<tokio::sync::Mutex<()>>>>,
     /// The number of permits, and the shortest time that a chunk has taken.
     state: Mutex<(usize, Duration)>,
 }
@@ -98,7 +105,13 @@ pub(crate) struct ChunkSlot<'a> {
 }
 
 impl ChunkWindow {
-    pub(crate) async fn acquire_slot(&self) -> ChunkSlot<'_> {
+    pub(crate) async fn acquire_slot(&self, file_key: Option<FileKey>) -> ChunkSlot<'_> {
+        let file_lock = {
+            let mut locks = self.file_locks.lock();
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+            locks.entry(file_key).or_default().clone()
+        };
+        let _file_guard = file_lock.lock().await;
         let permit = self.permits.acquire().await.expect("the semaphore is never closed");
         ChunkSlot { window: self, permit, start_time: Instant::now() }
     }

@@ -1,28 +1,39 @@
 //! The chunks of an outgoing file. Each enters the outbox only when it is about to be sent, and the descriptor is sealed
 //! after the last, so the descriptor's state is that of the file.
 //!
-//! When the descriptor is sealed, each chunk is confirmed or is retained for as long as a new message.
+//! A chunk is *old* if it is unconfirmed and expires before a new message would. The descriptor is put as soon as the relays
+//! have every chunk, so that the recipient can get the file, but its save is recorded only once the old chunks are renewed.
 
-use gullwing_protocol::message::{CHUNK_LENGTH, MessageId, MessageSeed};
+use gullwing_protocol::message::{CHUNK_LENGTH, MessageId, MessageSeed, count_file_envelopes};
 use gullwing_protocol::time::Epoch;
 
-use super::outbox::{OutboxRecord, Payload, get_oldest_retained_epoch};
+use super::outbox::{OutboxRecord, Payload, get_oldest_retained_epoch, queue_repeat};
 use super::submission::assign_position;
 use crate::conversations::{Confirmation, SentMessage};
-use crate::files;
 use crate::model::ids::FileKey;
+use crate::model::message::MessageDirection;
 use crate::model::peer_state::PeerVersion;
 use crate::model::stream::FINAL_REPEAT_AGE;
 use crate::routing::Router;
+use crate::send::read_progress;
 use crate::store::{StoreError, Table, Transaction};
 use crate::unlisted::{self, BodySource, UnlistedMessage};
+use crate::{files, history};
 
-/// For each pending descriptor, the epochs in which chunks were saved again because of their age.
+/// For each pending descriptor, the epochs in which an old chunk was saved again.
 const RENEWAL_EPOCHS: Table<MessageId, Vec<Epoch>> = Table::local("chunk_renewal_epochs");
 
-/// After renewals in this many epochs, the link or the allowance evidently cannot carry the file within one. Its chunks then
-/// count until they expire, because it would otherwise never be saved.
+/// After renewals in this many epochs, the link or the allowance evidently cannot carry the file within one. It is then saved
+/// before the last renewal, because it would otherwise never be.
 const MAX_RENEWAL_COUNT: usize = 3;
+
+#[derive(PartialEq)]
+enum ChunkState {
+    /// The recipient cannot be expected to get it.
+    Unsent,
+    Old,
+    Sent,
+}
 
 /// Stores `content` under `key`, unless a message to another member of a list has done so.
 pub(super) fn insert_chunks(transaction: &mut dyn Transaction, key: FileKey, content: &[u8]) -> Result<(), StoreError> {
@@ -34,41 +45,93 @@ pub(super) fn insert_chunks(transaction: &mut dyn Transaction, key: FileKey, con
     Ok(())
 }
 
-/// Returns the indexes of the chunks of the descriptor with `seed` that the peer with `version` cannot be expected to get.
+/// Returns the indexes of the chunks of the descriptor with `seed` that the peer with `version` cannot be expected to get,
+/// and those of the old ones, oldest first.
 pub(crate) fn list_unsent_chunks(
     router: &Router,
     transaction: &mut dyn Transaction,
     (seed, chunk_count): (MessageSeed, u32),
     version: PeerVersion,
-) -> Result<Vec<u32>, StoreError> {
-    let (oldest_epoch, mut chunks) = (select_oldest_epoch(router, transaction, seed.derive_id())?, Vec::new());
+) -> Result<(Vec<u32>, Vec<u32>), StoreError> {
+    let (mut unsent_indexes, mut old_chunks) = (Vec::new(), Vec::new());
     for index in 0..chunk_count {
-        let chunk = SentMessage::load(transaction, seed.derive_chunk_seed(index).derive_id())?;
-        if chunk.as_ref().is_none_or(|chunk| !is_chunk_sent(router, chunk, version, oldest_epoch)) {
-            chunks.push((chunk.and_then(|chunk| find_save_epoch(&chunk, version)), index));
+        match SentMessage::load(transaction, seed.derive_chunk_seed(index).derive_id())? {
+            None => unsent_indexes.push(index),
+            Some(chunk) => match compute_chunk_state(router, &chunk, version) {
+                ChunkState::Unsent => unsent_indexes.push(index),
+                ChunkState::Old => old_chunks.push((find_save_epoch(&chunk, version), index)),
+                ChunkState::Sent => {}
+            },
         }
     }
-    // The unsaved ones are first, and then the oldest, so that each attempt makes progress.
-    chunks.sort_unstable();
-    Ok(chunks.into_iter().map(|(_, index)| index).collect())
+    old_chunks.sort_unstable();
+    Ok((unsent_indexes, old_chunks.into_iter().map(|(_, index)| index).collect()))
 }
 
-/// Returns the oldest epoch in which a save of an unconfirmed chunk counts for the descriptor `id`.
-fn select_oldest_epoch(router: &Router, transaction: &mut dyn Transaction, id: MessageId) -> Result<Epoch, StoreError> {
+/// Returns the oldest epoch that accepts puts.
+fn get_open_epoch(router: &Router) -> Epoch {
     let calendar = &router.genesis().parameters.calendar;
-    let open_epoch = calendar.get_epoch(router.now() - calendar.grace());
-    let renewal_epochs = RENEWAL_EPOCHS.get(transaction, &id)?.unwrap_or_default();
-    let renewal_count = renewal_epochs.into_iter().filter(|epoch| *epoch < open_epoch).count();
-    Ok(if renewal_count < MAX_RENEWAL_COUNT { open_epoch } else { get_oldest_retained_epoch(router) })
+    calendar.get_epoch(router.now() - calendar.grace())
 }
 
-fn record_renewal(router: &Router, transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+/// Returns whether the descriptor `id` may be saved before its old chunks are renewed.
+pub(crate) fn has_exhausted_renewals(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<bool, StoreError> {
+    let epochs = RENEWAL_EPOCHS.get(transaction, &id)?.unwrap_or_default();
+    Ok(epochs.into_iter().filter(|epoch| *epoch < get_open_epoch(router)).count() >= MAX_RENEWAL_COUNT)
+}
+
+/// Records that an old chunk of the descriptor `id` has just been saved again.
+pub(crate) fn record_renewal(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<(), StoreError> {
     let (mut epochs, epoch) = (RENEWAL_EPOCHS.get(transaction, &id)?.unwrap_or_default(), router.get_current_epoch());
-    if epochs.contains(&epoch) {
+    if epochs.contains(&epoch) || OutboxRecord::load(transaction, id)?.is_none() {
         return Ok(());
     }
     epochs.push(epoch);
     RENEWAL_EPOCHS.put(transaction, &id, &epochs)
+}
+
+/// Returns the tokens that the renewal of the chunks with `indexes` needs, in the file of `length` bytes whose descriptor has
+/// `seed`. A chunk with a usable seal has paid.
+pub(crate) fn count_renewal_tokens(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (seed, length): (MessageSeed, usize),
+    indexes: &[u32],
+) -> Result<usize, StoreError> {
+    let count_envelopes = |length| count_file_envelopes(length, router.genesis().parameters.coding);
+    let mut token_count = 0;
+    for &index in indexes {
+        let progress = read_progress(transaction, seed.derive_chunk_seed(index).derive_id())?;
+        if progress.is_none_or(|progress| progress.epoch < get_open_epoch(router)) {
+            token_count +=
+                count_envelopes(CHUNK_LENGTH.min(length - index as usize * CHUNK_LENGTH)) - count_envelopes(0);
+        }
+    }
+    Ok(token_count)
+}
+
+/// Queues repeats of the old chunks with `indexes`, which outlast the save of the descriptor with `seed`. Returns their ids.
+pub(crate) fn queue_renewals(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    seed: MessageSeed,
+    indexes: &[u32],
+) -> Result<Vec<MessageId>, StoreError> {
+    let ids = Vec::from_iter(indexes.iter().map(|&index| seed.derive_chunk_seed(index).derive_id()));
+    for &id in &ids {
+        SentMessage::load(transaction, id)?
+            .map(|chunk| queue_repeat(router, transaction, &chunk, false))
+            .transpose()?;
+    }
+    Ok(ids)
 }
 
 /// Forgets the renewals of the descriptor `id`, which leaves the outbox.
@@ -88,15 +151,16 @@ pub(crate) fn queue_chunk(
         return Ok(None);
     };
     let seed = seed.derive_chunk_seed(index);
-    let (chunk_id, oldest_epoch) = (seed.derive_id(), select_oldest_epoch(router, transaction, id)?);
+    let chunk_id = seed.derive_id();
     let mut chunk = match SentMessage::load(transaction, chunk_id)? {
-        Some(chunk) if is_chunk_sent(router, &chunk, version, oldest_epoch) => return Ok(None),
-        Some(chunk) => {
-            if find_save_epoch(&chunk, version).is_some() {
-                record_renewal(router, transaction, id)?;
-            }
+        Some(chunk) if compute_chunk_state(router, &chunk, version) == ChunkState::Sent => return Ok(None),
+        Some(mut chunk) => {
             // The recipient acknowledges its old number whether or not it still has it, so it needs a new one.
             let position = chunk.position.filter(|_| !chunk.is_confirmed());
+            // It stays unsent if this attempt fails.
+            if chunk.confirmation != Confirmation::Unconfirmed {
+                chunk.last_save.iter_mut().for_each(|save| save.peer_version = None);
+            }
             SentMessage { confirmation: Confirmation::Unconfirmed, position, seed: Some(seed), ..chunk }
         }
         None => {
@@ -121,10 +185,15 @@ fn find_save_epoch(chunk: &SentMessage, version: PeerVersion) -> Option<Epoch> {
     chunk.last_save.as_ref().filter(|save| save.peer_version == Some(version)).map(|save| save.epoch)
 }
 
-/// A recipient keeps the chunks of an incomplete file for the retention beyond [`FINAL_REPEAT_AGE`].
-fn is_chunk_sent(router: &Router, chunk: &SentMessage, version: PeerVersion, oldest_epoch: Epoch) -> bool {
-    let oldest_epoch = if chunk.is_confirmed() { router.get_current_epoch() - FINAL_REPEAT_AGE } else { oldest_epoch };
-    find_save_epoch(chunk, version).is_some_and(|epoch| epoch >= oldest_epoch)
+fn compute_chunk_state(router: &Router, chunk: &SentMessage, version: PeerVersion) -> ChunkState {
+    let Some(epoch) = find_save_epoch(chunk, version) else { return ChunkState::Unsent };
+    match chunk.confirmation {
+        // A recipient keeps the chunks of an incomplete file for the retention beyond this age.
+        Confirmation::Confirmed { .. } if epoch >= router.get_current_epoch() - FINAL_REPEAT_AGE => ChunkState::Sent,
+        Confirmation::Unconfirmed if epoch >= get_open_epoch(router) => ChunkState::Sent,
+        Confirmation::Unconfirmed if epoch >= get_oldest_retained_epoch(router) => ChunkState::Old,
+        _ => ChunkState::Unsent,
+    }
 }
 
 /// Returns the chunks of the descriptor `id` that have been queued, and are not confirmed.
@@ -159,4 +228,16 @@ pub(super) fn compute_saved_length(transaction: &mut dyn Transaction, id: Messag
         length += if is_saved { CHUNK_LENGTH as u64 } else { 0 };
     }
     Ok(length)
+}
+
+/// Returns the file of the sent message `id`.
+pub(crate) fn find_file_key(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<FileKey>, StoreError> {
+    let entry_id = unlisted::find_entry_id(transaction, id)?;
+    Ok(history::get_record(transaction, (MessageDirection::Outgoing, entry_id))?.and_then(|record| record.file_key))
+}
+
+/// Returns whether the queued message `id` is a descriptor that has been sealed, so that its recipient may get the file.
+pub(crate) fn is_descriptor_sealed(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    let is_sealed = OutboxRecord::load(transaction, id)?.is_some_and(|record| record.seal.is_some());
+    Ok(is_sealed && !unlisted::list_child_ids(transaction, id)?.is_empty())
 }

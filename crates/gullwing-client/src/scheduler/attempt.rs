@@ -27,7 +27,6 @@ use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
 use crate::messaging::routes::{Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::time_corrections::correct_times;
-use crate::model::peer_state::PeerVersion;
 use crate::routing::{Router, RoutingError};
 use crate::send::{OutgoingMessage, Saved, SendError};
 use crate::store::{StoreError, Transaction};
@@ -44,10 +43,23 @@ pub(super) enum AttemptOutcome {
     Held(Hold),
 }
 
-/// The chunks of a file that the peer with `version` lacks.
+/// The chunks that must be saved before the descriptor `message`.
 pub(super) struct UnsentChunks {
+    pub message: Box<PreparedMessage>,
+    /// Those that its recipient cannot be expected to get.
     pub indexes: Vec<u32>,
-    pub version: PeerVersion,
+    /// Those that expire before it would.
+    pub old_indexes: Vec<u32>,
+}
+
+/// What an attempt does with a descriptor whose chunks are all at the relays, although some are old.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OldChunkPolicy {
+    /// It returns those chunks.
+    Return,
+    /// It puts the descriptor, and leaves it in the outbox.
+    Put,
+    Save,
 }
 
 /// Connects to the guards that the messages which are due now would use. Sends nothing, and returns
@@ -81,6 +93,16 @@ pub(super) async fn attempt_message(
     id: MessageId,
     record_progress: &(dyn Fn() + Sync),
 ) -> Result<ControlFlow<AttemptOutcome, UnsentChunks>, ClientError> {
+    attempt_with_policy(client, id, OldChunkPolicy::Return, record_progress).await
+}
+
+/// Like [`attempt_message`], with another `policy`.
+pub(super) async fn attempt_with_policy(
+    client: &Client,
+    id: MessageId,
+    policy: OldChunkPolicy,
+    record_progress: &(dyn Fn() + Sync),
+) -> Result<ControlFlow<AttemptOutcome, UnsentChunks>, ClientError> {
     let router = client.router();
     loop {
         let message = match client.store().read(|transaction| prepare_message(router, transaction, id))? {
@@ -100,8 +122,10 @@ pub(super) async fn attempt_message(
             erase_outgoing_messages(client)?;
             continue;
         }
-        if let Some(chunks) = client.store().read(|transaction| find_unsent_chunks(router, transaction, &message))? {
-            return Ok(Continue(chunks));
+        if let Some((indexes, old_indexes)) =
+            client.store().read(|transaction| find_unsent_chunks(router, transaction, &message, policy))?
+        {
+            return Ok(Continue(UnsentChunks { message, indexes, old_indexes }));
         }
         let written_at = match message.record.payload {
             Payload::Content { written_at } => written_at,
@@ -113,12 +137,15 @@ pub(super) async fn attempt_message(
             // The transaction of the seal repeats this read, and reports its error.
             client.store().read(|transaction| message.order_timestamp(router, transaction, time)).unwrap_or(time)
         };
-        let saved = match Box::pin(put_message(client, &message, &get_timestamp, record_progress)).await {
+        let saved = match Box::pin(put_message(client, &message, policy, &get_timestamp, record_progress)).await {
             Err(SendError::NotQueued) => continue,
             result => result?,
         };
         Box::pin(verify_epoch_opening(client, saved.epoch)).await?;
         let report = SendReport::new(id, SendStatus::Saved, Some(saved.clone()));
+        if policy == OldChunkPolicy::Put {
+            return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));
+        }
         let result = client.store().write(|transaction| {
             let Some(record) = message.find_record(transaction)? else { return Ok(None) };
             correct_times(router, transaction)?;
@@ -152,16 +179,20 @@ async fn check_clock(router: &Router, guard_half: GuardHalf) -> Result<(), SendE
     Ok(router.get_checked_time().map(drop).ok_or(RoutingError::NoGuard)?)
 }
 
-/// Returns the chunks that must be saved before `message`, if there are any.
+/// Returns the indexes of the unsent and of the old chunks, if `policy` requires any of them to be saved before `message`.
+#[expect(clippy::type_complexity, reason = "the tuple is the result of `list_unsent_chunks`")]
 fn find_unsent_chunks(
     router: &Router,
     transaction: &mut dyn Transaction,
     message: &PreparedMessage,
-) -> Result<Option<UnsentChunks>, StoreError> {
+    policy: OldChunkPolicy,
+) -> Result<Option<(Vec<u32>, Vec<u32>)>, StoreError> {
     let chunk_count @ 1.. = message.count_chunks() else { return Ok(None) };
-    let version = message.destination.version;
-    let indexes = list_unsent_chunks(router, transaction, (message.record.seed, chunk_count), version)?;
-    Ok((!indexes.is_empty()).then_some(UnsentChunks { indexes, version }))
+    let chunks =
+        list_unsent_chunks(router, transaction, (message.record.seed, chunk_count), message.destination.version)?;
+    Ok(Some(chunks).filter(|(indexes, old_indexes)| {
+        !indexes.is_empty() || (policy == OldChunkPolicy::Return && !old_indexes.is_empty())
+    }))
 }
 
 /// Learns whether the device `id` is revoked, on the connection that its send needs anyway. Returns early if a new
@@ -200,6 +231,7 @@ fn read_final_result(
 async fn put_message(
     client: &Client,
     message: &PreparedMessage,
+    policy: OldChunkPolicy,
     get_timestamp: &(dyn Fn() -> Timestamp + Sync),
     record_progress: &(dyn Fn() + Sync),
 ) -> Result<Saved, SendError> {
@@ -217,7 +249,7 @@ async fn put_message(
         // The chunks of a descriptor age while it waits for a guard or a token.
         is_queued: &|transaction| {
             Ok(message.find_record(transaction)?.is_some()
-                && find_unsent_chunks(router, transaction, message)?.is_none())
+                && find_unsent_chunks(router, transaction, message, policy)?.is_none())
         },
         guard_half: destination.derive_guard_half(),
         seal: &seal,

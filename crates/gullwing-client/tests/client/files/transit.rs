@@ -361,7 +361,6 @@ async fn a_saved_file_arrives_once_and_after_an_erasure_needs_at_most_one_resend
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has_failed_attempts=true")]
 async fn attempts_that_save_nothing_do_not_end_the_renewal_of_chunks() {
     for has_failed_attempts in [false, true] {
         let (network, alice, bob) = create_mutual_contacts();
@@ -382,5 +381,72 @@ async fn attempts_that_save_nothing_do_not_end_the_renewal_of_chunks() {
         skip_days(&network, 4).await;
         bob.run_poll(Full).await;
         assert!(bob.read_file(id).is_ok(), "has_failed_attempts={has_failed_attempts}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_good_link_renews_every_chunk_after_days_of_partial_renewals() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let file = build_file(8 * CHUNK_LENGTH);
+    let id = interrupt_send(&network, &alice, &file, Duration::from_secs(7)).await;
+    for _ in 0..5 {
+        skip_days(&network, 1).await;
+        refill_tokens(&network, &alice, 140);
+        network.lock().faults.byte_duration = Duration::from_micros(20);
+        timeout(Duration::from_secs(5), alice.resend_message(id, TIMEOUT)).await.ok();
+        alice.suspend();
+        let renewal_epochs = alice.store.read(|transaction| transaction.list_records("chunk_renewal_epochs", 1));
+        if renewal_epochs.unwrap().first().is_some_and(|(_, epochs)| epochs[0] == 3) {
+            break;
+        }
+    }
+    network.lock().faults.byte_duration = Duration::ZERO;
+    assert!(get_last_message(&alice).is_pending);
+    skip_days(&network, 1).await;
+    resend_file(&network, &alice, id).await;
+    assert_eq!(alice.list_outbox().unwrap().len(), 0);
+    skip_days(&network, 7).await;
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).is_ok_and(|content| content == file.content));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_whose_renewal_exceeds_the_tokens_arrives_and_stays_pending() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let file = build_file(8 * CHUNK_LENGTH);
+    let id = interrupt_send(&network, &alice, &file, Duration::from_secs(7)).await;
+    let saved_count = get_last_message(&alice).saved_length.unwrap() as usize / CHUNK_LENGTH;
+    skip_days(&network, 1).await;
+    // They pay for the other chunks, the descriptor and one renewal.
+    refill_tokens(&network, &alice, 16 * (8 - saved_count) + 1 + 16 - alice.count_tokens().unwrap());
+    let report = alice.resend_message(id, TIMEOUT).await.unwrap();
+    assert!(report.pending_reason.unwrap().contains("more token(s) are needed"));
+    assert!(saved_count > 1 && get_last_message(&alice).is_pending);
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).is_ok_and(|content| content == file.content));
+    assert_eq!(alice.count_tokens().unwrap(), 16);
+    resend_file(&network, &alice, id).await;
+    assert_eq!(bob.run_poll(Full).await.delivered, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_file_does_not_wait_for_the_chunks_of_a_list() {
+    let (network, alice, _bob) = create_mutual_contacts();
+    let names = Vec::from_iter((0..12).map(|index| format!("member-{index}")));
+    for (seed, name) in (100..).zip(&names) {
+        alice.add_contact(name, &User::new(&network, seed).get_link(None).unwrap()).unwrap();
+    }
+    alice.create_broadcast_list("team", &names).unwrap();
+    let (long_file, options) = (build_file(16 * CHUNK_LENGTH), SendOptions::default());
+    alice.mint_tokens(700);
+    network.lock().faults.byte_duration = Duration::from_micros(20);
+    let send_short_file = async {
+        sleep(Duration::from_secs(5)).await;
+        alice.send_file("bob", &build_file(2 * CHUNK_LENGTH), &options, Duration::from_secs(30)).await.unwrap()
+    };
+    tokio::select! {
+        biased;
+        reports = alice.send_prepared_file("team", &long_file, false, &options, TIMEOUT) => panic!("{reports:?}"),
+        reports = send_short_file => assert_eq!(reports[0].result.as_ref().unwrap().status, SendStatus::Saved),
     }
 }
