@@ -12,9 +12,9 @@ use crate::files::{FileError, WithPath as _, replace_file};
 const SEPARATE_LOCATION: &str = "separate file system\n";
 const SHARED_LOCATION: &str = "file system of the data directory\n";
 
-/// Checks the subdirectory `name` of `data_directory` before a node or command writes to it. If it was used before and is
-/// now empty, this logs a warning, or fails if it is no longer on a separate file system. Whatever the node stored in an
-/// unmounted mount point would be hidden by the next mount.
+/// Checks the subdirectory `name` of `data_directory` before a node or command writes to it. Fails if it is no longer on
+/// a separate file system: an unmounted mount point can have stale files, and the next mount would hide whatever the node
+/// stored there. Logs a warning if it was used before and is now empty.
 pub fn check_volume(data_directory: &Path, name: &str) -> Result<(), FileError> {
     let path = data_directory.join(name);
     let record_path = path.with_extension("location");
@@ -22,16 +22,14 @@ pub fn check_volume(data_directory: &Path, name: &str) -> Result<(), FileError> 
     let parent_device = fs::metadata(data_directory).with_path(data_directory)?.dev();
     let metadata = ignore_absence(fs::metadata(&path)).with_path(&path)?;
     let is_separate = metadata.is_some_and(|metadata| metadata.dev() != parent_device);
-    if let Some(previous_location) = &previous_location
-        && is_empty(&path)?
-    {
-        if previous_location == SEPARATE_LOCATION && !is_separate {
-            let reason = format!(
-                "the volume of the last start is not mounted: mount it, or remove {} to start without its content",
-                record_path.display()
-            );
-            return Err(FileError::invalid(&path, reason));
-        }
+    if previous_location.as_deref() == Some(SEPARATE_LOCATION) && !is_separate {
+        let reason = format!(
+            "the volume of the last start is not mounted: mount it, or remove {} to start with what is here instead",
+            record_path.display()
+        );
+        return Err(FileError::invalid(&path, reason));
+    }
+    if previous_location.is_some() && is_empty(&path)? {
         tracing::warn!("{} is empty although this node has run before, so it starts without that data", path.display());
     }
     let location = if is_separate { SEPARATE_LOCATION } else { SHARED_LOCATION };
@@ -78,5 +76,16 @@ mod tests {
         }
         fs::remove_file(directory.path().join("state.location")).unwrap();
         check_state().unwrap();
+    }
+
+    #[test]
+    fn refuses_the_files_that_the_volume_has_hidden() {
+        let (directory, volume) = (tempfile::tempdir_in(".").unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let path = directory.path().join("state");
+        std::os::unix::fs::symlink(volume.path(), &path).unwrap();
+        check_volume(directory.path(), "state").unwrap();
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        fs::write(path.join("stale"), "").unwrap();
+        assert!(check_volume(directory.path(), "state").unwrap_err().to_string().contains("is not mounted"));
     }
 }
