@@ -179,10 +179,16 @@ pub fn read_secret_file(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
     fs::read(path).map(Zeroizing::new).with_path(path)
 }
 
-/// Reads a key written by [`create_key_file`].
+/// Reads a key written by [`create_key_file`], to which an editor may have added a byte order mark.
 pub fn read_key_file(path: &Path) -> Result<SigningKey, FileError> {
     let mut seed = Zeroizing::new([0; 32]);
-    read_secret_file(path)?
+    let content = read_secret_file(path)?;
+    if content.starts_with(b"\xff\xfe") || content.starts_with(b"\xfe\xff") {
+        return Err(FileError::invalid(path, "the file is encoded as UTF-16, expected UTF-8"));
+    }
+    content
+        .strip_prefix("\u{feff}".as_bytes())
+        .unwrap_or(&content)
         .trim_ascii()
         .strip_prefix(KEY_PREFIX.as_bytes())
         .and_then(|digits| hex::decode_to_slice(digits, seed.as_mut()).ok())
@@ -245,6 +251,20 @@ mod tests {
         let key = create_key_file(&path).unwrap();
         assert_eq!(create_key_file(&path).unwrap_err().cause.kind(), io::ErrorKind::AlreadyExists);
         assert_eq!(read_key_file(&path).unwrap().public_key(), key.public_key());
+    }
+
+    #[test]
+    fn reads_a_key_file_with_a_byte_order_mark_or_names_its_encoding() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(IDENTITY_FILE_NAME);
+        let key = create_key_file(&path).unwrap();
+        let text = format!("\u{feff}{}", fs::read_to_string(&path).unwrap());
+        fs::write(&path, &text).unwrap();
+        assert_eq!(read_key_file(&path).unwrap().public_key(), key.public_key());
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            fs::write(&path, Vec::from_iter(text.encode_utf16().flat_map(encode_unit))).unwrap();
+            assert!(read_key_file(&path).err().unwrap().to_string().contains("UTF-16"));
+        }
     }
 
     #[test]
