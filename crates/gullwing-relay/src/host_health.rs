@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use gullwing_protocol::fragment::Fragment;
+use gullwing_runtime::disk::Disk;
 use gullwing_transport::corrected_clock::CorrectedClock;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -13,6 +14,8 @@ use crate::store::{PutOutcome, Store, StoreDecorator, StoreError, StoreStatistic
 
 /// A store with less free capacity counts as full.
 const MIN_FREE_BYTES: u64 = 4096;
+/// A file system with less free space counts as full. Most refuse writes while they still report a few blocks.
+const MIN_AVAILABLE_BYTES: u64 = 256 << 10;
 /// For how long a failed put is reported if no other follows. A relay gets no puts in two of three epochs.
 const PUT_ERROR_LIFETIME: Duration = Duration::from_secs(600);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -27,13 +30,14 @@ struct Observations {
 /// Observes the clock, and the writes to the store that it decorates.
 pub(crate) struct HostHealth {
     store: Arc<dyn Store>,
+    disk: Arc<dyn Disk>,
     pub(crate) clock: Arc<CorrectedClock>,
     observations: Mutex<Observations>,
 }
 
 impl HostHealth {
-    pub(crate) fn new(store: Arc<dyn Store>, clock: Arc<CorrectedClock>) -> Self {
-        Self { store, clock, observations: Mutex::default() }
+    pub(crate) fn new(store: Arc<dyn Store>, disk: Arc<dyn Disk>, clock: Arc<CorrectedClock>) -> Self {
+        Self { store, disk, clock, observations: Mutex::default() }
     }
 
     /// Describes each current fault.
@@ -41,11 +45,15 @@ impl HostHealth {
         let StoreStatistics { used_bytes, capacity_bytes, .. } = self.store.get_statistics();
         let limit_fault = (used_bytes + MIN_FREE_BYTES > capacity_bytes)
             .then(|| format!("the store is full: it uses {used_bytes} bytes, and disk_limit is {capacity_bytes}"));
+        // The errors of writes are lost at a restart, and a relay without puts has none.
+        let available_bytes = self.disk.get_available_bytes().filter(|bytes| *bytes < MIN_AVAILABLE_BYTES);
+        let space_fault =
+            available_bytes.map(|bytes| format!("the file system is full: state/ has {bytes} bytes left"));
         let observations = self.observations.lock();
         let put_error = observations.put_error.as_ref().filter(|(_, time)| time.elapsed() < PUT_ERROR_LIFETIME);
         let write_error = observations.commit_error.as_ref().or(put_error.map(|(error, _)| error));
         let disk_fault = write_error.map(|error| format!("the disk refuses writes: {error}"));
-        let faults = [limit_fault, disk_fault, self.clock.describe_fault()].into_iter().flatten();
+        let faults = [limit_fault, disk_fault, space_fault, self.clock.describe_fault()].into_iter().flatten();
         faults.chain(self.store.replica().list_faults()).collect()
     }
 

@@ -167,7 +167,8 @@ impl Node {
         ledger.adopt_directory(&directory.borrow());
         let clock = CorrectedClock::start(inputs.clock, &inputs.genesis.parameters, &ledger).await;
         inputs.clock = clock.clone();
-        let health = Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&clock)));
+        let health =
+            Arc::new(HostHealth::new(wrap_store(Arc::new(store)), Arc::clone(&inputs.disk), Arc::clone(&clock)));
         let mut tasks = JoinSet::new();
         tasks.spawn(clock.run_checks(ledger.clone()));
         tasks.spawn(Arc::clone(&health).run_checks());

@@ -23,6 +23,10 @@ pub trait Disk: Send + Sync + 'static {
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Makes earlier creations, removals and renames durable.
     async fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the bytes that the file system has left for unprivileged users, if it reports them.
+    fn get_available_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// A file. A power loss may discard any subset of the writes since the last [`File::sync_data`].
@@ -113,6 +117,12 @@ impl Disk for SystemDisk {
     async fn sync_directory(&self) -> io::Result<()> {
         let directory = fs::File::open(&self.directory).with_path(&self.directory)?;
         tokio::task::spawn_blocking(move || directory.sync_all()).await?
+    }
+
+    fn get_available_bytes(&self) -> Option<u64> {
+        // A FUSE file system without statistics reports no blocks.
+        let statistics = rustix::fs::statvfs(&self.directory).ok().filter(|statistics| statistics.f_blocks > 0)?;
+        Some(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 }
 

@@ -139,6 +139,11 @@ impl MemoryDisk {
 
 #[async_trait]
 impl Disk for MemoryDisk {
+    fn get_available_bytes(&self) -> Option<u64> {
+        let state = self.0.lock();
+        state.capacity_bytes.map(|capacity| capacity.saturating_sub(state.count_used_bytes()) as u64)
+    }
+
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let DiskState { names, inodes, .. } = &mut *self.0.lock();
         let number = *names.entry(name.to_owned()).or_insert_with(|| {

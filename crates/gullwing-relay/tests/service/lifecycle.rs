@@ -218,6 +218,24 @@ async fn is_unhealthy_while_its_disk_or_its_store_is_full() {
     assert!(response.ends_with("and disk_limit is 5120\n"), "{response}");
 }
 
+#[tokio::test]
+async fn is_unhealthy_after_a_restart_on_a_full_file_system() {
+    let mut network = TestNetwork::start().await;
+    let (mailbox, disk) = (network.target.create_mailbox(), MemoryDisk::default());
+    network.restart_relay(&mailbox.storage, |inputs| inputs.disk = Arc::new(disk.clone())).await;
+    disk.set_capacity(Some(disk.read_files().values().map(Vec::len).sum::<usize>() + 4096));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let configure = |inputs: &mut RelayInputs| {
+        (inputs.disk, inputs.monitoring_listener) = (Arc::new(disk.clone()), Some(listener));
+    };
+    network.restart_relay(&mailbox.storage, configure).await;
+    let response = fetch_health(address).await;
+    assert!(response.contains(" 503 ") && response.contains("the file system is full"), "{response}");
+    disk.set_capacity(None);
+    wait_until(async || fetch_health(address).await.ends_with("ok\n").then_some(())).await;
+}
+
 fn build_addresses(advertised: &str) -> NodeAddresses {
     NodeAddresses { listen: "127.0.0.1:1".into(), advertised: advertised.into(), metrics: "127.0.0.1:2".into() }
 }
