@@ -10,9 +10,9 @@ use gullwing_runtime::bootstrap::read_bootstrap_directory;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::{
-    CONFIG_FILE_NAME, FileError, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, check_files_absent, create_file,
-    create_key_file, create_node_directory, create_node_identity, lock_node_directory, read_genesis, read_identity,
-    read_key_file, read_secret_file, read_toml, remove_file, replace_file,
+    CONFIG_FILE_NAME, FileError, NETWORK_FILE_NAME, STATE_DIRECTORY_NAME, check_files_absent, check_node_owner,
+    create_file, create_key_file, create_node_directory, create_node_identity, lock_node_directory, read_genesis,
+    read_identity, read_key_file, read_secret_file, read_toml, remove_file, replace_file,
 };
 use gullwing_runtime::volume::check_volume;
 use gullwing_transport::host::Host;
@@ -184,6 +184,7 @@ pub fn request_retirement(data_directory: &Path) -> Result<(), FileError> {
     read_config(data_directory)?;
     // The relay signs its retirement with this key.
     read_identity(data_directory)?;
+    check_node_owner(data_directory)?;
     replace_file(&data_directory.join(RETIREMENT_FILE_NAME), b"")
 }
 

@@ -86,7 +86,8 @@ fn each_node_rejects_an_edited_address_that_a_resolver_would_misread() {
 
 #[test]
 fn no_command_writes_to_the_directory_of_another_users_node() {
-    let commands = [&["run", "claim"][..], &["run", "restart-ledger --height 1"], &["run", "voucher", "write-off"]];
+    let commands =
+        [&["run", "claim", "retire"][..], &["run", "restart-ledger --height 1"], &["run", "voucher", "write-off"]];
     for (role, commands) in ROLES.into_iter().zip(commands) {
         let directory = init_node(role);
         let path = directory.path().join("identity.key");
