@@ -243,7 +243,10 @@ impl Scenario {
         timeout(TIMEOUT, self.spawn_worker().await).await.unwrap().unwrap();
         assert_eq!(self.wait_until(Duration::ZERO, |_| true).await.relays[0].operator_balance, expected_credit);
         let status = self.status.borrow();
-        assert_eq!((status.settled_credit, status.pending_credit, &status.last_error), (expected_credit, 0, &None));
+        assert_eq!(
+            (status.settled_credit, status.pending_credit, &status.last_error),
+            (Some(expected_credit), 0, &None)
+        );
         assert!(self.disk.list_files().unwrap().iter().all(|name| !name.contains(&self.factory.key_id.to_string())));
     }
 }

@@ -29,11 +29,8 @@ pub struct ClaimsStatus {
     pub claims: Vec<ClaimReport>,
     /// The units that `receipts` are expected to earn.
     pub pending_credit: u64,
-    /// The units that the relay's claims have earned.
-    pub settled_credit: u64,
-    /// Whether the ledger had no record of the relay at the latest pass, so that `settled_credit` is unknown.
-    #[serde(skip)]
-    pub is_unregistered: bool,
+    /// The units that the relay's claims have earned. Absent until the ledger is read, and if it has no record of the relay.
+    pub settled_credit: Option<u64>,
     /// The reason that the latest pass failed, if it did.
     pub last_error: Option<String>,
 }

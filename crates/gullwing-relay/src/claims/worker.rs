@@ -177,7 +177,8 @@ impl ClaimWorker {
     /// A failure for one key does not hold back the others.
     async fn run_pass(&mut self) -> Result<Progress, ClaimError> {
         let answer = self.context.ledger.query_state(Query::Relays(KeyPrefix::from_key(self.id.0))).await?;
-        self.context.status.send_modify(|status| status.is_unregistered = answer.relays.is_empty());
+        let settled_credit = answer.relays.first().map(|report| report.settled_credit);
+        self.context.status.send_modify(|status| status.settled_credit = settled_credit);
         if let Some(report) = answer.relays.first() {
             self.context.status.send_modify(|status| {
                 for claim in report.claims.iter().filter(|claim| !status.claims.contains(claim)) {
@@ -186,7 +187,6 @@ impl ClaimWorker {
                     }
                 }
                 status.claims.clone_from(&report.claims);
-                status.settled_credit = report.settled_credit;
             });
         }
         let mut outcome = Ok(Progress::Waiting);

@@ -83,8 +83,8 @@ pub struct MembershipStatus {
     /// The account that the ledger pays. The relay's status has it as `operator`.
     #[serde(skip)]
     pub registered_operator: Option<AccountId>,
-    /// Its operator's spendable units.
-    pub operator_balance: u64,
+    /// Its operator's spendable units. Absent until the ledger has reported them.
+    pub operator_balance: Option<u64>,
     /// The reason that the last check failed.
     pub error: Option<String>,
 }
@@ -120,7 +120,7 @@ impl MembershipContext {
         if let Some(report) = &report {
             status.registration = report.state.into();
             status.reachable_vote_count = report.reachable_vote_count;
-            status.operator_balance = report.operator_balance;
+            status.operator_balance = Some(report.operator_balance);
             if former_operator.is_none() && report.operator.0 != self.operator_key.public_key() {
                 tracing::warn!(operator = %report.operator, "operator.key is not the key of the registered operator, which keeps the bond and the credit");
             }
@@ -135,7 +135,7 @@ impl MembershipContext {
                 let account = AccountId(self.operator_key.public_key());
                 status.registration =
                     Registration::AwaitingBond { account, missing_amount: amount.saturating_sub(balance) };
-                status.operator_balance = balance;
+                status.operator_balance = Some(balance);
             }
             result => result?,
         }

@@ -15,7 +15,7 @@ use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::files::NETWORK_FILE_NAME;
 use gullwing_transport::host::Host;
 use indicatif::HumanBytes;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
@@ -76,14 +76,13 @@ pub(super) fn run_relay_command(context: &Context, command: RelayCommand) -> any
         }
         RelayCommand::Claim => {
             let status = block_on(wait_for_settlement(data_directory))?;
-            let (mut record, mut text) = (json!(status), format_claims(&status).join("\n"));
-            if status.is_unregistered {
-                record["settled_credit"] = Value::Null;
+            let mut text = format_claims(&status).join("\n");
+            if status.settled_credit.is_none() {
                 text = "Nothing is left to claim, and the ledger has no record of this relay. Any bond and credit are \
                         in its operator's account, which `gullwing ledger balances` shows."
                     .to_owned();
             }
-            context.output.print_record(&record, text)?;
+            context.output.print_record(&json!(status), text)?;
         }
         RelayCommand::Retire => {
             request_retirement(data_directory)?;
@@ -140,7 +139,7 @@ fn format_status(status: &RelayStatus) -> String {
     let RelayStatus { storage, membership, .. } = status;
     let mut lines = vec![
         format!("Relay:         {} (version {})", status.id, status.version),
-        format!("Operator:      {} ({} units)", status.operator, membership.operator_balance),
+        format!("Operator:      {} ({} units)", status.operator, format_amount(membership.operator_balance)),
         format!("State:         {} (directory version {})", status.state.description(), status.directory_version),
         format!("Registration:  {}", membership.registration),
         format!("Address:       {}", status.address.as_deref().unwrap_or("not listed")),
@@ -165,9 +164,16 @@ fn format_status(status: &RelayStatus) -> String {
     lines.join("\n")
 }
 
+fn format_amount(amount: Option<u64>) -> String {
+    amount.map_or("unknown".to_owned(), |amount| amount.to_string())
+}
+
 fn format_claims(status: &ClaimsStatus) -> Vec<String> {
-    let mut lines =
-        vec![format!("Credit:        {} pending, {} settled", status.pending_credit, status.settled_credit)];
+    let mut lines = vec![format!(
+        "Credit:        {} pending, {} settled",
+        status.pending_credit,
+        format_amount(status.settled_credit)
+    )];
     lines.extend(status.claims.iter().map(|claim| {
         let state = describe_claim(claim.state);
         format!("Claim:         epoch {}, {} receipts, {state}", claim.epoch, claim.root.leaf_count)

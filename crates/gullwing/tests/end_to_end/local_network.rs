@@ -155,6 +155,24 @@ fn relay_claim_reports_no_settled_credit_that_it_has_not_read() {
 }
 
 #[test]
+fn relay_status_reports_no_credit_or_balance_that_it_has_not_read() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let id = network.list_ids(Role::Relay)[0];
+    let directory = network.get_node(id).node.data_directory.clone();
+    let read_status =
+        || build_command().arg("--data-dir").arg(&directory).args(["--json", "relay", "status"]).output().unwrap();
+    let read_amounts = || {
+        let status = parse_records(&read_status(), 0).remove(0);
+        [status["claims"]["settled_credit"].as_u64(), status["membership"]["operator_balance"].as_u64()]
+    };
+    wait_until("the relay has read the ledger", || read_amounts().iter().all(Option::is_some));
+    network.kill_nodes(&[network.list_ids(Role::Validator), vec![id]].concat());
+    network.spawn_nodes(&[id]);
+    wait_until("the relay answers", || read_status().status.success());
+    assert_eq!(read_amounts(), [None; 2]);
+}
+
+#[test]
 fn is_ready_after_a_long_stop_only_once_the_relays_have_a_current_directory() {
     let mut network = TestNetwork::start(&["--epoch-seconds", "43200"]);
     network.stop();
