@@ -52,8 +52,9 @@ impl ClientOptions {
         }
     }
 
-    /// Returns these options, completed by the `config.toml` of a `data_directory` that has no identity yet.
-    pub(crate) fn merge_config_file(self, data_directory: &Path) -> Result<Self, StoreError> {
+    /// Returns these options, completed by the `config.toml` of `data_directory`, for a caller that opens no identity.
+    /// Each change of the stored options is also written to that file.
+    pub fn merge_config_file(self, data_directory: &Path) -> Result<Self, StoreError> {
         Ok(self.merge(apply_config_file(None, data_directory)?))
     }
 

@@ -8,10 +8,12 @@ use anyhow::Context as _;
 use directories::ProjectDirs;
 use gullwing_client::{Client, ClientOptions};
 use gullwing_runtime::config::{ADDRESS_SYNTAX, is_unambiguous_address};
+use gullwing_runtime::files::IDENTITY_FILE_NAME;
 use gullwing_transport::host::Host;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
+use super::identity::CLIENT_ROLE;
 use super::output::Output;
 use crate::process::{ignore_reload_signals, raise_file_limit, watch_termination_signals};
 
@@ -58,6 +60,19 @@ impl Context {
     /// Returns a host whose connections honour `--socks5` and `--tcp-only`. It cannot run a node.
     pub(super) fn build_host(&self) -> Host {
         Host { sockets: self.client_options.clone().build_sockets(), ..Host::default() }
+    }
+
+    /// Like [`Self::build_host`], and also honours the `config.toml` of the data directory, unless that is a node's.
+    pub(super) fn build_client_host(&self) -> anyhow::Result<Host> {
+        // An operator's account may have no home directory, or that of another user.
+        let find_default_directory = || self.get_data_directory(CLIENT_ROLE).ok().filter(|path| path.exists());
+        let options = match self.data_directory.clone().or_else(find_default_directory) {
+            Some(path) if !path.join(IDENTITY_FILE_NAME).exists() => {
+                self.client_options.clone().merge_config_file(&path)?
+            }
+            _ => self.client_options.clone(),
+        };
+        Ok(Host { sockets: options.build_sockets(), ..Host::default() })
     }
 }
 

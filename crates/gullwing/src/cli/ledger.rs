@@ -69,7 +69,7 @@ pub(super) struct RelaySelection {
 pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand) -> anyhow::Result<()> {
     let open_reader = |network: &NetworkFile| {
         let genesis = Arc::new(read_genesis(&network.path)?);
-        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_host());
+        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_client_host()?);
         ledger.adopt_directory(&read_bootstrap_directory(&network.path, &genesis)?);
         anyhow::Ok(LedgerReader { genesis, ledger, output: context.output })
     };

@@ -73,7 +73,6 @@ fn starts_from_a_mirror_or_a_directory_file_when_every_bootstrap_address_is_gone
 }
 
 #[test]
-#[should_panic(expected = "`ledger` has connected directly")]
 fn a_ledger_command_uses_the_proxy_of_its_data_directory() {
     let network = TestNetwork::start(&[]);
     let alice = network.create_client("alice");
