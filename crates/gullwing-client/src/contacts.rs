@@ -341,6 +341,28 @@ pub(crate) fn convert_mailbox_block(transaction: &mut dyn Transaction, route: &S
     Ok(())
 }
 
+/// Makes the block of a contact cover the identity of the mailbox of `route`, if the contact has left that mailbox under
+/// an earlier release. That release kept only the mailbox's hash, so the identity is unknown until it writes.
+pub(crate) fn convert_former_mailbox(transaction: &mut dyn Transaction, route: &SignedRoute) -> Result<(), StoreError> {
+    let mailbox = &route.route().mailbox;
+    let Some(mut contact) = find_by_former_mailbox(transaction, mailbox.into())? else { return Ok(()) };
+    let sender = SenderKey::Identity(Certificate::from_mailbox(mailbox).identity_id());
+    if !contact.replaced_senders.contains(&sender) {
+        contact.replaced_senders.push(sender);
+        save_contact(transaction, &contact)?;
+        if contact.is_blocked {
+            set_sender_blocked(transaction, sender, true)?;
+        }
+    }
+    Ok(())
+}
+
+/// Keeps the block of `contact`, which is being removed.
+pub(crate) fn retain_block(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
+    contact.list_senders().try_for_each(|sender| set_sender_blocked(transaction, sender, true))?;
+    contact.former_mailboxes.iter().try_for_each(|former| BLOCKED_MAILBOXES.put(transaction, &former.id, &()))
+}
+
 /// Keeps `state`, from an envelope of `epoch`, for a conversation that does not exist yet.
 pub(crate) fn save_early_state(
     transaction: &mut dyn Transaction,

@@ -165,8 +165,8 @@ impl Client {
             lists::replace_list_member(transaction, contact.id, None)?;
             names::release_name(transaction, Namespace::Recipient, &contact.name)?;
             contacts::delete_contact(transaction, contact.id)?;
-            for sender in contact.list_senders().filter(|_| contact.is_blocked) {
-                contacts::set_sender_blocked(transaction, sender, true)?;
+            if contact.is_blocked {
+                contacts::retain_block(transaction, &contact)?;
             }
             update_memberships(self.router(), transaction)?;
             let list_vouchers = |transaction: &mut dyn Transaction| {

@@ -359,7 +359,14 @@ impl ConversationLog {
     ) -> Result<Vec<(StreamId, GapReport)>, StoreError> {
         let mut reports = Vec::new();
         for log in self.received.iter_mut().filter(|log| log.deadline.is_some_and(|time| time <= search.start_time)) {
-            let gaps = log.edit_stream(transaction, self.id, |_, stream| Ok(stream.record_search(search)))?;
+            let stream_id = log.id;
+            let gaps = log.edit_stream(transaction, self.id, |_, stream| {
+                // An earlier release deleted the log of a removed contact. Only the id of the gap's last message shows
+                // whether that log had them, so the report waits for the pending successor that names it.
+                let awaits_id = stream_id == StreamId::LEGACY && stream.has_unidentified_first_gap();
+                let has_pending_envelopes = search.has_pending_envelopes || awaits_id;
+                Ok(stream.record_search(Search { has_pending_envelopes, ..search }))
+            })?;
             reports.extend(gaps.into_iter().map(|gap| (log.id, gap)));
         }
         Ok(reports)

@@ -37,7 +37,10 @@ pub(crate) fn accept_envelope(
         return Ok(Acceptance { has_delivered: false, is_complete: false, related_mailbox_ids: Vec::new() });
     };
     let (envelope, epoch, part) = (received.content, received.epoch, &received.content.part);
-    envelope.route.iter().try_for_each(|route| contacts::convert_mailbox_block(transaction, route))?;
+    if let Some(route) = &envelope.route {
+        contacts::convert_mailbox_block(transaction, route)?;
+        contacts::convert_former_mailbox(transaction, route)?;
+    }
     let sender = identify_sender(transaction, mailbox_id, epoch, envelope)?;
     let IdentifiedSender { attribution, identity_id, owner_conversation_id, .. } = sender;
     legacy_moves::save_early_move(transaction, &sender, mailbox_id, epoch, envelope)?;

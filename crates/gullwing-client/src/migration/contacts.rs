@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::identity::{Credentials, IdentityId, SignedRoute};
 use gullwing_protocol::mailbox::MailboxSecret;
+use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
 
 use super::released::{Contact, Endpoint, LogId, Payload, ReleasedStore};
@@ -145,8 +146,9 @@ impl<'a> ContactWriter<'a> {
         record.is_added_by_link = !contact.is_stranger;
         record.claims = self.list_claims(contact);
         for &id in contact.former_mailboxes.iter().filter(|id| **id != contact.get_mailbox_id()) {
-            let end = self.released.departures.get(&id);
-            record.former_mailboxes.extend(end.map(|&(last_epoch, last_sequence)| FormerMailbox {
+            // A link that version 2 has replaced has no departure. No message precedes this one.
+            let end = self.released.departures.get(&id).copied().or(contact.is_blocked.then_some((Epoch(0), 0)));
+            record.former_mailboxes.extend(end.map(|(last_epoch, last_sequence)| FormerMailbox {
                 id,
                 last_epoch,
                 last_sequence,

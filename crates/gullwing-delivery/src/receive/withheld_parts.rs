@@ -21,8 +21,11 @@ use super::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use super::address::AddressId;
 use crate::inbox::MailboxId;
 
-/// By mailbox, key and part count. A record outlives its last part, so that a repeated part is acknowledged at once.
-pub(super) const LONG_MESSAGES: Table<(MailboxId, SealTagKey, u16), LongMessage> = Table::backed_up("long_messages");
+/// The mailbox, key and part count.
+type LongMessageKey = (MailboxId, SealTagKey, u16);
+
+/// A record outlives its last part, so that a repeated part is acknowledged at once.
+pub(super) const LONG_MESSAGES: Table<LongMessageKey, LongMessage> = Table::backed_up("long_messages");
 pub(super) const WITHHELD_ENVELOPES: Table<EnvelopeId, AddressId> = Table::backed_up("withheld_envelopes");
 /// Where the next listing of an address resumes. The relays keep serving the withheld parts, so polls that are too short
 /// for a whole listing would otherwise never get past them.
@@ -32,6 +35,9 @@ const CHUNK_PART_COUNTS: Table<AddressId, u16> = Table::local("chunk_part_counts
 
 /// The parts of a photo.
 const MAX_CHUNK_PART_COUNT: u16 = 256;
+
+/// By how much the part counts of one text differ at most between the envelope formats of two releases.
+const MAX_PART_COUNT_DIFFERENCE: u16 = 8;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct LongMessage {
@@ -58,14 +64,26 @@ pub(super) fn record_part(
     let is_exempt = part.kind == MessageKind::FILE_CHUNK && !count_chunk_part(transaction, address)?;
     let mut message = match LONG_MESSAGES.get(transaction, &key)? {
         None if is_exempt => return Ok(Vec::new()),
-        message => message.unwrap_or_default(),
+        Some(message) => message,
+        None => {
+            let is_complete = list_other_formats(transaction, key, part)?.iter().any(|(_, other)| other.is_complete);
+            LongMessage { is_complete, ..LongMessage::default() }
+        }
     };
+    let was_complete = message.is_complete;
     message.newest_epoch = message.newest_epoch.max(address.epoch);
     let indexes: BTreeSet<_> = message.part_indexes.values().chain([&part.part_index]).collect();
     message.is_complete |= has_delivered || is_exempt || indexes.len() >= part.part_count.into();
     let mut released_parts = Vec::new();
     if message.is_complete {
-        for id in std::mem::take(&mut message.part_indexes).into_keys() {
+        let mut part_indexes = std::mem::take(&mut message.part_indexes);
+        if !was_complete {
+            for (key, mut other) in list_other_formats(transaction, key, part)? {
+                part_indexes.append(&mut other.part_indexes);
+                LONG_MESSAGES.put(transaction, &key, &LongMessage { is_complete: true, ..other })?;
+            }
+        }
+        for id in part_indexes.into_keys() {
             released_parts.extend(WITHHELD_ENVELOPES.get(transaction, &id)?.map(|address| (id, address)));
             WITHHELD_ENVELOPES.delete(transaction, &id)?;
         }
@@ -74,6 +92,22 @@ pub(super) fn record_part(
         WITHHELD_ENVELOPES.put(transaction, &id, &address)?;
     }
     LONG_MESSAGES.put(transaction, &key, &message).map(|()| released_parts)
+}
+
+/// Returns the records of the text of `part` with other part counts, which it has if it was sealed again after an upgrade.
+fn list_other_formats(
+    transaction: &mut dyn Transaction,
+    (mailbox_id, tag_key, part_count): LongMessageKey,
+    part: &MessagePart,
+) -> Result<Vec<(LongMessageKey, LongMessage)>, StoreError> {
+    let first_count = part_count.saturating_sub(MAX_PART_COUNT_DIFFERENCE).max(2);
+    let counts = first_count..=part_count.saturating_add(MAX_PART_COUNT_DIFFERENCE);
+    let mut messages = Vec::new();
+    for count in counts.filter(|count| *count != part_count && part.kind == MessageKind::TEXT) {
+        let key = (mailbox_id, tag_key, count);
+        messages.extend(LONG_MESSAGES.get(transaction, &key)?.map(|message| (key, message)));
+    }
+    Ok(messages)
 }
 
 /// Counts a part of a chunk at `address`, and returns whether it may wait.

@@ -242,6 +242,14 @@ impl ReceivedStream {
         absences.filter(|absence| !absence.is_reported).map(|absence| absence.deadline).min()
     }
 
+    /// Returns whether the first messages are absent, and nothing has named the last of them yet.
+    pub(crate) fn has_unidentified_first_gap(&self) -> bool {
+        let absent = SequenceSet::from_iter(self.absent_sequences.iter().map(|(sequences, _)| sequences.clone()));
+        let Some((gap, ())) = absent.get_key_value(&1) else { return false };
+        let predecessors = self.ranges.values().filter_map(|range| range.previous);
+        predecessors.chain(self.absent_messages.keys().copied()).all(|message| message.sequence != *gap.end())
+    }
+
     /// Returns the messages that `search` shows to be missing. Each is returned once.
     pub(crate) fn record_search(&mut self, search: Search) -> Vec<GapReport> {
         let mut due_sequences = SequenceSet::default();
