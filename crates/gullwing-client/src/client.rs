@@ -1,6 +1,7 @@
 //! The construction of a [`Client`], and its directory and connections.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -123,6 +124,11 @@ impl Client {
         self.0.sockets.as_ref().map_or(Ok(ClientOptions::default()), |sockets| sockets.load_options())
     }
 
+    /// Absent if the caller has provided the store.
+    pub(crate) fn data_directory(&self) -> Option<&Path> {
+        self.0.sockets.as_ref().map(|sockets| &*sockets.data_directory)
+    }
+
     pub(crate) fn start_token_refill(&self) {
         let mut refill_task = self.0.refill_task.lock();
         if refill_task.as_ref().is_none_or(AbortOnDropHandle::is_finished) {
@@ -141,7 +147,8 @@ impl Client {
         transaction: &mut dyn Transaction,
         events: Vec<Event>,
     ) -> Result<Vec<Event>, StoreError> {
-        let is_retaining = self.0.is_retaining_events.load(Ordering::Relaxed);
+        let is_retaining = self.0.is_retaining_events.load(Ordering::Relaxed)
+            || (events.iter().any(Event::is_retainable) && self.has_registered_consumer());
         append_events(self.router(), transaction, &events, is_retaining).map(|()| events)
     }
 

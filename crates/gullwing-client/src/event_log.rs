@@ -30,7 +30,7 @@ pub(crate) enum Entry {
     DeliveryChanged(MessageId),
     Missing(Option<ContactId>, Option<MessageId>, Option<Epoch>),
     ContactChanged(Option<ContactId>, Box<ContactChange>),
-    /// The save of a message that the history does not have.
+    /// The save of a message that belongs to no entry of the history.
     ControlSaved(MessageId, Vec<NodeId>),
 }
 
@@ -167,11 +167,13 @@ pub(crate) fn reassign_contact_events(
     Ok(())
 }
 
-/// Deletes the save events of `ids`, and erases the relays from those of all control messages.
-pub(crate) fn delete_save_events(transaction: &mut dyn Transaction, ids: &[MessageId]) -> Result<(), StoreError> {
-    for id in ids {
-        take_entries(transaction, Subject::SentMessage(*id))?;
-    }
+/// Deletes the save events of the user's message `id`.
+pub(crate) fn delete_save_events(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    take_entries(transaction, Subject::SentMessage(id)).map(drop)
+}
+
+/// Erases the relays from the save events of all control messages.
+pub(crate) fn erase_control_relays(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for (cursor, entry) in take_entries(transaction, Subject::ControlMessage)? {
         if let Entry::ControlSaved(id, _) = entry {
             ENTRIES.put(transaction, &cursor, &Entry::ControlSaved(id, Vec::new()))?;

@@ -80,7 +80,7 @@ pub use self::api::lists::BroadcastList;
 pub use self::api::mailboxes::Mailbox;
 pub use self::api::overview::{ConversationSummary, GroupSummary, Warning};
 pub use self::api::recovery::{RecoveryOptions, RecoveryPlan, RecoveryReport};
-pub use self::api::retained_events::RetainedEvent;
+pub use self::api::retained_events::{ConsumerRegistration, RetainedEvent};
 pub use self::api::send::RecipientReport;
 pub use self::api::setup::UnfinishedSetup;
 pub use self::api::status::Status;

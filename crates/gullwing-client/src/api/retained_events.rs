@@ -1,6 +1,6 @@
 //! The durable queue of events that a consumer has yet to show, so that a failed consumer's successor shows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering;
 use gullwing_runtime::files::{FileError, WithPath as _};
 
 use super::events::load_event;
-use crate::store::StoreError;
+use crate::event_log::Entry;
+use crate::store::{CONSUMER_LOCK_FILE_NAME, StoreError};
 use crate::{Client, ClientError, Event, event_log};
 
 /// The most events that share the synchronization of their markers' directory, and the transaction that deletes them.
@@ -19,7 +20,13 @@ const MAX_BATCH_LENGTH: usize = 64;
 pub struct RetainedEvent {
     /// The event.
     pub event: Event,
-    key: u64,
+    /// What identifies it among the retained events of all processes.
+    pub key: u64,
+}
+
+/// Makes every process of an identity retain its events, until it is dropped or its process ends.
+pub struct ConsumerRegistration {
+    _lock: Option<File>,
 }
 
 impl Client {
@@ -27,6 +34,33 @@ impl Client {
     /// transaction that causes it, until a process passes it to [`Client::consume_events`].
     pub fn enable_event_retention(&self) {
         self.is_retaining_events().store(true, Ordering::Relaxed);
+    }
+
+    /// Like [`Self::enable_event_retention`], and also for the other clients of this data directory while the result exists.
+    pub fn register_event_consumer(&self) -> Result<ConsumerRegistration, ClientError> {
+        self.enable_event_retention();
+        let lock_file = |directory: &Path| {
+            let path = directory.join(CONSUMER_LOCK_FILE_NAME);
+            let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path);
+            file.and_then(|file| file.lock_shared().map(|()| file)).with_path(&path).map_err(StoreError::from)
+        };
+        Ok(ConsumerRegistration { _lock: self.data_directory().map(lock_file).transpose()? })
+    }
+
+    /// Returns whether any process has a [`ConsumerRegistration`]. Callers are in a write transaction, and so never see
+    /// each other's lock.
+    pub(crate) fn has_registered_consumer(&self) -> bool {
+        let file = self.data_directory().and_then(|directory| File::open(directory.join(CONSUMER_LOCK_FILE_NAME)).ok());
+        file.is_some_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// Returns the keys of the retained events, except the deliveries that this client withholds in order to sort them.
+    /// Unlike [`Self::list_retained_events`], it loads no message.
+    pub fn list_released_keys(&self) -> Result<BTreeSet<u64>, ClientError> {
+        let mut entries = self.store().read(event_log::list_retained_entries)?;
+        let withheld_ids = self.delivery_queue().list_withheld_ids();
+        entries.retain(|(_, entry)| !matches!(entry, Entry::Delivered(id) if withheld_ids.contains(id)));
+        Ok(entries.into_iter().map(|(key, _)| key).collect())
     }
 
     /// Returns the retained events of all processes. The deliveries are last, in their senders' order. Deletes the

@@ -54,7 +54,7 @@ pub(crate) fn delete_send_records(
     ids: &[MessageId],
 ) -> Result<bool, StoreError> {
     ids.iter().try_for_each(|id| late_copies::delete_entry(transaction, *id))?;
-    event_log::delete_save_events(transaction, ids)?;
+    event_log::erase_control_relays(transaction)?;
     delete_sent_messages(router, transaction, ids)
 }
 

@@ -8,7 +8,7 @@ use crate::model::event::{Event, MissingMessage};
 use crate::model::message::MessageDirection;
 use crate::routing::Router;
 use crate::store::{Store, StoreError, Transaction};
-use crate::{contacts, history};
+use crate::{contacts, history, unlisted};
 
 impl Event {
     /// Returns whether [`Client::read_event_log`] returns this event too.
@@ -17,6 +17,11 @@ impl Event {
             self,
             Self::Delivered(_) | Self::Saved(_) | Self::DeliveryChanged(_) | Self::Missing(_) | Self::ContactChanged(_)
         )
+    }
+
+    /// Returns whether a user must see this event, so that it is retained for a consumer.
+    pub(crate) fn is_retainable(&self) -> bool {
+        matches!(self, Self::Delivered(_) | Self::Missing(_) | Self::ContactChanged(_))
     }
 }
 
@@ -31,7 +36,7 @@ pub(crate) fn append_events(
     let is_logging = !events.is_empty() && event_log::get_last_cursor(transaction)?.is_some();
     for event in events.iter().filter(|_| is_logging || is_retaining) {
         let Some(entry) = build_entry(transaction, event)? else { continue };
-        if is_retaining && matches!(entry, Entry::Delivered(_) | Entry::Missing(..) | Entry::ContactChanged(..)) {
+        if is_retaining && event.is_retainable() {
             event_log::retain_entry(transaction, router.fork_rng().random(), &entry)?;
         }
         match entry {
@@ -48,10 +53,13 @@ fn build_entry(transaction: &mut dyn Transaction, event: &Event) -> Result<Optio
         |name: &String| Ok::<_, StoreError>(contacts::find_by_name(transaction, name)?.map(|contact| contact.id));
     Ok(Some(match event {
         Event::Delivered(delivery) => Entry::Delivered(delivery.message.id),
-        Event::Saved(report) => match history::get_record(transaction, (MessageDirection::Outgoing, report.id))? {
-            Some(_) => Entry::Saved(report.id, report.relays.clone()),
-            None => Entry::ControlSaved(report.id, report.relays.clone()),
-        },
+        Event::Saved(report) => {
+            let entry_id = unlisted::find_entry_id(transaction, report.id)?;
+            match history::get_record(transaction, (MessageDirection::Outgoing, entry_id))? {
+                Some(_) => Entry::Saved(report.id, report.relays.clone()),
+                None => Entry::ControlSaved(report.id, report.relays.clone()),
+            }
+        }
         Event::DeliveryChanged(message) => Entry::DeliveryChanged(message.id),
         Event::Missing(MissingMessage { id, contact, epoch }) => {
             Entry::Missing(contact.as_ref().map_or(Ok(None), find_contact_id)?, *id, *epoch)

@@ -252,6 +252,7 @@ pub(crate) fn delete_sent_messages(
             ERASED_SAVES.put(transaction, &id, &conversation_id)?;
         }
         SentMessage::delete(transaction, id)?;
+        crate::event_log::delete_save_events(transaction, id)?;
         UnlistedMessage::delete(transaction, id)?;
         let Some(key) = key else { continue };
         KEYS_BY_ID.delete(transaction, &id)?;

@@ -11,6 +11,9 @@ use super::{FILE_NAME, StoreError};
 /// Covers the page with the store's encrypted key, without which no record can be read.
 const HEADER_LENGTH: u64 = 64 << 10;
 
+/// The empty file on which each consumer of the events of all processes holds a shared lock.
+pub(crate) const CONSUMER_LOCK_FILE_NAME: &str = "consumer.lock";
+
 /// Overwrites and deletes the files of the identity in `data_directory`, and then the directory if it is empty. It takes
 /// no lock, so no other process can delay it.
 pub(crate) fn wipe_directory(data_directory: &Path) -> Result<(), StoreError> {
@@ -22,7 +25,9 @@ pub(crate) fn wipe_directory(data_directory: &Path) -> Result<(), StoreError> {
     for (path, max_length) in [(&database, HEADER_LENGTH), (&log, u64::MAX), (&database, u64::MAX)] {
         overwrite_file(path, max_length)?;
     }
-    let is_own_file = |name: &str| name == "daemon.sock" || name.starts_with("output-") && name.len() == 23;
+    let is_own_file = |name: &str| {
+        ["daemon.sock", CONSUMER_LOCK_FILE_NAME].contains(&name) || name.starts_with("output-") && name.len() == 23
+    };
     let entries = data_directory.read_dir().with_path(data_directory)?.flatten();
     let markers = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_own_file)).map(|entry| entry.path());
     // The database is last, so that an interrupted call can be repeated.

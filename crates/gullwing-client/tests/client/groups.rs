@@ -377,3 +377,21 @@ async fn an_update_that_changes_the_members_and_the_timer_has_both_notices() {
         "{notices:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_save_event_of_a_copy_keeps_its_relays_until_its_own_message_is_deleted() {
+    let [gusta, _bob] = create_team(&TestNetwork::new()).await;
+    let cursor = gusta.open_event_log().unwrap();
+    let direct_id = gusta.send("bob", b"direct", TIMEOUT).await.unwrap().id;
+    let mut reports = gusta.send_message("team", b"text", &SendOptions::default(), TIMEOUT).await.unwrap();
+    let report = reports.remove(0).result.unwrap();
+    let list_relays = || {
+        Vec::from_iter(gusta.read_event_log(Some(cursor), 99).unwrap().events.into_iter().filter_map(|(_, event)| {
+            if let gullwing_client::Event::Saved(saved) = event { Some(saved.relays) } else { None }
+        }))
+    };
+    gusta.delete_message(direct_id).unwrap();
+    assert_eq!(list_relays(), [report.relays]);
+    gusta.delete_message(report.id).unwrap();
+    assert!(list_relays().is_empty());
+}

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use gullwing_client::{
-    Client, ClientError, ErrorKind, Event, MessageId, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport,
+    Client, ClientError, ErrorKind, Event, MissingMessage, OverlapWait, PendingMessage, PollMode, PollReport,
+    RetainedEvent,
 };
 use gullwing_protocol::time::Timestamp;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -31,6 +32,8 @@ use crate::records::{build_missing_record, build_pending_record};
 const MAX_SORTING_DELAY: Duration = Duration::from_secs(8);
 /// The pause before a follower prints again, after its store was locked or its disk full.
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often a follower looks for the messages that other processes have fetched.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long the messages that have arrived are still printed after a signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -90,6 +93,15 @@ struct OutputInterrupted;
 
 fn is_store_error(error: &anyhow::Error) -> bool {
     error.downcast_ref().map(ClientError::kind) == Some(ErrorKind::Storage)
+}
+
+/// A follower's search for the retained events of other processes.
+struct EventScan {
+    /// Those that the last scan found.
+    keys: BTreeSet<u64>,
+    next_time: Instant,
+    /// When they are printed even if more keep arriving.
+    print_deadline: Instant,
 }
 
 struct MessagePrinter {
@@ -196,10 +208,16 @@ impl MessagePrinter {
     }
 
     async fn follow_mailboxes(&mut self) -> anyhow::Result<()> {
-        let client = self.client.clone();
+        let (client, _registration) = (self.client.clone(), self.client.register_event_consumer()?);
         let mut follow = pin!(self.spawn_reception(async move { client.follow().await }));
+        let mut scan = EventScan { keys: BTreeSet::new(), next_time: Instant::now(), print_deadline: Instant::now() };
         loop {
-            let result = self.print_events();
+            // `print_events` loads every retained message, so a scan alone does not call it.
+            let has_events = !(self.has_printed_earlier_events && self.unprinted_events.is_empty());
+            let result = self.print_other_events(&mut scan).and_then(|()| match has_events {
+                true => self.print_events(),
+                false => Ok(Vec::new()),
+            });
             let should_retry = result.as_ref().is_err_and(is_store_error);
             match result {
                 Err(error) if should_retry => tracing::warn!(%error, "printing waits until the store accepts writes"),
@@ -208,9 +226,28 @@ impl MessagePrinter {
             tokio::select! {
                 result = &mut follow => return result.map(drop),
                 () = sleep(STORE_RETRY_DELAY), if should_retry => {}
+                () = sleep_until(scan.next_time), if !should_retry => {}
                 _ = self.events.recv_many(&mut self.unprinted_events, usize::MAX) => {}
             }
         }
+    }
+
+    /// Prints what other processes have retained and not printed, once a scan finds no more of it than the last one did, so
+    /// that a backlog is sorted.
+    fn print_other_events(&self, scan: &mut EventScan) -> anyhow::Result<()> {
+        let now = Instant::now();
+        if now < scan.next_time {
+            return Ok(());
+        }
+        let keys = self.client.list_released_keys()?;
+        if scan.keys.is_empty() {
+            scan.print_deadline = now + MAX_SORTING_DELAY;
+        } else if keys.is_subset(&scan.keys) || now >= scan.print_deadline {
+            self.print_retained_events(|event| keys.contains(&event.key))?;
+            scan.print_deadline = now + MAX_SORTING_DELAY;
+        }
+        (scan.keys, scan.next_time) = (keys, Instant::now() + SCAN_INTERVAL);
+        Ok(())
     }
 
     /// Prints the messages of the queued events, oldest first. Returns the pending ones. After an error they stay queued.
@@ -225,19 +262,22 @@ impl MessagePrinter {
                 _ => other_events.push(event),
             }
         }
-        self.print_retained_events(|id| !self.has_printed_earlier_events || released_ids.contains(id))?;
+        self.print_retained_events(|retained| match &retained.event {
+            Event::Delivered(delivery) => {
+                !self.has_printed_earlier_events || released_ids.contains(&delivery.message.id)
+            }
+            _ => true,
+        })?;
         self.has_printed_earlier_events = true;
         other_events.into_iter().for_each(print_diagnostic);
         self.unprinted_events.clear();
         Ok(pending_messages)
     }
 
-    /// Prints the results that no command has printed, except the messages that `is_released` rejects.
-    fn print_retained_events(&self, is_released: impl Fn(&MessageId) -> bool) -> anyhow::Result<()> {
+    /// Prints the results that no command has printed, except those that `is_released` rejects.
+    fn print_retained_events(&self, is_released: impl Fn(&RetainedEvent) -> bool) -> anyhow::Result<()> {
         let mut events = self.client.list_retained_events(&self.data_directory)?;
-        events.retain(
-            |retained| !matches!(&retained.event, Event::Delivered(delivery) if !is_released(&delivery.message.id)),
-        );
+        events.retain(is_released);
         self.client.consume_events(&events, &self.data_directory, |event| {
             let get_deadline = || *self.output_deadline.get_or_init(|| Instant::now() + SHUTDOWN_TIMEOUT);
             ensure!(!self.shutdown.is_cancelled() || Instant::now() < get_deadline(), OutputInterrupted);

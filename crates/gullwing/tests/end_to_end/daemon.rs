@@ -216,3 +216,28 @@ fn refuses_a_backup_under_another_passphrase() {
     assert_eq!(connection.get_response("backup", json!({"passphrase": "mistyped"}))["error"]["code"], -32007);
     assert!(connection.call_method("backup", json!({"passphrase": PASSPHRASE}))["base64"].is_string());
 }
+
+#[test]
+fn a_follower_prints_what_the_daemon_fetches_only_while_it_runs() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    alice.send_text("bob", "probe");
+    bob.use_library(async |client| {
+        client.enable_event_retention();
+        client.poll(gullwing_client::PollMode::Full, WAIT_TIMEOUT).await.unwrap();
+    });
+    // The follower reaches no relay, so the daemon fetches every message.
+    let arguments = ["--socks5", "127.0.0.1:1", "receive", "--follow"];
+    let mut follower = BackgroundProcess::spawn(&mut bob.build_command(&arguments));
+    assert_eq!(follower.read_record()["text"], "probe");
+    let (_daemon, mut connection) = start_daemon(&bob);
+    for text in ["first", "second"] {
+        alice.send_text("bob", text);
+        assert_eq!(connection.wait_for_delivery()["text"], text);
+        assert_eq!(follower.read_record()["text"], text);
+    }
+    follower.stop_with_signal(rustix::process::Signal::KILL);
+    alice.send_text("bob", "third");
+    assert_eq!(connection.wait_for_delivery()["text"], "third");
+    assert!(bob.receive_texts().is_empty());
+}

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::daemon::start_daemon;
-use crate::harness::{TestNetwork, assert_error, build_command, wait_until};
+use crate::harness::{BackgroundProcess, TestNetwork, assert_error, build_command, wait_until};
 
 #[test]
 fn a_team_talks_and_its_sender_sees_who_has_confirmed() {
@@ -46,4 +46,19 @@ fn a_team_talks_and_its_sender_sees_who_has_confirmed() {
     bob.run_command(&["receive"]);
     assert_eq!(bob.run_command(&["send", "team", "secret"]).len(), 1);
     assert_eq!(carol.run_command(&["receive"])[0]["notice"]["type"], "removed_from_group");
+}
+
+#[test]
+fn a_follower_prints_the_messages_that_another_command_releases() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    alice.run_command(&["group", "create", "team", "bob"]);
+    alice.run_command(&["send", "team", "welcome"]);
+    bob.run_command(&["receive"]);
+    let follower = BackgroundProcess::spawn(&mut bob.build_command(&["receive", "--follow"]));
+    let read_text = || std::iter::repeat_with(|| follower.read_record()).find(|record| record["text"].is_string());
+    alice.send_text("bob", "probe");
+    assert_eq!(read_text().unwrap()["text"], "probe");
+    bob.run_command(&["group", "accept", "team"]);
+    assert_eq!(read_text().unwrap()["text"], "welcome");
 }
