@@ -34,7 +34,6 @@ const EARLY_MAILBOXES: Table<MailboxId, ()> = Table::local("early_mailboxes");
 
 /// The backed-up tables whose records need no conversion. Earlier releases kept no catalog of them.
 const UNCHANGED_TABLES: &[&str] = &[
-    "acknowledgements",
     "blocked_ids",
     "blocked_mailboxes",
     "connection_options",
@@ -156,6 +155,7 @@ fn migrate_records(router: &Router, transaction: &mut dyn Transaction, version: 
     };
     OBSOLETE_TABLES.iter().try_for_each(|table| delete_table(transaction, table))?;
     UNCHANGED_TABLES.iter().try_for_each(|table| BACKUP_CATALOG.put(transaction, &table.to_string(), &()))?;
+    version_4::acknowledgements::convert_acknowledgements(router, transaction)?;
     contacts::write_identities(transaction)?;
     record_early_mailboxes(transaction)?;
     let targets = contacts::write_contacts(router, transaction, released)?;

@@ -88,6 +88,9 @@ pub enum AccessMode {
 /// The argument of [`Store::run_write`], which calls it at most once.
 pub type WriteOperation<'a> = dyn FnMut(&mut dyn Transaction) -> bool + Send + 'a;
 
+/// The argument of [`Transaction::visit_records`].
+pub type RecordVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<(), StoreError> + 'a;
+
 /// Named tables of key-value records with serializable transactions.
 pub trait Store: Send + Sync + 'static {
     /// Starts a transaction. A thread must not start a second one while it has one open.
@@ -120,6 +123,10 @@ pub trait Transaction {
     fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError>;
     /// Returns the first `limit` keys and values in insertion order.
     fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError>;
+    /// Calls `visit` with each key and value in insertion order. A store on disk holds only one of them in memory.
+    fn visit_records(&mut self, table: &str, visit: &mut RecordVisitor<'_>) -> Result<(), StoreError> {
+        self.list_records(table, usize::MAX)?.iter().try_for_each(|(key, value)| visit(key, value))
+    }
     /// Returns the number of records in `table`.
     fn count_records(&mut self, table: &str) -> Result<usize, StoreError>;
     /// Applies all changes atomically and durably.

@@ -195,8 +195,7 @@ pub(crate) fn discard_messages(
 
 /// Returns the partial messages that have a timer.
 pub(crate) fn list_timed_ids(transaction: &mut dyn Transaction) -> Result<Vec<MessageId>, StoreError> {
-    let partials = PARTIAL_MESSAGES.list_all(transaction)?.into_iter();
-    Ok(partials.filter(|(_, partial)| partial.has_timer).map(|((id, _), _)| id).collect())
+    PARTIAL_MESSAGES.filter_map_all(transaction, |(id, _), partial| partial.has_timer.then_some(id))
 }
 
 pub(super) fn reassign_contact_parts(
@@ -216,22 +215,31 @@ pub(super) fn reassign_contact_parts(
 }
 
 pub(crate) fn list_pending_messages(transaction: &mut dyn Transaction) -> Result<Vec<PendingMessage>, StoreError> {
-    let (records, mut messages) = (PARTIAL_MESSAGES.list_all(transaction)?, Vec::new());
-    for ((id, key), partial) in records.into_iter().unique_by(|((id, key), _)| (*id, key.mailbox_id)) {
-        if !is_message_delivered(transaction, id)? && !is_message_blocked(transaction, key.mailbox_id, id)? {
-            messages.push(PendingMessage {
-                id: Some(id),
-                epoch: partial.newest_epoch,
-                available_count: partial.parts.len(),
-                required_count: key.part_count.into(),
-            });
+    let summarize = |(id, key): (_, PartialKey), partial: PartialMessage| {
+        let (epoch, available_count) = (partial.newest_epoch, partial.parts.len());
+        Some((
+            (id, key.mailbox_id),
+            PendingMessage { id: Some(id), epoch, available_count, required_count: key.part_count.into() },
+        ))
+    };
+    let (records, mut messages) = (PARTIAL_MESSAGES.filter_map_all(transaction, summarize)?, Vec::new());
+    for ((id, mailbox_id), message) in records.into_iter().unique_by(|(key, _)| *key) {
+        if !is_message_delivered(transaction, id)? && !is_message_blocked(transaction, mailbox_id, id)? {
+            messages.push(message);
         }
     }
     Ok(messages)
 }
 
 pub(crate) fn has_expired_messages(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<bool, StoreError> {
-    Ok(PARTIAL_MESSAGES.list_all(transaction)?.iter().any(|(_, partial)| partial.newest_epoch < oldest_epoch))
+    Ok(!list_expired_keys(transaction, oldest_epoch)?.is_empty())
+}
+
+fn list_expired_keys(
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<Vec<(MessageId, PartialKey)>, StoreError> {
+    PARTIAL_MESSAGES.filter_map_all(transaction, |key, partial| (partial.newest_epoch < oldest_epoch).then_some(key))
 }
 
 /// Deletes the partial messages of the epochs before `oldest_epoch`, and returns those that were not reported before.
@@ -240,9 +248,8 @@ pub(crate) fn take_expired_messages(
     oldest_epoch: Epoch,
 ) -> Result<Vec<MissingMessage>, StoreError> {
     let mut messages = Vec::new();
-    for ((id, key), partial) in PARTIAL_MESSAGES.list_all(transaction)? {
-        if partial.newest_epoch < oldest_epoch {
-            take_parts(transaction, id, |other_key, _| *other_key == key)?;
+    for (id, key) in list_expired_keys(transaction, oldest_epoch)? {
+        for partial in take_parts(transaction, id, |other_key, _| *other_key == key)? {
             if record_missing_id(transaction, id)? {
                 let contact = partial.contact_id.map_or(Ok(None), |id| contacts::get_contact(transaction, id))?;
                 let contact = contact.map(|contact| contact.name);

@@ -1,5 +1,6 @@
 //! The conversion of the records of release 0.4.0, in place. Each submodule has the frozen types of its tables.
 
+pub(super) mod acknowledgements;
 mod confirmations;
 mod groups;
 mod issued_routes;
@@ -11,6 +12,7 @@ type Conversion = fn(&Router, &mut dyn Transaction) -> Result<(), StoreError>;
 
 /// In the order in which they run. Those that change an encoding precede those that read today's records.
 const CONVERSIONS: &[Conversion] = &[
+    acknowledgements::convert_acknowledgements,
     groups::convert_groups,
     issued_routes::write_issued_routes,
     groups::record_sent_reports,

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use gullwing_protocol::hash::encode_value;
 use gullwing_runtime::files::{WithPath as _, create_file, create_private_directory};
+use gullwing_runtime::store::RecordVisitor;
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
 
@@ -38,14 +39,15 @@ const UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
 /// `secure_delete` zeroes the space that a row occupied. Older versions of its page last until
 /// [`Store::purge_deleted_records`] or the close of the last connection.
 ///
-/// Each new row changes a random page of the index, so a busy client needs a cache and a log of up to 16 MB each.
+/// Each new row changes a random page of the index, so a busy client needs a cache of up to 16 MB. A checkpoint follows
+/// each 4 MB of the log, which counts against the free space of a device.
 const CONNECTION_SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
     PRAGMA secure_delete = ON;
     PRAGMA cache_size = 4000;
-    PRAGMA wal_autocheckpoint = 4000;
+    PRAGMA wal_autocheckpoint = 1000;
     PRAGMA temp_store = MEMORY;";
 
 const SCHEMA: &str = "
@@ -306,6 +308,24 @@ impl SqliteTransaction<'_> {
         Ok((key, Value::from(value)))
     }
 
+    /// Calls `visit` with the first `limit` keys and values of `table`.
+    fn read_rows(
+        &mut self,
+        table: &str,
+        limit: usize,
+        mut visit: impl FnMut((Vec<u8>, Value)) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        self.flush_cache()?;
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT key_tag, ciphertext FROM records WHERE table_tag = ?1 ORDER BY position")?;
+        let rows = statement.query_map([self.cipher.compute_tag(&table)], |row| row.try_into())?;
+        rows.take(limit).try_for_each(|row| {
+            let (key_tag, ciphertext): (_, Vec<u8>) = row?;
+            visit(self.open_record(table, key_tag, &ciphertext)?)
+        })
+    }
+
     /// Writes the replacements that the cache has deferred.
     fn flush_cache(&mut self) -> Result<(), StoreError> {
         self.cache.flush(|record_id, value| {
@@ -370,17 +390,16 @@ impl Transaction for SqliteTransaction<'_> {
     }
 
     fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
-        self.flush_cache()?;
-        let mut statement = self
-            .connection
-            .prepare_cached("SELECT key_tag, ciphertext FROM records WHERE table_tag = ?1 ORDER BY position")?;
-        let rows = statement.query_map([self.cipher.compute_tag(&table)], |row| row.try_into())?;
-        rows.take(limit)
-            .map(|row| {
-                let (key_tag, ciphertext): (_, Vec<u8>) = row?;
-                self.open_record(table, key_tag, &ciphertext)
-            })
-            .collect()
+        let mut records = Vec::new();
+        self.read_rows(table, limit, |record| {
+            records.push(record);
+            Ok(())
+        })?;
+        Ok(records)
+    }
+
+    fn visit_records(&mut self, table: &str, visit: &mut RecordVisitor<'_>) -> Result<(), StoreError> {
+        self.read_rows(table, usize::MAX, |(key, value)| visit(&key, &value))
     }
 
     fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {

@@ -3,6 +3,8 @@
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::SendStatus;
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::token::SpendableToken;
 
 use crate::network::{TOKEN_SIGNER, TestNetwork};
@@ -83,16 +85,22 @@ async fn signs_a_queued_tombstone_of_version_1_again() {
     let holders = save_with_token(&network, &alice, &token, "hello").await;
     network.set_storage_fault(&holders, StorageFault::RefusesAcknowledgements);
     assert_eq!(bob.receive_texts(Full).await, ["hello"]);
-    let token_id = token.token().compute_id().0;
     let mut transaction = bob.store.begin_transaction(gullwing_client::store::AccessMode::Write).unwrap();
-    let records = transaction.list_records("acknowledgements", usize::MAX).unwrap();
-    assert_eq!(records.len(), 5);
-    for (key, mut value) in records {
-        let offset = value.windows(16).position(|window| window == &token_id[..16]).unwrap();
-        value[offset..][..32].copy_from_slice(&token_id);
+    let [(id, record)] = transaction.list_records("envelope_acknowledgements", usize::MAX).unwrap().try_into().unwrap();
+    transaction.delete_record("envelope_acknowledgements", &id).unwrap();
+    // The released records, whose tombstones have a whole token id as their target, and whose signatures are invalid.
+    let fragments = network.lock().nodes.fragments.clone();
+    for relay in &holders {
+        let Fragment { manifest, index, .. } = &fragments[relay][0];
+        let key = [&id[..], &encode_value(relay)].concat();
+        let (tombstone, receipt) =
+            ((token.token().compute_id(), [1_u8; 64]), Some((&manifest.public, index, [1_u8; 128])));
+        let value = [&key[..], &record[..36], &encode_value(&(tombstone, receipt, [0_u8; 9]))].concat();
         transaction.put_record("acknowledgements", &key, &value).unwrap();
     }
+    transaction.put_record("record_version", &[], &4_u32.to_le_bytes()).unwrap();
     transaction.commit().unwrap();
+    let bob = User::open(&network, bob.store.clone(), 9);
     network.set_storage_fault(&holders, StorageFault::ReturnsEmptyPages);
     tokio::time::sleep(10 * TIMEOUT).await;
     bob.run_poll(Full).await;

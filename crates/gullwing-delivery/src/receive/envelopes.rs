@@ -1,6 +1,7 @@
 //! The transaction that turns fragments into accepted envelopes and queued acknowledgements.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::compact::TokenPrefix;
@@ -99,16 +100,14 @@ pub(crate) fn commit_assembly(
     if is_new {
         cover::record_envelope(transaction, plan.address)?;
     }
+    let manifest = assembly.fragments.first().map(|fragment| Arc::new(fragment.manifest.public.clone()));
+    let stored_count = assembly.acknowledgements.len();
     for (position, &relay) in assembly.relays.iter().enumerate().skip(assembly.committed_count) {
-        let mut entry = Acknowledgement::new(assembly.id, relay, plan.address, assembly.token_id.into());
-        if let Some(fragment) = assembly.fragments.get(position)
-            && let Some(index) = record.assign_receipt(relay, fragment.index)
-        {
-            entry.add_receipt(&fragment.manifest.public, index);
-        }
-        ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
-        assembly.acknowledgements.push(entry);
+        let index = assembly.fragments.get(position).and_then(|fragment| record.assign_receipt(relay, fragment.index));
+        let entry = Acknowledgement::new(assembly.id, relay, plan.address, assembly.token_id.into());
+        assembly.acknowledgements.push(Acknowledgement { receipt: manifest.clone().zip(index), ..entry });
     }
+    ACKNOWLEDGEMENTS.put_entries(transaction, &assembly.acknowledgements[stored_count..])?;
     assembly.committed_count = assembly.relays.len();
     ENVELOPES.put(transaction, &assembly.id, &record)
 }
@@ -184,9 +183,8 @@ pub(super) fn discard_seals(
             continue;
         }
         ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
-        for entry in relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, token_id.into())) {
-            ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
-        }
+        let entries = relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, token_id.into()));
+        ACKNOWLEDGEMENTS.put_entries(transaction, &Vec::from_iter(entries))?;
     }
     Ok(())
 }

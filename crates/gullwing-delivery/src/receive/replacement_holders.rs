@@ -25,16 +25,16 @@ pub(super) fn redirect_acknowledgements(receiver: &Receiver<'_>) -> Result<(), S
     let directory = receiver.router().get_directory();
     receiver.store().write(|transaction| {
         for (inactive_count, entry) in list_due_redirections(receiver, transaction)? {
-            let Acknowledgement { envelope_id, address, tombstone, .. } = entry;
+            let Acknowledgement { envelope_id, address, token_prefix, .. } = entry;
             REDIRECTIONS.put(transaction, &envelope_id, &(address.epoch, inactive_count))?;
             let Some(secrets) = receiver.inbox.get_secrets(transaction, address.mailbox_id)? else { continue };
             let key = secrets.secret.derive_epoch_key(directory.network_id(), address.epoch);
             let group = compute_placement_group(address.epoch, &key.address(), directory.parameters().group_count);
             let placement = directory.get_placement(address.epoch, group);
             for &relay in placement.preference_list.iter().take(directory.parameters().coding.fragment_count.into()) {
-                let entry = Acknowledgement::new(envelope_id, relay, address, tombstone.target.token_prefix());
+                let entry = Acknowledgement::new(envelope_id, relay, address, token_prefix);
                 if !ACKNOWLEDGEMENTS.contains(transaction, &entry.key())? {
-                    ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+                    ACKNOWLEDGEMENTS.put_entries(transaction, &[entry])?;
                 }
             }
         }

@@ -75,6 +75,15 @@ impl<P: Record + Clone, K: Record + Ord + Clone, V: Record> PartitionedTable<P, 
         Ok(keys)
     }
 
+    /// Like [`Table::filter_map`], over all partitions.
+    pub fn filter_map_all<T>(
+        &self,
+        transaction: &mut dyn Transaction,
+        select: impl Fn((P, K), V) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
+        self.records.filter_map(transaction, select)
+    }
+
     /// Returns the records of all partitions in insertion order.
     #[expect(clippy::type_complexity, reason = "the tuple is the key of a record")]
     pub fn list_all(&self, transaction: &mut dyn Transaction) -> Result<Vec<((P, K), V)>, StoreError> {

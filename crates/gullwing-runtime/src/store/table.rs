@@ -87,8 +87,22 @@ impl<K: Record, V: Record> Table<K, V> {
         transaction: &mut dyn Transaction,
         predicate: impl Fn(&K, &V) -> bool,
     ) -> Result<Vec<K>, StoreError> {
-        let records = self.list(transaction)?.into_iter().filter(|(key, value)| predicate(key, value));
-        records.map(|(key, _)| self.delete(transaction, &key).map(|_| key)).collect()
+        let keys = self.filter_map(transaction, |key, value| predicate(&key, &value).then_some(key))?;
+        keys.into_iter().map(|key| self.delete(transaction, &key).map(|_| key)).collect()
+    }
+
+    /// Returns the results of `select` in insertion order, without holding all records in memory.
+    pub fn filter_map<T>(
+        &self,
+        transaction: &mut dyn Transaction,
+        select: impl Fn(K, V) -> Option<T>,
+    ) -> Result<Vec<T>, StoreError> {
+        let mut results = Vec::new();
+        transaction.visit_records(self.name, &mut |key, value| {
+            results.extend(select(self.decode(key)?, self.decode(value)?));
+            Ok(())
+        })?;
+        Ok(results)
     }
 
     /// Returns the `limit` oldest records.

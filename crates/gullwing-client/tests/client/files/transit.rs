@@ -203,13 +203,13 @@ async fn only_the_first_parts_of_a_backlog_of_chunks_stay_at_the_relays() {
     let file = build_file(64 * CHUNK_LENGTH);
     let id = save_file(&alice, "bob", &file).await;
     fetch_fraction(&network, &bob, 0.5, Some(&mut StdRng::seed_from_u64(0))).await;
-    assert!(count_records(&bob, "acknowledgements") <= 5 * 256 && count_records(&bob, "manifests") <= 257);
+    assert!(count_records(&bob, "envelope_acknowledgements") <= 256 && count_records(&bob, "manifests") <= 257);
     let envelopes = take_envelopes(&network);
     assert!(envelopes.len() <= 513 + 256, "envelope_count={}", envelopes.len());
     restore_envelopes(&network, envelopes);
     bob.run_poll(Full).await;
     assert!(bob.read_file(id).unwrap() == file.content);
-    assert_eq!((count_records(&bob, "acknowledgements"), take_envelopes(&network).len()), (0, 0));
+    assert_eq!((count_records(&bob, "envelope_acknowledgements"), take_envelopes(&network).len()), (0, 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -262,10 +262,10 @@ async fn clearing_incomplete_chunks_lists_the_acknowledgements_once() {
     let (network, alice, bob) = create_mutual_contacts();
     save_file(&alice, "bob", &build_file(12 * CHUNK_LENGTH)).await;
     fetch_fraction(&network, &bob, 0.5, Some(&mut StdRng::seed_from_u64(0))).await;
-    let (stored_count, read_count) = (count_records(&bob, "acknowledgements"), Arc::new(AtomicUsize::new(0)));
+    let (stored_count, read_count) = (count_records(&bob, "envelope_acknowledgements"), Arc::new(AtomicUsize::new(0)));
     let counter = read_count.clone();
     let store = ObservedStore::new(bob.store.clone(), move |mode, table, record_count| {
-        if matches!(mode, AccessMode::Read) && table == "acknowledgements" {
+        if matches!(mode, AccessMode::Read) && table == "envelope_acknowledgements" {
             counter.fetch_add(record_count, Ordering::Relaxed);
         }
         Ok(())
@@ -273,7 +273,7 @@ async fn clearing_incomplete_chunks_lists_the_acknowledgements_once() {
     let bob = User::open(&network, Arc::new(store), 9);
     read_count.store(0, Ordering::Relaxed);
     bob.delete_conversation("alice").unwrap();
-    assert!(stored_count > 400 && count_records(&bob, "partial_messages_v4") == 0);
+    assert!(stored_count > 80 && count_records(&bob, "partial_messages_v4") == 0);
     assert_eq!(read_count.load(Ordering::Relaxed), stored_count);
 }
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use gullwing_protocol::cover::Padding;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::EnvelopeId;
-use gullwing_protocol::receipt::ReceiptSigner;
+use gullwing_protocol::fragment::{EnvelopeId, PublicManifest};
+use gullwing_protocol::receipt::{ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
-use gullwing_protocol::tombstone::Tombstone;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 use gullwing_routing::{EventKind, Exchange, Priority, RequestId, Router, RoutingError};
 use gullwing_runtime::store::{StoreError, Transaction};
 use gullwing_transport::cell::Destination;
@@ -27,7 +27,7 @@ const MAX_IN_FLIGHT_COUNT: usize = 2560;
 /// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of
 /// the link's window.
 const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
-/// With this many unsent acknowledgements, each of which takes 1.4 kB of disk, fetching pauses.
+/// With this many unsent acknowledgements, fetching pauses.
 const MAX_WAITING_COUNT: usize = 5_000;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
@@ -48,18 +48,22 @@ impl Acknowledgement {
                 }),
             };
         }
-        let request_without_authorization = self.receipt.as_ref().and_then(|record| match form {
-            RequestForm::Batch | RequestForm::Compact => {
-                Some(Request::AcknowledgeCompact(self.tombstone.clone(), record.receipt.clone().into()))
-            }
-            RequestForm::WithAuthorization => None,
-            RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(record.clone()))),
-        });
+        let (tombstone, receipt) = *self.signatures.clone().expect("an entry is signed before it is submitted");
+        let request_without_authorization =
+            self.receipt.as_ref().zip(receipt.clone()).and_then(|((manifest, _), receipt)| match form {
+                RequestForm::Batch | RequestForm::Compact => {
+                    Some(Request::AcknowledgeCompact(tombstone.clone(), receipt.into()))
+                }
+                RequestForm::WithAuthorization => None,
+                RequestForm::WithManifest => Some(Request::SubmitReceipt(Box::new(ReceiptRecord {
+                    manifest: PublicManifest::clone(manifest),
+                    receipt,
+                }))),
+            });
         if let Some(request) = request_without_authorization {
             return Some(exchange.submit(Destination::Relay(self.relay), move |_| request.clone()));
         }
-        let tombstone = self.tombstone.clone();
-        let receipt = self.receipt.as_ref().map(|record| Box::new(record.receipt.clone()));
+        let receipt = receipt.map(Box::new);
         submit_authorized_request(exchange, plan, self.relay, 0, move |authorization| Request::Acknowledge {
             authorization,
             tombstone: tombstone.clone(),
@@ -146,15 +150,13 @@ impl AcknowledgementQueue {
             Some(keys) if keys.0 == id => keys,
             keys => {
                 let signer = receiver.store().read(|transaction| load_receipt_signer(transaction, id))?;
-                keys.insert((id, plan.key.sign_tombstone(entry.get_target()), signer))
+                keys.insert((id, plan.key.sign_tombstone(TombstoneTarget::new(entry.token_prefix, id)), signer))
             }
         };
-        entry.tombstone = tombstone.clone();
-        if let (Some(record), Some(signer), Some(relay)) =
-            (&mut entry.receipt, signer, plan.directory.get_relay(entry.relay))
-        {
-            record.receipt = signer.sign_receipt(record.receipt.index, &relay.node.id);
-        }
+        let sign_receipt = |&(_, index): &(_, u8)| {
+            Some(signer.as_ref()?.sign_receipt(index, &plan.directory.get_relay(entry.relay)?.node.id))
+        };
+        entry.signatures = Some(Box::new((tombstone.clone(), entry.receipt.as_ref().and_then(sign_receipt))));
         Ok(())
     }
 
@@ -177,10 +179,13 @@ impl AcknowledgementQueue {
         while self.in_flight.len() < max_count
             && let Some((mut entry, form)) = self.waiting.pop_front()
         {
-            if !entry.is_signed() {
+            if entry.signatures.is_none() {
                 self.sign_entry(receiver, plan, &mut entry)?;
             }
-            if self.has_backlog && form == RequestForm::Batch && entry.receipt.is_some() {
+            if self.has_backlog
+                && form == RequestForm::Batch
+                && matches!(entry.signatures.as_deref(), Some((_, Some(_))))
+            {
                 let batch = batches.entry(entry.relay).or_default();
                 batch.push(entry);
                 self.submit_batch_if_full(exchange, batch);
@@ -209,8 +214,8 @@ impl AcknowledgementQueue {
     fn submit_batch_if_full(&mut self, exchange: &mut Exchange, batch: &mut Vec<Acknowledgement>) {
         let Some(entries) = batch.first_chunk() else { return };
         let request = Request::AcknowledgeBatch(Box::new(entries.each_ref().map(|entry| {
-            let record = entry.receipt.as_ref().expect("a batch has only entries with receipts");
-            (entry.tombstone.clone(), record.receipt.clone())
+            let signatures = entry.signatures.clone().and_then(|signatures| Some((signatures.0, signatures.1?)));
+            signatures.expect("a batch has only entries with signed receipts")
         })));
         let request_id = exchange.submit(Destination::Relay(batch[0].relay), move |_| request.clone());
         let entries = batch.drain(..).enumerate();
@@ -294,7 +299,7 @@ impl AcknowledgementQueue {
         for mut entry in self.failed.drain(..) {
             if ACKNOWLEDGEMENTS.contains(transaction, &entry.key())? {
                 entry.retry.record_attempt(now);
-                ACKNOWLEDGEMENTS.put(transaction, &entry.key(), &entry)?;
+                ACKNOWLEDGEMENTS.put_entries(transaction, &[entry])?;
             }
         }
         Ok(())

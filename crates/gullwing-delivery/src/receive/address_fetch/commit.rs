@@ -51,9 +51,8 @@ impl AddressFetch<'_> {
                 assembly.is_withheld = false;
                 relays.retain(|relay| !assembly.relays.contains(relay));
             }
-            for relay in relays {
-                entries.extend(ACKNOWLEDGEMENTS.get(transaction, &(id, relay))?);
-            }
+            let stored_entries = ACKNOWLEDGEMENTS.list_envelope_entries(transaction, id)?;
+            entries.extend(stored_entries.into_iter().filter(|entry| relays.contains(&entry.relay)));
         }
         entries.retain(|entry| entry.address == self.plan.address);
         Ok(entries)

@@ -64,7 +64,7 @@ impl AddressFetch<'_> {
         }
         let (is_resuming, fragment_count) = (self.is_resuming(), self.plan.coding().fragment_count.into());
         let ended_searches = self.interrupted_searches.0.extract_if(.., |_, entries| {
-            let Some(prefix) = entries.values().next().map(|entry| entry.tombstone.target.token_prefix()) else {
+            let Some(prefix) = entries.values().next().map(|entry| entry.token_prefix) else {
                 return true;
             };
             let is_expected = |source: &FetchSource| {
