@@ -9,6 +9,7 @@ use gullwing_client::{Client, Environment, Event, PollMode, SendStatus};
 use gullwing_protocol::token::SpendableToken;
 use gullwing_transport::host::Host;
 use parking_lot::Mutex;
+use serde_json::json;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -237,6 +238,12 @@ impl Device {
         let operation_kind = if has_delivery { OperationKind::DeliveringPoll } else { OperationKind::EmptyPoll };
         self.trace.iter().for_each(|trace| trace.record_phases(operation_kind, time, start));
         if kind == PollKind::Drain {
+            if self.emulator().plan.has_traces && !has_delivery && self.undelivered_count.load(Ordering::Relaxed) > 0 {
+                let (device, report) = (self.index, format!("{report:?}"));
+                let row =
+                    json!({"kind": "poll_report", "device": device, "time_s": time.as_seconds(), "report": report});
+                self.worker.records.lock().traces.push(row.to_string());
+            }
             self.worker.records.lock().complete_polls.extend(CompletePoll::new(
                 self.index,
                 start..clock.now(),

@@ -63,6 +63,14 @@ pub(super) fn list_unfinished_message_rows(history: &History) -> impl Iterator<I
     for inventory in &history.inventories {
         inventory.fragments.iter().for_each(|(id, _)| holders_by_envelope.entry(id).or_default().push(inventory.relay));
     }
+    let build_undelivered_row = |message: &SentMessage| {
+        let envelopes = message.save.iter().flat_map(|save| &save.envelopes);
+        let holders = envelopes.filter_map(|envelope| holders_by_envelope.get(&envelope.id)).flatten();
+        let mut row = build_message_row("undelivered", message);
+        row["final_holders"] = holders.copied().collect();
+        row
+    };
+    let undelivered_rows: Vec<_> = history.messages.iter().filter(is_undelivered).map(build_undelivered_row).collect();
     let undeleted_rows = history.deliveries.iter().filter_map(move |delivery| {
         let holders: Vec<_> =
             delivery.envelopes.iter().filter_map(|id| holders_by_envelope.get(id)).flatten().collect();
@@ -70,8 +78,7 @@ pub(super) fn list_unfinished_message_rows(history: &History) -> impl Iterator<I
         (!holders.is_empty())
             .then(|| json!({"kind": "undeleted", "time_s": time_s, "recipient": recipient, "storage_relays": holders}))
     });
-    let undelivered_messages = history.messages.iter().filter(is_undelivered);
-    undelivered_messages.map(|message| build_message_row("undelivered", message)).chain(undeleted_rows)
+    undelivered_rows.into_iter().chain(undeleted_rows)
 }
 
 /// Writes the result of `list_rows` as lines, if there is a `path`.

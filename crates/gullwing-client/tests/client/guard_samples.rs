@@ -1,15 +1,19 @@
 //! Guard and middle samples whose members change or are unusable.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use gullwing_client::PollMode;
-use gullwing_protocol::directory::OnionKey;
+use gullwing_client::{Event, PollMode};
+use gullwing_protocol::directory::{OnionKey, RelayIndex};
+use gullwing_transport::cell::Destination;
+use itertools::Itertools as _;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::device::{Device, find_route};
-use crate::network::TestNetwork;
+use crate::network::{DAY, DatagramDelivery, HOUR, RELAY_COUNT, TestNetwork};
+use crate::nodes::Observation;
 use crate::user::{User, create_conversation};
 
 #[tokio::test(start_paused = true)]
@@ -90,4 +94,53 @@ async fn receives_after_an_outage_whose_directory_lists_no_active_guard() {
     network.lock().faults.is_device_offline = false;
     network.publish_directory(&relays);
     assert_eq!(bob.receive_texts(PollMode::Routine).await, ["hello"]);
+}
+
+const POLL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Delivers a message of the previous epoch while the first `failed_count` guards, or middles, that a device selects
+/// have stopped. Returns the time from the first poll to the delivery.
+async fn deliver_despite_failures(seed: u64, is_guard: bool, is_detected: bool, failed_count: usize) -> Duration {
+    let mut failed_relays = Vec::new();
+    loop {
+        let network = TestNetwork::new();
+        let (alice, bob) = (User::new(&network, 2 * seed + 1), User::new(&network, 2 * seed + 2));
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+        let holders = alice.save_text("bob", "hello").await;
+        {
+            let faults = &mut network.lock().faults;
+            (faults.datagrams, faults.is_silence_detected) = (DatagramDelivery::Complete, is_detected);
+            // The host of a stopped process still accepts TCP connections.
+            faults.handshake_delays = failed_relays.iter().map(|&relay| (relay, HOUR)).collect();
+            let relays = (0..RELAY_COUNT).map(|index| RelayIndex(index.into()));
+            faults.broken_links = relays.cartesian_product(failed_relays.iter().copied()).collect();
+        }
+        network.advance_calendar(DAY / 2 + Duration::from_secs(20));
+        bob.import_directory(&network.publish_directory(&[]).encode_file()).unwrap();
+        let (start, delivery_time) = (Instant::now(), Arc::new(OnceLock::new()));
+        let recorder = Arc::clone(&delivery_time);
+        bob.set_event_handler(move |event| {
+            if let Event::Delivered(_) = event {
+                recorder.get_or_init(Instant::now);
+            }
+        });
+        while delivery_time.get().is_none() && start.elapsed() < HOUR {
+            bob.poll(PollMode::Full, POLL_TIMEOUT).await.unwrap();
+        }
+        if failed_relays.len() == failed_count {
+            return delivery_time.get().map_or(HOUR, |&time| time - start);
+        }
+        let observations = &network.lock().nodes.observations;
+        let is_fetch = |observation: &&Observation| observation.destinations.contains(&Destination::Relay(holders[0]));
+        let observation = observations.iter().rfind(is_fetch).unwrap();
+        failed_relays.push(if is_guard { observation.guard } else { observation.middle });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_delivers_although_a_whole_sample_has_stopped() {
+    for (is_guard, is_detected, seed) in itertools::iproduct!([false, true], [false, true], 0..3) {
+        let duration = deliver_despite_failures(seed, is_guard, is_detected, 6).await;
+        assert!(duration < POLL_TIMEOUT, "is_guard={is_guard}, is_detected={is_detected}, seed={seed}: {duration:?}");
+    }
 }
