@@ -6,6 +6,9 @@
 //! Only dials spend the budget, and only a guard's status refills it. A middle or storage relay therefore cannot
 //! change it, and neither can one guard while another responds. It is not stored, and all delays are random, so it
 //! identifies no device.
+//!
+//! A guard at its connection limit evicts a follower for each one that it admits, so there every dial succeeds and causes
+//! another. The dials of evicted links are therefore not refilled by a status.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -26,6 +29,8 @@ const STARVATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that a repeated operation has to spend the budget, before the next one may start.
 const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(20);
+/// The dials that an eviction costs: that of the lost link, and that of the client which its replacement evicts.
+const EVICTION_DIAL_COUNT: u32 = 2;
 
 /// The order in which operations get the retry budget and the window.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,6 +80,8 @@ pub(crate) struct RetryBudget {
     /// When a repeated operation last started.
     admitted_at: Option<Instant>,
     has_timeout: bool,
+    /// When the bucket has earned the dials that evictions have cost.
+    eviction_full_time: Option<Instant>,
 }
 
 impl RetryBudget {
@@ -123,8 +130,22 @@ impl RetryBudget {
         self.has_timeout = true;
     }
 
+    /// Records that a guard has closed the link of a follower.
+    pub fn record_eviction(&mut self, rng: &mut StdRng, now: Instant) {
+        let max_start_time = now + DIAL_INTERVAL * Priority::Background.get_burst_count();
+        let start_time = self.eviction_full_time.unwrap_or(now).clamp(now, max_start_time);
+        let cost = (DIAL_INTERVAL * EVICTION_DIAL_COUNT).mul_f64(rng.random_range(DIAL_INTERVAL_JITTER));
+        self.eviction_full_time = Some(start_time + cost);
+    }
+
+    /// Returns when a follower may replace an evicted link, unless that is now.
+    pub fn get_reconnection_time(&self, now: Instant) -> Option<Instant> {
+        let burst_duration = DIAL_INTERVAL * (Priority::Background.get_burst_count() - 1);
+        self.eviction_full_time?.checked_sub(burst_duration).filter(|&time| now < time)
+    }
+
     pub fn refill(&mut self) {
-        *self = Self::default();
+        *self = Self { eviction_full_time: self.eviction_full_time, ..Self::default() };
     }
 }
 

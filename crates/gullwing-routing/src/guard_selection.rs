@@ -197,7 +197,11 @@ impl Context {
                 .filter(can_dial)
                 .min_by_key(|&guard| match has_sample_failed {
                     true => (get_refusal_rank(guard), true, self.get_rotation_rank(guard, &guards)),
-                    false => (get_refusal_rank(guard), self.links.has_recent_failure(guard, now), None),
+                    false => (
+                        get_refusal_rank(guard),
+                        self.links.has_recent_failure(guard, now),
+                        self.links.get_eviction_time(guard, now),
+                    ),
                 })
                 // A connected guard that has refused the client is asked again only after the others.
                 .filter(|&guard| open_link.is_none_or(|(_, rank)| get_refusal_rank(guard) < rank));
@@ -264,8 +268,10 @@ impl Context {
         let plan = LinkPlan { id, guard, set, epoch, ticket_epoch, transport, follows_refusal, backoff_factor };
         let ticket = self.links.take_ticket(&plan, self.now).map(Box::new);
         // No spare guard is dialed beside a link whose handshake has started. A resumed link needs one only if the
-        // directory is too old to show that its guard still works.
-        let needs_spare = ticket.is_none() || self.get_time() >= self.directory.timestamp() + Timers::FAILURE_MEMORY;
+        // directory is too old to show that its guard still works, or if the network may block datagrams.
+        let needs_spare = ticket.is_none()
+            || self.get_time() >= self.directory.timestamp() + Timers::FAILURE_MEMORY
+            || self.links.list_silent_links(set, self.now).next().is_some();
         let handshake_started_at = (!needs_spare).then_some(self.now);
         let (queue, frames) = mpsc::channel(QUEUE_CAPACITY);
         let task = (self.start_task)(Task::RunLink(plan, node, ticket, frames));

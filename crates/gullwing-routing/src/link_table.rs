@@ -10,6 +10,8 @@ use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::Epoch;
 use gullwing_transport::cell::SESSION_IDLE_TIMEOUT;
 use gullwing_transport::datagram::{Ticket, TicketSlot};
+use itertools::Itertools as _;
+use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::budget::{Priority, RetryBudget};
@@ -37,6 +39,8 @@ struct GuardHistory {
     dialed_at: Option<Instant>,
     /// When its last link failed, unless one has opened since.
     failed_at: Option<Instant>,
+    /// When it last closed the link of a follower early.
+    evicted_at: Option<Instant>,
     /// The number of links that skip datagrams after the last failure of a session. It doubles with each failure.
     skip_count: u8,
     remaining_skip_count: u8,
@@ -215,6 +219,11 @@ impl LinkTable {
         self.get_failure_time(guard).is_some_and(|time| now < time + Timers::FAILURE_MEMORY)
     }
 
+    /// Returns when `guard` last evicted the client, if that was within [`Timers::FAILURE_MEMORY`].
+    pub fn get_eviction_time(&self, guard: RelayIndex, now: Instant) -> Option<Instant> {
+        self.histories.get(&guard)?.evicted_at.filter(|&time| now < time + Timers::FAILURE_MEMORY)
+    }
+
     /// Discards the statuses of the links of `set` that have been silent for [`Timers::SEND_LIVENESS`].
     pub fn discard_idle_statuses(&mut self, set: GuardSet, now: Instant) {
         for link in self.links.iter_mut().filter(|link| link.set == set) {
@@ -271,8 +280,7 @@ impl LinkTable {
     /// Only the first links of `set` try datagrams. A hello makes a guard compute a handshake, whereas a dial can still
     /// be cancelled.
     pub fn select_transport(&mut self, guard: RelayIndex, set: GuardSet, now: Instant) -> Transport {
-        let needs_pushes = set.class.direction == Direction::Receive && self.push_requirement_count > 0;
-        let (mut unresponsive_count, mut requires_tcp) = (0, needs_pushes || !self.uses_datagrams);
+        let (mut unresponsive_count, mut requires_tcp) = (0, self.needs_pushes(set) || !self.uses_datagrams);
         for link in self.links.iter().filter(|link| link.set == set && !link.is_responsive(now)) {
             if link.opened_at.is_some() && link.transport == Transport::Datagrams && !link.is_resuming {
                 self.histories.entry(link.guard).or_default().record_session_failure();
@@ -309,14 +317,23 @@ impl LinkTable {
             history.ticket.take_if(|(_, epoch, _)| *epoch != plan.ticket_epoch);
         }
         let (.., slot) = self.histories.get_mut(&plan.guard)?.ticket.take_if(|(set, ..)| *set == plan.set)?;
-        // After one guard has failed, only a handshake shows whether datagrams arrive at all.
-        let has_recent_datagram = |link: &GuardLink| {
+        // After one guard has failed, only a handshake shows whether datagrams arrive at all. A send has that of a
+        // spare beside the resumption.
+        let is_resumable = match self.list_silent_links(plan.set, now).at_most_one() {
+            Ok(None) => true,
+            Ok(Some(link)) => plan.set.get_dial_count() > 1 && link.loss.is_some(),
+            Err(_) => false,
+        };
+        slot.take_ticket().filter(|_| is_resumable && !plan.follows_refusal && plan.transport == Transport::Datagrams)
+    }
+
+    /// Returns the links of `set` on which no status has recently arrived in a datagram.
+    pub fn list_silent_links(&self, set: GuardSet, now: Instant) -> impl Iterator<Item = &GuardLink> {
+        let has_recent_datagram = move |link: &GuardLink| {
             link.transport == Transport::Datagrams
                 && link.status.is_some_and(|status| now < status.received_at.instant + Timers::SEND_LIVENESS)
         };
-        let is_resumable =
-            !plan.follows_refusal && self.iter().all(|link| link.set != plan.set || has_recent_datagram(link));
-        slot.take_ticket().filter(|_| is_resumable && plan.transport == Transport::Datagrams)
+        self.iter().filter(move |link| link.set == set && !has_recent_datagram(link))
     }
 
     /// Keeps the ticket that the session of `plan` has or will get.
@@ -392,22 +409,33 @@ impl LinkTable {
         }
     }
 
+    /// Returns whether a link to a guard of `set` carries pushes, and is therefore replaced as soon as it ends.
+    fn needs_pushes(&self, set: GuardSet) -> bool {
+        set.class.direction == Direction::Receive && self.push_requirement_count > 0
+    }
+
     /// Removes link `id`. If `is_expected`, a resumed session has ended after one exchange.
-    pub fn handle_close(&mut self, id: LinkId, is_expected: bool, now: Instant) {
+    pub fn handle_close(&mut self, id: LinkId, is_expected: bool, rng: &mut StdRng, now: Instant) {
         let Some(link) = self.get_link(id) else { return };
-        let set = link.set;
+        let (guard, set) = (link.guard, link.set);
+        let is_eviction =
+            self.needs_pushes(set) && link.opened_at.is_some_and(|time| now < time + Timers::MIN_PUSH_LINK_LIFETIME);
         let has_timed_out = link.opened_at.is_none() && now >= link.started_at + Timers::LINK_TIMEOUT / 2;
         let lifetime = link.opened_at.map_or(Duration::ZERO, |opened_at| now - opened_at);
         if is_expected || link.is_resuming {
             // A guard that has restarted no longer has the ticket. It is judged by the handshake that follows.
         } else if link.loss.is_some() && lifetime < Timers::LINK_TIMEOUT {
             // A NAT or firewall may end every session, so the guard is judged by its next link, over TCP.
-            self.record_session_failure(link.guard);
+            self.record_session_failure(guard);
         } else if lifetime < Timers::MIN_LINK_LIFETIME {
             self.fail_link(id, link.started_at);
         }
         if has_timed_out {
             self.budget.record_timeout();
+        }
+        if is_eviction {
+            self.histories.entry(guard).or_default().evicted_at = Some(now);
+            self.budget.record_eviction(rng, now);
         }
         // A spare must not overtake the next link to the first guard.
         self.close_matching(|link| link.id == id || (link.is_spare && link.set == set));

@@ -323,6 +323,14 @@ impl Router {
         })
     }
 
+    /// Returns when the retry budget lets a follower that guards have evicted connect again, unless that is now.
+    pub fn get_reconnection_time(&self) -> Option<Instant> {
+        self.0.update_context(|Context { links, now, .. }| {
+            let has_link = links.iter().any(|link| link.set.class.direction == Direction::Receive);
+            links.budget.get_reconnection_time(*now).filter(|_| !has_link)
+        })
+    }
+
     /// Waits until a link to a guard for one of `directions` is open.
     pub async fn wait_for_open_link(&self, directions: &[Direction]) {
         let is_selected = |link: &GuardLink| link.opened_at.is_some() && directions.contains(&link.set.class.direction);

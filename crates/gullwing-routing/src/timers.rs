@@ -28,6 +28,9 @@ impl Timers {
     pub const PRIMARY_GUARD_PERIOD: Duration = Duration::from_millis(750);
     /// A link that closes sooner after opening counts as a failure of its guard.
     pub const MIN_LINK_LIFETIME: Duration = Duration::from_secs(1);
+    /// A follower's link that ends sooner counts as evicted by a guard at its connection limit. The replacement of one
+    /// that lasts longer adds less load than the renewals of its subscriptions.
+    pub const MIN_PUSH_LINK_LIFETIME: Duration = Duration::from_secs(120);
     /// The age at which a poll replaces a TCP link by trying datagrams again, for each link that would skip them.
     pub const FALLBACK_LIFETIME: Duration = Duration::from_secs(60);
     /// The scheduling delay of a device that the margins of a request's timeout cover.

@@ -141,3 +141,32 @@ fn the_hedge_of_a_send_resumes_with_the_spare_guard() {
         assert!(duration < Duration::from_millis(850) && resumption_count == 2, "{duration:?}, {resumption_count}");
     });
 }
+
+#[test]
+fn a_send_resumes_with_the_spare_of_a_guard_that_has_failed() {
+    for has_open_session in [false, true] {
+        run_with_fixture(async |fixture| {
+            if has_open_session {
+                send_message(&fixture.fleet, &fixture.phone, "peer", b"text").await.unwrap();
+                sleep(Duration::from_secs(5)).await;
+            }
+            fixture.impair_resumed_guard(|transit| transit.copy_count = 0);
+            let (duration, resumption_count) = fixture.measure_send().await;
+            let case = format!("has_open_session={has_open_session}, duration={duration:?}");
+            assert!(duration < Duration::from_millis(520) && resumption_count == 2, "{case}, {resumption_count}");
+        });
+    }
+}
+
+#[test]
+fn a_send_with_tickets_falls_back_to_tcp_once_datagrams_are_blocked() {
+    run_with_fixture(async |fixture| {
+        fixture.fleet.datagram_network.add_tap(|route: Route, packet: Packet<'_>, transit: &mut Transit| {
+            if route.source == Machine::Client(0) && matches!(packet, Packet::Datagram { .. }) {
+                transit.copy_count = 0;
+            }
+        });
+        let (duration, _) = fixture.measure_send().await;
+        assert!(duration < Duration::from_millis(1050), "{duration:?}");
+    });
+}

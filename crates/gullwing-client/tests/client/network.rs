@@ -107,6 +107,8 @@ pub struct Faults {
     pub guards_refusing_connections: BTreeSet<RelayIndex>,
     /// Guards that refuse every session.
     pub guards_refusing_sessions: BTreeSet<RelayIndex>,
+    /// The time after which a guard closes each link, as it does at its connection limit.
+    pub link_lifetimes: BTreeMap<RelayIndex, Duration>,
     pub is_congestion_mild: bool,
     /// The probability that a cell to the device is lost, and also that it is repeated later.
     pub loss_probability: f64,
@@ -347,11 +349,11 @@ impl TestNetwork {
             }
             network.lock().open_link_count -= 1;
         });
-        Link {
-            peer: Some(peer),
-            sink: Box::pin(request_sender.sink_map_err(io::Error::other)),
-            stream: responses.boxed(),
-        }
+        let stream = match self.lock().faults.link_lifetimes.get(&guard) {
+            Some(&lifetime) => responses.take_until(sleep(lifetime)).boxed(),
+            None => responses.boxed(),
+        };
+        Link { peer: Some(peer), sink: Box::pin(request_sender.sink_map_err(io::Error::other)), stream }
     }
 
     /// Returns a link on which the validator answers directory requests.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_client::{PollMode, SendStatus};
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use tokio::time::{Instant, sleep};
 
 use crate::network::{Faults, TestNetwork};
@@ -100,4 +100,50 @@ async fn a_new_operation_connects_at_once_after_refused_dials_have_spent_the_bud
     network.lock().faults = Faults::default();
     assert_eq!(alice.send("bob", b"second", Duration::from_secs(1)).await.unwrap().status, SendStatus::Saved);
     assert!(bob.poll(PollMode::Routine, Duration::from_secs(2)).await.unwrap().answer_count > 0);
+}
+
+/// Returns the guard of each connection that `user` opens while it follows its mailboxes for `duration`.
+async fn list_follower_connections(network: &TestNetwork, user: &User, duration: Duration) -> Vec<RelayIndex> {
+    tokio::select! {
+        result = user.follow() => panic!("follow returned {result:?}"),
+        () = sleep(duration) => std::mem::take(&mut network.lock().connections),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_follower_moves_to_its_next_guard() {
+    for seed in 0..8 {
+        let network = TestNetwork::new();
+        let user = User::new(&network, seed);
+        let guard = list_follower_connections(&network, &user, Duration::from_secs(5)).await[0];
+        user.suspend();
+        network.lock().faults.link_lifetimes.insert(guard, Duration::from_secs(5));
+        let guards = list_follower_connections(&network, &user, Duration::from_mins(MEASURED_MINUTES)).await;
+        assert!(guards.len() == 2 && guards[0] == guard && guards[1] != guard, "seed={seed}, guards={guards:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_every_guard_evicts_dials_within_the_budget_and_receives() {
+    for (lifetime_s, mailbox_count) in [(2, 1), (2, 8), (5, 1), (15, 8), (130, 1)] {
+        let (network, alice, bob) = create_conversation();
+        alice.mint_tokens(1);
+        (1..mailbox_count).for_each(|index| _ = bob.create_mailbox(&format!("mailbox-{index}")).unwrap());
+        let relays = network.genesis.directory.relays.iter();
+        network.lock().faults.link_lifetimes =
+            relays.map(|relay| (relay.index, Duration::from_secs(lifetime_s))).collect();
+        let send_text = async {
+            sleep(Duration::from_mins(MEASURED_MINUTES - 2)).await;
+            alice.save_text("bob", "text").await
+        };
+        let (mut guards, _) =
+            tokio::join!(list_follower_connections(&network, &bob, Duration::from_mins(MEASURED_MINUTES)), send_text);
+        let directory = DirectoryView::from_genesis(&network.genesis);
+        guards.retain(|&guard| directory.get_relay(guard).unwrap().class.direction == Direction::Receive);
+        let case = format!("lifetime_s={lifetime_s}, mailbox_count={mailbox_count}, guards={guards:?}");
+        assert!(guards.len() as u64 <= 4 * MEASURED_MINUTES, "{case}");
+        // An eviction neither enlarges the sample, nor moves a link that has lasted.
+        assert_eq!(BTreeSet::from_iter(guards).len(), if lifetime_s < 120 { 5 } else { 1 }, "{case}");
+        assert_eq!(bob.list_received_texts(), ["text"], "{case}");
+    }
 }

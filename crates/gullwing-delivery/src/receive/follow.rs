@@ -115,6 +115,10 @@ impl<'a> Follower<'a> {
         self.round_periods.lock().insert(id, None);
         while let Some(mailbox) = receiver.find_mailbox(id)? {
             wait_for_start(start_time, sample_start_delay).await;
+            if let Some(time) = receiver.router().get_reconnection_time() {
+                start_time = time + sample_start_delay();
+                continue;
+            }
             let (started_at, newest_epoch) = (Instant::now(), calendar.get_newest_open_epoch(receiver.router().now()));
             let max_interval = calendar.epoch_duration().mul_f64(rng.random_range(0.5..0.85));
             let interval =

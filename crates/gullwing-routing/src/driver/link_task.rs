@@ -41,7 +41,7 @@ pub(super) async fn run_link(
             },
             Ok(()) => {}
         }
-        context.links.handle_close(plan.id, is_expected, context.now);
+        context.links.handle_close(plan.id, is_expected, &mut context.rng, context.now);
         context.has_changed = true;
     });
 }
