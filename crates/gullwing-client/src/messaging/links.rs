@@ -5,8 +5,8 @@ use gullwing_protocol::mailbox::MailboxSecret;
 use itertools::Itertools as _;
 
 use super::contact_changes::{describe_change, merge_stranger, save_changes};
-use super::{lifecycle, link_vouchers, moves, recipients, routes};
-use crate::contacts::{self, ClaimStatus, ContactRecord, RouteStatus, SenderKey};
+use super::{lifecycle, link_vouchers, moves, recipients, reports, routes};
+use crate::contacts::{self, ClaimStatus, ContactRecord, Conversation, RouteStatus, SenderKey};
 use crate::conversations::{ConversationLog, FIRST_RECOVERY_GENERATION, is_disowned};
 use crate::model::event::{ContactChangeReason, Event};
 use crate::model::ids::{LocalIdentityId, MailboxId};
@@ -41,6 +41,8 @@ pub(crate) fn add_contact(
     if needs_pseudonym {
         mailbox_id = Some(create_pseudonym(router, transaction)?);
     }
+    let conversations = named_contact.iter().chain(&owner).filter(|_| is_known).flat_map(|known| &known.conversations);
+    let accepted_ids = Vec::from_iter(conversations.filter(|other| other.is_accepted).map(|other| other.id));
     let is_replaced = !is_succession
         && named_contact.as_ref().is_some_and(|named| owner.as_ref().is_none_or(|owner| owner.id != named.id));
     let mut contact = match (named_contact, owner) {
@@ -127,7 +129,27 @@ pub(crate) fn add_contact(
     }
     save_changes(transaction, &mut contact, &mut events)?;
     moves::move_to_successors(router, transaction, &mut contact)?;
+    if !accepted_ids.contains(&contact.conversations[index].id) {
+        report_restored_route(router, transaction, &contact.conversations[index])?;
+    }
     Ok(events)
+}
+
+/// Tells the peer of the newly accepted `conversation` its route, if that is from a backup. The peer may have one that
+/// the backup lacks, and the reports of the restore have only gone to the contacts of that time.
+fn report_restored_route(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    conversation: &Conversation,
+) -> Result<(), StoreError> {
+    if conversation.route_status == RouteStatus::Unacknowledged
+        && identities::is_in_use(transaction, conversation.mailbox_id)?
+        && identities::get_binding(transaction, conversation.mailbox_id)?.is_restored
+    {
+        let mut log = ConversationLog::load(transaction, conversation.id)?;
+        reports::queue_report(router, transaction, &mut log, false)?;
+    }
+    Ok(())
 }
 
 /// Returns the contact that has the identity of `link`, or has only the generation 0 that it succeeds.

@@ -45,7 +45,6 @@ struct Scenario {
     /// Each link that his default mailbox has had.
     links: Vec<ContactLink>,
     has_created_code: bool,
-    is_restored: bool,
 }
 
 fn get_certificate(user: &User) -> Certificate {
@@ -75,15 +74,7 @@ impl Scenario {
             }
             exchange_automatic_messages(&network, &[gusta, &bob, carol]).await;
         }
-        Self {
-            backups: vec![bob.copy_identity(4)],
-            links: vec![link],
-            network,
-            bob,
-            peers,
-            has_created_code: false,
-            is_restored: false,
-        }
+        Self { backups: vec![bob.copy_identity(4)], links: vec![link], network, bob, peers, has_created_code: false }
     }
 
     async fn run_action(&mut self, action: Action, index: usize, rng: &mut StdRng) {
@@ -118,11 +109,6 @@ impl Scenario {
             Action::Readd if is_named => {
                 bob.remove_contact(name).unwrap();
                 bob.add_contact(name, &peer.get_link(None).unwrap()).unwrap();
-                // This message avoids an open bug, which seeds 767 and 901 meet without it. Its expected-to-fail test is
-                // `a_contact_that_is_removed_and_added_just_after_a_restore_reaches_the_restored_mailbox`.
-                if self.is_restored {
-                    bob.send(name, b"text", TIMEOUT).await.unwrap();
-                }
             }
             Action::CreateCode if !std::mem::replace(&mut self.has_created_code, true) => {
                 bob.set_recovery_code(&get_code(0)).unwrap();
@@ -134,7 +120,6 @@ impl Scenario {
                 self.backups.retain(|backup| get_certificate(backup).generation().max(1) == generation);
                 self.bob = self.backups.choose(rng).unwrap_or(bob).restore_identity(rng.random());
                 self.bob.confirm_contact_list().unwrap();
-                self.is_restored = true;
             }
             Action::Recover if self.has_created_code => {
                 let backup = self.backups.choose(rng).unwrap_or(bob);

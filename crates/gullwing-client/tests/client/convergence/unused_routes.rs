@@ -1,9 +1,9 @@
-//! The open bugs in which a contact keeps a route at which the user no longer receives.
+//! The cases in which a contact can keep a route at which the user no longer receives.
 
 use super::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens};
 use crate::moves::{find_sender, retire_mailbox, writes_to};
 use crate::network::TestNetwork;
-use crate::user::{TIMEOUT, User, create_mutual_contacts};
+use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 /// Asserts that a saved message of Alice reaches Bob, who has not written to her.
 async fn assert_delivery(network: &TestNetwork, alice: &User, bob: &User) {
@@ -30,7 +30,6 @@ async fn a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the message went to an unused route")]
 async fn a_contact_that_is_removed_and_added_just_after_a_restore_reaches_the_restored_mailbox() {
     let (network, alice, lost_device) = create_mutual_contacts();
     let backup = lost_device.copy_identity(20);
@@ -42,4 +41,20 @@ async fn a_contact_that_is_removed_and_added_just_after_a_restore_reaches_the_re
     bob.remove_contact("alice").unwrap();
     bob.add_contact("alice", &alice.get_link(None).unwrap()).unwrap();
     assert_delivery(&network, &alice, &bob).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_the_backup_lacks_reaches_the_restored_mailbox_once_its_link_is_added() {
+    let (network, alice, lost_device) = create_conversation();
+    let (backup, alice_link) = (lost_device.copy_identity(20), alice.get_link(None).unwrap());
+    lost_device.add_contact("alice", &alice_link).unwrap();
+    let link = retire_mailbox(&lost_device, "default", "new").await;
+    exchange_automatic_messages(&network, &[&alice, &lost_device]).await;
+    assert!(writes_to(&alice, "bob", &link));
+    let bob = backup.restore_identity(21);
+    bob.confirm_contact_list().unwrap();
+    bob.add_contact("alice", &alice_link).unwrap();
+    assert_delivery(&network, &alice, &bob).await;
+    bob.add_contact("alice", &alice_link).unwrap();
+    assert_eq!(bob.list_outbox().unwrap(), []);
 }
