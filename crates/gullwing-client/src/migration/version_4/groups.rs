@@ -75,6 +75,7 @@ fn convert_administration(released: ReleasedAdministration) -> Administration {
     let convert_membership = |(id, old): (MembershipId, ReleasedMembership)| {
         let mut membership = Membership::new(old.secret, old.name, old.route, old.version);
         (membership.is_joined, membership.removed_at) = (old.is_joined, old.removed_at);
+        membership.listed_version = old.is_joined.then_some(old.version);
         (membership.sent_version, membership.refreshes) = (old.sent_version, old.route_changes);
         (id, membership)
     };

@@ -1,6 +1,8 @@
 //! The member list of a group, and what each member has been sent of it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::identity::SignedRoute;
@@ -14,6 +16,8 @@ use crate::limits::{MAX_GROUP_SIZE, MAX_MEMBERSHIP_COUNT};
 
 /// The most members in one update. With the longest names and routes they fit a message beside all removals.
 const MAX_ENTRY_COUNT: usize = 20;
+/// For how long after its removal a message of a member can arrive. It covers the final repeat.
+const MAX_FORMER_MEMBER_AGE: Duration = Duration::from_hours(40 * 24);
 /// The most new routes and requests of one member that are served per epoch. Each can cost a token per member.
 const MAX_REFRESH_COUNT: u8 = 8;
 /// The most eras per epoch that a member's claim of a rollback starts. Each costs the whole list for every member.
@@ -45,6 +49,8 @@ pub(crate) struct Membership {
     /// The latest route that the member has put into a report, and so permitted to be listed.
     permitted_route: SignedRoute,
     pub is_joined: bool,
+    /// The version from which the other members are sent its entry, or a later one.
+    pub listed_version: Option<u32>,
     pub removed_at: Option<Timestamp>,
     /// The version of its last change.
     version: u32,
@@ -77,6 +83,7 @@ impl Membership {
             listed_route: route,
             permitted_route: route,
             is_joined: false,
+            listed_version: None,
             removed_at: None,
             version,
             sent_version: None,
@@ -96,6 +103,10 @@ impl Membership {
     fn select_listed_route(&self, route: SignedRoute) -> SignedRoute {
         let is_permitted = route.route().mailbox == self.permitted_route.route().mailbox;
         if is_permitted { route } else { self.listed_route }
+    }
+
+    fn build_entry(&self, id: MembershipId) -> MemberEntry {
+        MemberEntry { id, version: self.version, name: self.name.clone(), route: self.listed_route }
     }
 
     fn get_removal(&self) -> Option<Removal> {
@@ -206,6 +217,7 @@ impl Administration {
             (None, true) if !membership.is_joined => {
                 self.version += 1;
                 (membership.is_joined, membership.version, membership.sent_version) = (true, self.version, None);
+                membership.listed_version = Some(self.version);
             }
             (None, false) => self.remove_member(report.membership_id, now),
             _ => {}
@@ -302,7 +314,7 @@ impl Administration {
         }
         let mut updates = Vec::new();
         for party in self.list_parties() {
-            updates.extend(self.build_updates(party.id).into_iter().map(|update| (party.clone(), update)));
+            updates.extend(self.build_updates(party.id, now).into_iter().map(|update| (party.clone(), update)));
         }
         self.memberships.values_mut().for_each(|membership| membership.sent_version = Some(self.version));
         updates
@@ -321,7 +333,22 @@ impl Administration {
         }
     }
 
-    fn build_updates(&self, id: MembershipId) -> Vec<GroupUpdate> {
+    /// Returns the entries of the latest former members that were members together with `recipient`. Its backup may lack
+    /// them, and their earlier messages can still arrive. They fit the first update, which has their removals.
+    fn list_former_members(&self, recipient: &Membership, now: Timestamp) -> Vec<MemberEntry> {
+        let is_selected = |(_, other): &(&MembershipId, &Membership)| {
+            other.listed_version.is_some()
+                && other.removed_at.is_some_and(|time| now < time + MAX_FORMER_MEMBER_AGE)
+                && recipient.listed_version.is_some_and(|version| version < other.version)
+        };
+        let mut entries =
+            Vec::from_iter(self.memberships.iter().filter(is_selected).map(|(id, other)| other.build_entry(*id)));
+        entries.sort_by_key(|entry| Reverse(entry.version));
+        entries.truncate(MAX_ENTRY_COUNT);
+        entries
+    }
+
+    fn build_updates(&self, id: MembershipId, now: Timestamp) -> Vec<GroupUpdate> {
         let recipient = &self.memberships[&id];
         match (recipient.removed_at, recipient.sent_version) {
             (Some(_), None) => return vec![self.build_dismissal(&[id], recipient.secret)],
@@ -330,13 +357,14 @@ impl Administration {
             _ => return Vec::new(),
         }
         let (mut members, mut removals) = (Vec::new(), Vec::new());
-        for (&other_id, other @ Membership { version, name, listed_route: route, .. }) in &self.memberships {
+        if recipient.sent_version.is_none() {
+            members = self.list_former_members(recipient, now);
+        }
+        for (&other_id, other) in &self.memberships {
             match other.get_removal() {
-                _ if other_id == id || Some(*version) <= recipient.sent_version => {}
+                _ if other_id == id || Some(other.version) <= recipient.sent_version => {}
                 Some(removal) => removals.push(removal),
-                None if other.is_joined => {
-                    members.push(MemberEntry { id: other_id, version: *version, name: name.clone(), route: *route });
-                }
+                None if other.is_joined => members.push(other.build_entry(other_id)),
                 None => {}
             }
         }

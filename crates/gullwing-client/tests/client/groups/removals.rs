@@ -1,12 +1,14 @@
-//! The open bugs in the messages of removed members.
+//! The messages of removed members.
 
+use gullwing_protocol::hash::encode_value;
 use tokio::time::sleep;
 
 use super::{create_team, create_users, list_members, list_team_texts, poll_users, write_to_team};
+use crate::consent::{exchange_messages, restore_backup};
 use crate::group_delivery::{accept_invitation, restore_envelopes};
 use crate::moves::take_envelopes;
 use crate::network::{HOUR, TestNetwork};
-use crate::user::TIMEOUT;
+use crate::user::{TIMEOUT, User};
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a message from after the removal is shown")]
@@ -44,7 +46,6 @@ async fn a_message_between_two_memberships_of_its_sender_is_not_shown() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the message stays pending")]
 async fn a_restored_member_shows_the_message_of_one_that_joined_and_was_removed_after_the_backup() {
     let network = TestNetwork::new();
     let [gusta, lost_device, carol] = create_users(&network);
@@ -68,4 +69,25 @@ async fn a_restored_member_shows_the_message_of_one_that_joined_and_was_removed_
     let pending = bob.run_poll(gullwing_client::PollMode::Full).await.pending;
     assert!(pending.is_empty(), "the message stays pending");
     assert_eq!(list_team_texts(&bob), ["report"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_member_is_not_given_the_link_of_one_that_was_removed_before_it_joined() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device, carol] = create_users(&network);
+    gusta.create_group("team", &["carol"], TIMEOUT).await.unwrap();
+    accept_invitation(&carol).await;
+    poll_users(&[&gusta, &carol]).await;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    gusta.add_group_member("team", "bob", TIMEOUT).await.unwrap();
+    accept_invitation(&lost_device).await;
+    poll_users(&[&gusta, &lost_device]).await;
+    let bob = restore_backup(&lost_device, 21);
+    exchange_messages(&[&bob, &gusta]).await;
+    let key = encode_value(carol.get_link(None).unwrap().mailbox());
+    let has_link = |user: &User| {
+        let records = user.store.read(|transaction| transaction.list_records("groups", usize::MAX)).unwrap();
+        records.iter().any(|(_, value)| value.windows(key.len()).any(|bytes| bytes == key))
+    };
+    assert_eq!([&gusta, &bob].map(has_link), [true, false]);
 }
