@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::BootTime;
 
 use crate::routing::{CheckedTime, Router};
 use crate::store::{StoreError, Table, Transaction};
 
 /// By the stored time, so that no record names a message that has been erased since.
 const READINGS: Table<(TimeKind, Timestamp), Reading> = Table::local("provisional_times");
+/// A checked time with its boot time, from which a later process of that boot can tell that the clock was set forward.
+/// Present once the store has had a message that expires.
+const LAST_CHECK: Table<(), (Timestamp, BootTime)> = Table::local("last_clock_check");
 
-/// A smaller error of a [`TimeKind::Choice`] is one that guards would not correct either.
-const MIN_CHOICE_CORRECTION: Duration = Duration::from_secs(10);
+/// A smaller error is one that guards would not correct either.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// A [`TimeKind::Restore`] that is closer to its check keeps its links, unless its clock is known to have been wrong.
 const MIN_RESTORE_CORRECTION: Duration = Duration::from_mins(10);
 
@@ -32,15 +36,54 @@ pub(crate) enum TimeKind {
     Restore,
     /// The expiry of a received message that a call of the user has released. The check can follow at any later time.
     ReleasedExpiry,
+    /// The time from which the revision of a route was derived.
+    Revision,
+}
+
+impl TimeKind {
+    fn is_expiry(self) -> bool {
+        matches!(self, Self::IncomingExpiry | Self::OutgoingExpiry | Self::ReleasedExpiry)
+    }
 }
 
 /// The clocks when a time was stored.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Reading {
     device_time: Timestamp,
+    boot_time: Option<BootTime>,
     assumed_time: Timestamp,
     /// The least value that the corrected time may have. If it is 1 ms after a provisional time, it is corrected with that.
     min_time: Timestamp,
+}
+
+impl Reading {
+    /// Returns the time since this reading, if a clock that nobody can set has measured it.
+    fn measure_age(&self, router: &Router) -> Option<Duration> {
+        router.read_boot_time()?.checked_duration_since(self.boot_time?)
+    }
+}
+
+/// Returns the current time according to [`LAST_CHECK`], unless the device has restarted since.
+fn extrapolate_check(router: &Router, (time, boot_time): (Timestamp, BootTime)) -> Option<Timestamp> {
+    Some(time + router.read_boot_time()?.checked_duration_since(boot_time)?)
+}
+
+fn is_check_outdated(router: &Router, check: (Timestamp, BootTime), now: CheckedTime) -> bool {
+    let get_error = |time: Timestamp| Duration::from_millis(time.0.abs_diff(now.timestamp().0));
+    router.read_boot_time().is_some()
+        && extrapolate_check(router, check).is_none_or(|time| get_error(time) > CLOCK_TOLERANCE)
+}
+
+/// Makes [`LAST_CHECK`] agree with `now`. Only a store that `has_expiry` gets its first one.
+fn record_check(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    now: CheckedTime,
+    has_expiry: bool,
+) -> Result<(), StoreError> {
+    let is_due = LAST_CHECK.get(transaction, &())?.map_or(has_expiry, |check| is_check_outdated(router, check, now));
+    let boot_time = router.read_boot_time().filter(|_| is_due);
+    boot_time.map_or(Ok(()), |boot_time| LAST_CHECK.put(transaction, &(), &(now.timestamp(), boot_time)))
 }
 
 /// Records that `time` was just derived from [`Router::now`], if that is unchecked.
@@ -59,10 +102,11 @@ fn record_reading(
     key: (TimeKind, Timestamp),
     min_time: Timestamp,
 ) -> Result<(), StoreError> {
-    if router.get_checked_time().is_some() {
-        return Ok(());
+    if let Some(now) = router.get_checked_time() {
+        return record_check(router, transaction, now, key.0.is_expiry());
     }
-    let reading = Reading { device_time: router.read_clocks().device_time, assumed_time: router.now(), min_time };
+    let (device_time, boot_time) = (router.read_clocks().device_time, router.read_boot_time());
+    let reading = Reading { device_time, boot_time, assumed_time: router.now(), min_time };
     READINGS.put(transaction, &key, &reading)
 }
 
@@ -103,25 +147,38 @@ pub(crate) fn delete_time(
     READINGS.delete(transaction, &(kind, time)).map(drop)
 }
 
-pub(crate) fn has_times(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
-    Ok(!READINGS.list_first(transaction, 1)?.is_empty())
+/// Returns whether [`Corrections::take`] would change a record at `now`.
+pub(crate) fn is_correction_due(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    now: CheckedTime,
+) -> Result<bool, StoreError> {
+    Ok(!READINGS.list_first(transaction, 1)?.is_empty()
+        || LAST_CHECK.get(transaction, &())?.is_some_and(|check| is_check_outdated(router, check, now)))
 }
 
 /// Returns whether a message could tell a peer a provisional time.
 pub(crate) fn has_shared_times(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
-    Ok(READINGS.list(transaction)?.iter().any(|((kind, _), _)| matches!(kind, TimeKind::Choice | TimeKind::Restore)))
+    let is_shared = |kind: &TimeKind| matches!(kind, TimeKind::Choice | TimeKind::Restore | TimeKind::Revision);
+    Ok(READINGS.list(transaction)?.iter().any(|((kind, _), _)| is_shared(kind)))
 }
 
-/// Limits `time` to what the device's clock has advanced since each provisional time. A later offset or directory would
-/// otherwise count the clock's error as time that has passed.
+/// Limits `time` to what has passed since the last check and since each provisional time. A later offset or directory,
+/// or a clock that is set forward, would otherwise count the clock's error as time that has passed.
 pub(crate) fn limit_time(
     router: &Router,
     transaction: &mut dyn Transaction,
     time: Timestamp,
 ) -> Result<Timestamp, StoreError> {
+    let time = match LAST_CHECK.get(transaction, &())?.and_then(|check| extrapolate_check(router, check)) {
+        Some(limit) if time > limit + CLOCK_TOLERANCE => limit.max(router.get_proven_time().timestamp()).min(time),
+        _ => time,
+    };
     let device_time = router.read_clocks().device_time;
-    let advance_time =
-        |reading: Reading| reading.assumed_time + device_time.saturating_duration_since(reading.device_time);
+    let advance_time = |reading: Reading| {
+        let device_age = device_time.saturating_duration_since(reading.device_time);
+        reading.assumed_time + reading.measure_age(router).unwrap_or(device_age)
+    };
     Ok(READINGS.list_values(transaction)?.into_iter().map(advance_time).fold(time, Timestamp::min))
 }
 
@@ -129,23 +186,28 @@ pub(crate) fn limit_time(
 pub(crate) struct Corrections(BTreeMap<(TimeKind, Timestamp), Timestamp>);
 
 impl Corrections {
-    /// Ends all provisional times at `now`. The device's clock may have been set since a reading, so each gets the later of
-    /// its two possible times, and no timer is shortened.
+    /// Ends all provisional times at `now`. The device's clock may have been set since a reading, so one whose age is
+    /// unknown gets the later of its two possible times, and no timer is shortened.
     pub(crate) fn take(
         router: &Router,
         transaction: &mut dyn Transaction,
         now: CheckedTime,
     ) -> Result<Self, StoreError> {
+        let readings = BTreeMap::from_iter(READINGS.list(transaction)?);
+        record_check(router, transaction, now, readings.keys().any(|(kind, _)| kind.is_expiry()))?;
         let (now, device_time, mut corrections) =
             (now.timestamp(), router.read_clocks().device_time, BTreeMap::<_, Timestamp>::new());
         // In the order of time, because a `min_time` can depend on an earlier correction.
-        for (key @ (kind, time), reading) in BTreeMap::from_iter(READINGS.list(transaction)?) {
+        for (key @ (kind, time), reading) in readings {
             READINGS.delete(transaction, &key)?;
-            let elapsed_ms = i128::from(device_time.0) - i128::from(reading.device_time.0);
+            let age = reading.measure_age(router);
+            let elapsed_ms = age
+                .map_or(i128::from(device_time.0) - i128::from(reading.device_time.0), |age| age.as_millis() as i128);
             let clock_error_ms = (i128::from(now.0) - elapsed_ms).abs_diff(reading.assumed_time.0.into());
-            let was_clock_right = clock_error_ms <= MIN_CHOICE_CORRECTION.as_millis();
-            let reading_time = match kind {
-                TimeKind::IncomingExpiry | TimeKind::Restore => now,
+            let was_clock_right = clock_error_ms <= CLOCK_TOLERANCE.as_millis();
+            let reading_time = match (kind, age) {
+                (TimeKind::IncomingExpiry | TimeKind::Restore, _) => now,
+                (_, Some(age)) => now - age,
                 _ => (now - device_time.saturating_duration_since(reading.device_time))
                     .max(reading.assumed_time)
                     .min(now),
@@ -154,14 +216,14 @@ impl Corrections {
                 TimeKind::IncomingExpiry | TimeKind::OutgoingExpiry | TimeKind::ReleasedExpiry => {
                     reading_time + time.saturating_duration_since(reading.assumed_time)
                 }
-                TimeKind::Edit | TimeKind::Choice | TimeKind::Restore => {
+                TimeKind::Edit | TimeKind::Choice | TimeKind::Restore | TimeKind::Revision => {
                     let previous_time = corrections.get(&(kind, Timestamp(reading.min_time.0.saturating_sub(1))));
                     reading_time.max(previous_time.map_or(reading.min_time, |time| *time + Duration::from_millis(1)))
                 }
             };
             let error = Duration::from_millis(corrected_time.0.abs_diff(time.0));
             let tolerance = match kind {
-                TimeKind::Choice => MIN_CHOICE_CORRECTION,
+                TimeKind::Choice => CLOCK_TOLERANCE,
                 TimeKind::Restore if was_clock_right => MIN_RESTORE_CORRECTION,
                 _ => Duration::ZERO,
             };

@@ -7,6 +7,7 @@ use std::ops::Sub;
 use std::time::Duration;
 
 use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::BootTime;
 
 use crate::clock::ClockReading;
 use crate::context::Context;
@@ -59,6 +60,11 @@ impl Router {
     /// Returns the device's clocks, for [`Self::get_checked_time_at`].
     pub fn read_clocks(&self) -> ClockReading {
         self.shared().update_context(|context| context.get_clock_reading())
+    }
+
+    /// Returns the device's [`BootTime`], which a later process can compare with its own.
+    pub fn read_boot_time(&self) -> Option<BootTime> {
+        self.shared().clock.read_boot_time()
     }
 
     /// Returns whether the device's clock was set, or the device slept, since `reading`.

@@ -15,6 +15,7 @@ use rand::seq::SliceRandom as _;
 use super::setup::{UnfinishedSetup, finish_setup};
 use crate::contacts::{self, find_contact, suggestions};
 use crate::messaging::content::queue_instruction;
+use crate::messaging::time_corrections::export_link;
 use crate::messaging::{links, recipients, routes};
 use crate::names::{self, Namespace, clean_name};
 use crate::store::StoreError;
@@ -41,7 +42,7 @@ impl Client {
             names::release_name(transaction, Namespace::Recipient, &name)?;
             let identity_id = identities::find_identity_id(transaction, mailbox)?;
             invitations::insert_invitation(self.router(), transaction, (identity_id, secret), name)?;
-            identities::build_link(transaction, mailbox)
+            export_link(self.router(), transaction, mailbox)
         })?;
         let mut sources = self.router().get_directory().list_mirrors();
         sources.shuffle(&mut rng);

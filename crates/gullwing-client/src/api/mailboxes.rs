@@ -6,6 +6,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::voucher::Voucher;
 
 use crate::identities::{self, MailboxRecord, Retirement};
+use crate::messaging::time_corrections::export_link;
 use crate::messaging::{lifecycle, moves};
 use crate::{Client, ClientError, contacts, migration};
 
@@ -27,7 +28,12 @@ pub struct Mailbox {
 impl Client {
     /// Returns the link with which others write to `mailbox`, or to the default mailbox.
     pub fn get_link(&self, mailbox: Option<&str>) -> Result<ContactLink, ClientError> {
-        self.store().read(|transaction| identities::build_link(transaction, mailbox))
+        let published_link = self.store().read(|transaction| {
+            let is_published = identities::find_unpublished_binding(transaction, mailbox)?.is_none();
+            is_published.then(|| identities::build_link(transaction, mailbox)).transpose()
+        })?;
+        published_link
+            .map_or_else(|| self.store().write(|transaction| export_link(self.router(), transaction, mailbox)), Ok)
     }
 
     /// Returns the mailboxes, oldest first. A retired one is listed until its keys are erased.
@@ -78,7 +84,8 @@ impl Client {
         name: &str,
         voucher: Option<Voucher>,
     ) -> Result<ContactLink, ClientError> {
-        if let Some(voucher) = voucher.or(self.get_link(Some(name))?.voucher) {
+        let mailbox = self.store().read(|transaction| identities::find_mailbox_in_use(transaction, Some(name)))?;
+        if let Some(voucher) = voucher.or(mailbox.voucher) {
             self.wallet().publish_voucher(voucher).await?;
         }
         self.save_publication(name, voucher)
@@ -92,7 +99,7 @@ impl Client {
                 identities::record_voucher_replacement(transaction, mailbox.id, self.router().now())?;
             }
             identities::save_mailbox(transaction, &MailboxRecord { is_published: true, voucher, ..mailbox })?;
-            identities::build_link(transaction, Some(name))
+            export_link(self.router(), transaction, Some(name))
         })
     }
 

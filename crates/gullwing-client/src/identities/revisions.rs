@@ -3,24 +3,36 @@
 //! A peer selects the highest revision that it has from any link, envelope or member list. So the owner records each
 //! route, and keeps those to retired mailboxes below those in use. The record also decides which identities can still
 //! be written to, and must therefore be kept and recovered.
+//!
+//! A restore outranks the routes that its backup lacks only by the time. So no envelope carries a revision that the
+//! checked time has not reached: those of a fast clock are lowered, and those that count ahead of the clock wait for it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use gullwing_protocol::hash::{compute_hash, compute_truncated_hash};
 use gullwing_protocol::identity::{Route, RouteProof};
 use gullwing_protocol::time::Timestamp;
 
 use super::{
-    Binding, IdentityRecord, get_binding, get_identity, get_mailbox, get_secrets, is_in_use, save_binding,
-    save_identity,
+    Binding, IdentityRecord, find_mailbox_in_use, get_binding, get_identity, get_mailbox, get_secrets, is_in_use,
+    save_binding, save_identity,
 };
+use crate::ClientError;
 use crate::model::ids::{LocalIdentityId, MailboxId};
+use crate::provisional_times::{TimeKind, take_time};
+use crate::routing::Router;
 use crate::store::{PartitionedTable, StoreError, Table, Transaction};
 
 /// The highest revision of each identity's routes to each mailbox that is not erased.
 const ISSUED_ROUTES: PartitionedTable<LocalIdentityId, MailboxId, u32> = PartitionedTable::backed_up("issued_routes");
 /// The key of [`compute_drift`], which outlasts the credentials from which it derives.
 const DRIFT_KEYS: Table<LocalIdentityId, [u8; 32]> = Table::backed_up("revision_drift_keys");
+/// The revisions above this one may be from an unchecked clock, and no peer has them.
+const PUBLIC_REVISIONS: Table<LocalIdentityId, u32> = Table::local("public_revisions");
+
+/// A revision that is further ahead of the time is from a link or a release with a fast clock, and is not waited for.
+const MAX_REVISION_LEAD: u32 = 256;
 
 /// A drift grows from 0 to `2^DRIFT_BIT_COUNT` in as many seconds from this Unix time on. Revisions then fit 32 bits
 /// until the year 2063.
@@ -54,6 +66,91 @@ fn compute_drift(key: &[u8; 32], seconds: u64) -> u64 {
     drift >> 16
 }
 
+/// Returns the revision of `identity` that stands for the time `now`.
+fn compute_revision(identity: &IdentityRecord, drift_key: &[u8; 32], now: Timestamp) -> u32 {
+    let seconds = now.0 / 1000;
+    (seconds + u64::from(identity.revision_offset) + compute_drift(drift_key, seconds)).try_into().unwrap_or(u32::MAX)
+}
+
+/// Returns the revision of the identity `id` at `now`, if any of its revisions is derived from a time.
+fn find_current_revision(
+    transaction: &mut dyn Transaction,
+    id: LocalIdentityId,
+    now: Timestamp,
+) -> Result<Option<u32>, StoreError> {
+    let Some(key) = DRIFT_KEYS.get(transaction, &id)? else { return Ok(None) };
+    Ok(Some(compute_revision(&get_identity(transaction, id)?, &key, now)))
+}
+
+/// Returns whether an envelope must wait until the time has reached its `revision` of the identity `id`.
+pub(crate) fn is_revision_ahead(
+    transaction: &mut dyn Transaction,
+    (id, revision): (LocalIdentityId, u32),
+    now: Timestamp,
+) -> Result<bool, StoreError> {
+    let lead = find_current_revision(transaction, id, now)?.map_or(0, |current| revision.saturating_sub(current));
+    Ok((1..=MAX_REVISION_LEAD).contains(&lead))
+}
+
+/// Returns the time for the next revisions of the identity `id`. If it is unchecked, [`lower_future_revisions`] follows.
+pub(crate) fn take_revision_time(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: LocalIdentityId,
+) -> Result<Timestamp, StoreError> {
+    if router.get_checked_time().is_none() && !PUBLIC_REVISIONS.contains(transaction, &id)? {
+        let revision = get_identity(transaction, id)?.last_revision;
+        PUBLIC_REVISIONS.put(transaction, &id, &revision)?;
+    }
+    take_time(router, transaction, TimeKind::Revision)
+}
+
+/// Returns the binding of the mailbox with `name`, or of the default one, if [`lower_future_revisions`] may still
+/// change its link.
+pub(crate) fn find_unpublished_binding(
+    transaction: &mut dyn Transaction,
+    name: Option<&str>,
+) -> Result<Option<Binding>, ClientError> {
+    let id = find_mailbox_in_use(transaction, name)?.id;
+    let binding = get_binding(transaction, id)?;
+    let public_revision = PUBLIC_REVISIONS.get(transaction, &binding.get_identity_id())?;
+    Ok(public_revision.is_some_and(|revision| revision < binding.revision).then_some(binding))
+}
+
+/// Records that a peer may get the link of the mailbox with `name`, or of the default one, so that its revision is final.
+pub(crate) fn publish_revision(transaction: &mut dyn Transaction, name: Option<&str>) -> Result<(), ClientError> {
+    let Some(binding) = find_unpublished_binding(transaction, name)? else { return Ok(()) };
+    Ok(PUBLIC_REVISIONS.put(transaction, &binding.get_identity_id(), &binding.revision)?)
+}
+
+/// Gives the issued routes that no peer has, and that are ahead of the checked time `now`, the lowest revisions in the
+/// same order. Returns their identities, each with the revision above which the caller must update its copies of routes.
+pub(crate) fn lower_future_revisions(
+    transaction: &mut dyn Transaction,
+    now: Timestamp,
+) -> Result<BTreeMap<LocalIdentityId, u32>, StoreError> {
+    let mut kept_revisions = BTreeMap::new();
+    for (id, public_revision) in PUBLIC_REVISIONS.list(transaction)? {
+        PUBLIC_REVISIONS.delete(transaction, &id)?;
+        let Some(current_revision) = find_current_revision(transaction, id, now)? else { continue };
+        let (mut identity, kept_revision) = (get_identity(transaction, id)?, current_revision.max(public_revision));
+        if identity.last_revision <= kept_revision {
+            continue;
+        }
+        let mut routes = ISSUED_ROUTES.list(transaction, &id)?;
+        routes.retain(|(_, revision)| *revision > kept_revision);
+        routes.sort_by_key(|(_, revision)| *revision);
+        identity.last_revision = kept_revision;
+        for (mailbox_id, _) in routes {
+            identity.last_revision += 1;
+            ISSUED_ROUTES.put(transaction, &id, &mailbox_id, &identity.last_revision)?;
+        }
+        save_identity(transaction, &identity)?;
+        kept_revisions.insert(id, kept_revision);
+    }
+    Ok(kept_revisions)
+}
+
 /// Returns a revision of the identity `id` above all that this store has issued. With `now`, it also exceeds those that
 /// any copy has issued earlier, and tells its recipients approximately that time.
 pub(crate) fn advance_revision(
@@ -63,12 +160,11 @@ pub(crate) fn advance_revision(
 ) -> Result<u32, StoreError> {
     let mut identity = get_identity(transaction, id)?;
     identity.last_revision = identity.last_revision.saturating_add(1);
-    if let Some(seconds) = now.map(|now| now.0 / 1000) {
+    if let Some(now) = now {
         let credentials = identity.predecessor.as_ref().unwrap_or(&identity.credentials);
         let key = DRIFT_KEYS.get(transaction, &id)?.unwrap_or(compute_hash("gullwing/v5/drift-key", credentials));
         DRIFT_KEYS.put(transaction, &id, &key)?;
-        let time = seconds + u64::from(identity.revision_offset) + compute_drift(&key, seconds);
-        identity.last_revision = identity.last_revision.max(time.try_into().unwrap_or(u32::MAX));
+        identity.last_revision = identity.last_revision.max(compute_revision(&identity, &key, now));
     }
     save_identity(transaction, &identity).map(|()| identity.last_revision)
 }
@@ -131,7 +227,7 @@ pub(crate) fn is_outranked_by_retired_route(
 }
 
 /// Gives the routes and links of the identity `id` to mailboxes in use new revisions, in their present order. Returns
-/// those, which the caller gives to the conversations.
+/// those, which the caller gives to the conversations. They exceed those that any copy has sent up to the second of `now`.
 pub(crate) fn renew_issued_routes(
     transaction: &mut dyn Transaction,
     id: LocalIdentityId,
@@ -139,6 +235,7 @@ pub(crate) fn renew_issued_routes(
 ) -> Result<BTreeMap<LocalEnd, u32>, StoreError> {
     let (mut routes, mut revisions) = (ISSUED_ROUTES.list(transaction, &id)?, BTreeMap::new());
     routes.sort_by_key(|(_, revision)| *revision);
+    let now = now + Duration::from_secs(1);
     for (mailbox_id, _) in routes {
         if is_in_use(transaction, mailbox_id)? {
             let (revision, binding) =

@@ -34,7 +34,8 @@ pub(super) fn change_route(
     if conversation.mailbox_id == mailbox_id {
         return Ok(false);
     }
-    let revision = identities::issue_route(transaction, (conversation.identity_id, mailbox_id), Some(router.now()))?;
+    let now = identities::take_revision_time(router, transaction, conversation.identity_id)?;
+    let revision = identities::issue_route(transaction, (conversation.identity_id, mailbox_id), Some(now))?;
     replace_route(conversation, mailbox_id, revision);
     conversation.route_status = RouteStatus::Moved(router.now());
     Ok(true)
@@ -48,7 +49,8 @@ pub(crate) fn renew_routes(
 ) -> Result<(), StoreError> {
     let mut revisions = BTreeMap::new();
     for id in identity_ids {
-        revisions.append(&mut identities::renew_issued_routes(transaction, id, router.now())?);
+        let now = identities::take_revision_time(router, transaction, id)?;
+        revisions.append(&mut identities::renew_issued_routes(transaction, id, now)?);
     }
     for mut contact in contacts::list_contacts(transaction)? {
         let mut is_changed = false;
@@ -247,7 +249,8 @@ fn transfer_default_identity(
         let identity_id = identities::get_binding(transaction, mailbox.id)?.get_identity_id();
         binding.identity_ids.retain(|id| *id != identity_id);
         binding.identity_ids.push(identity_id);
-        binding.revision = identities::issue_route(transaction, (identity_id, successor.id), Some(router.now()))?;
+        let now = identities::take_revision_time(router, transaction, identity_id)?;
+        binding.revision = identities::issue_route(transaction, (identity_id, successor.id), Some(now))?;
     }
     binding.is_pseudonym = false;
     identities::save_binding(transaction, successor.id, &binding)

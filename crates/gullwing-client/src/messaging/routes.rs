@@ -16,13 +16,14 @@ use crate::contacts::{self, ContactRecord, Conversation, RouteStatus, SenderKey}
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::model::peer_state::{PeerState, PeerVersion, RouteError};
 use crate::routing::Router;
-use crate::store::{StoreError, Transaction};
+use crate::store::{Store, StoreError, Transaction};
 use crate::{ClientError, identities};
 
 /// All that sealing needs. Most callers only check that it exists, so whatever takes a curve operation is computed on use.
 pub(crate) struct Destination {
     pub credentials: Credentials,
     sender_secret: MailboxSecret,
+    sender_id: LocalIdentityId,
     sender_revision: u32,
     sender_route: OnceLock<SignedRoute>,
     /// Whether the peer has written to `sender_route`.
@@ -44,6 +45,14 @@ impl Destination {
         self.sender_route.get_or_init(|| {
             self.credentials.sign_route(Route { revision: self.sender_revision, mailbox: *self.sender_secret.keys() })
         })
+    }
+
+    /// Returns whether the revision of the local route is ahead of the time, so that no envelope may carry it yet.
+    pub(crate) fn is_route_ahead(&self, store: &dyn Store, router: &Router) -> Result<bool, StoreError> {
+        let route = (self.sender_id, self.sender_revision);
+        Ok(self.sender_revision > 0
+            && !self.is_route_acknowledged
+            && store.read(|transaction| identities::is_revision_ahead(transaction, route, router.now()))?)
     }
 
     /// Returns the identity that an envelope addresses, and the proof of its route.
@@ -163,6 +172,7 @@ pub(super) fn resolve_route(
     Ok(Ok(Destination {
         credentials,
         sender_secret: secrets.secret,
+        sender_id: conversation.identity_id,
         sender_revision: conversation.revision,
         sender_route: OnceLock::new(),
         is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,

@@ -117,7 +117,12 @@ pub(super) async fn attempt_with_policy(
                 return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));
             }
         };
-        if is_clock_check_due(client)? {
+        let is_route_ahead = message.destination.is_route_ahead(client.store(), router)?;
+        if is_route_ahead && router.get_checked_time().is_some() {
+            tokio::time::sleep(Duration::from_millis(1000 - router.now().0 % 1000)).await;
+            continue;
+        }
+        if is_route_ahead || is_clock_check_due(client)? {
             Box::pin(check_clock(router, message.destination.derive_guard_half())).await?;
             erase_outgoing_messages(client)?;
             continue;

@@ -21,7 +21,8 @@ const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Corrects the provisional times, if the clock is checked.
 pub(crate) fn settle_times(client: &Client) -> Result<(), StoreError> {
     let router = client.router();
-    if router.get_checked_time().is_none() || !client.store().read(provisional_times::has_times)? {
+    let Some(now) = router.get_checked_time() else { return Ok(()) };
+    if !client.store().read(|transaction| provisional_times::is_correction_due(router, transaction, now))? {
         return Ok(());
     }
     client.store().write(|transaction| correct_times(router, transaction))

@@ -12,7 +12,7 @@ use gullwing_client::{
 };
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::time::Timestamp;
-use gullwing_runtime::clock::Clock;
+use gullwing_runtime::clock::{BootTime, Clock};
 use gullwing_testnet::clock::MachineClock;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
@@ -27,6 +27,10 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 impl Clock for TestNetwork {
     fn now(&self) -> Timestamp {
         self.get_time()
+    }
+
+    fn read_boot_time(&self) -> Option<BootTime> {
+        Some(BootTime { boot_id: 0, uptime_ms: self.get_time().0 })
     }
 }
 

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::{self, Full, Routine};
 use gullwing_client::store::MemoryStore;
-use gullwing_client::{Event, Notice, RoutingOptions, SendStatus};
+use gullwing_client::{Event, Notice, Retirement, RoutingOptions, SendStatus};
 use gullwing_protocol::directory::{Direction, OperatorClass};
-use gullwing_runtime::clock::Clock as _;
+use gullwing_protocol::time::Timestamp;
+use gullwing_runtime::clock::{BootTime, Clock};
 use gullwing_testnet::clock::MachineClock;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
@@ -17,8 +18,9 @@ use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::absences::{refill_tokens, skip_days};
+use crate::consent::{exchange_messages, knows_mailbox, restore_backup};
 use crate::groups::{NAMES, create_team, create_users, list_team_texts, poll_users, write_to_team};
-use crate::moves::get_contact;
+use crate::moves::{get_contact, writes_to};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_mutual_contacts};
 
@@ -26,12 +28,35 @@ const HOUR_S: i64 = 3600;
 const DAY_S: i64 = 24 * HOUR_S;
 const CLOCK_ERRORS_S: [i64; 9] = [0, 45, -45, 2 * HOUR_S, -2 * HOUR_S, 3 * DAY_S, -3 * DAY_S, 400 * DAY_S, -60 * DAY_S];
 
+/// Whether the processes of a device can compare their boot times.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum BootClock {
+    Shared,
+    /// As after a restart of the device, or on a system without that clock.
+    Absent,
+}
+
 /// A device's clock, which outlasts its processes.
-struct DeviceClock(Arc<MachineClock<TestNetwork>>, TestNetwork);
+#[derive(Clone)]
+struct DeviceClock(Arc<MachineClock<TestNetwork>>, TestNetwork, BootClock);
+
+impl Clock for DeviceClock {
+    fn now(&self) -> Timestamp {
+        self.0.now()
+    }
+
+    fn read_boot_time(&self) -> Option<BootTime> {
+        self.1.read_boot_time().filter(|_| self.2 == BootClock::Shared)
+    }
+}
 
 impl DeviceClock {
     fn new(network: &TestNetwork, error_s: i64) -> Self {
-        let clock = Self(Arc::new(MachineClock::new(Arc::new(network.clone()))), network.clone());
+        Self::with_boot_clock(network, error_s, BootClock::Absent)
+    }
+
+    fn with_boot_clock(network: &TestNetwork, error_s: i64, boot_clock: BootClock) -> Self {
+        let clock = Self(Arc::new(MachineClock::new(Arc::new(network.clone()))), network.clone(), boot_clock);
         clock.set_error(error_s);
         clock
     }
@@ -44,7 +69,7 @@ impl DeviceClock {
     fn start_process(&self, user: &User) -> User {
         user.suspend();
         let seed = self.1.lock().token_rng.random();
-        User::with_clock(&self.1, user.store.clone(), seed, RoutingOptions::default(), self.0.clone())
+        User::with_clock(&self.1, user.store.clone(), seed, RoutingOptions::default(), Arc::new(self.clone()))
     }
 }
 
@@ -281,8 +306,9 @@ async fn a_save_during_an_outage_of_the_validators_keeps_the_known_lag_of_the_cl
     alice.save_text("bob", "after midnight").await;
 }
 
-/// Restores one backup twice, with a clock that is wrong during each restore. The second must outrank the first.
-async fn assert_later_restore_counts(interval: Duration, errors_s: [i64; 2]) {
+/// Restores one backup twice, with a clock that is wrong during each restore. The second must outrank the first. With
+/// `prints_link`, the user gets a link before a guard has answered.
+async fn assert_later_restore_counts(interval: Duration, errors_s: [i64; 2], prints_link: bool) {
     let (network, alice, bob) = create_mutual_contacts();
     let mut revisions = Vec::new();
     for (seed, error_s) in (10..).zip(errors_s) {
@@ -290,11 +316,15 @@ async fn assert_later_restore_counts(interval: Duration, errors_s: [i64; 2]) {
         let (backup, clock) = (bob.copy_without_tokens(seed), DeviceClock::new(&network, error_s));
         backup.store.write(|transaction| transaction.put_record("pending_restore", &[], &[])).unwrap();
         let device = clock.start_process(&backup);
+        let early_link = prints_link.then(|| device.get_link(None).unwrap());
         clock.set_error(0);
         device.confirm_contact_list().unwrap();
         device.save_text("alice", "restored").await;
         alice.run_poll(Full).await;
-        revisions.push(device.get_link(None).unwrap().route.route().revision);
+        let revision = device.get_link(None).unwrap().route.route().revision;
+        assert!(early_link.is_none_or(|link| link.route.route().revision <= revision), "a printed link is too high");
+        assert_eq!(get_contact(&alice, "bob").link.unwrap().route.route().revision.min(revision), revision);
+        revisions.push(revision);
     }
     assert!(revisions[0] < revisions[1], "the later restore has the lower revision: {revisions:?}");
 }
@@ -302,24 +332,68 @@ async fn assert_later_restore_counts(interval: Duration, errors_s: [i64; 2]) {
 #[tokio::test(start_paused = true)]
 async fn a_restore_with_a_slow_clock_outranks_an_earlier_one() {
     for interval in [TIMEOUT, HOUR] {
-        assert_later_restore_counts(interval, [0, -DAY_S]).await;
+        for prints_link in [false, true] {
+            assert_later_restore_counts(interval, [0, -DAY_S], prints_link).await;
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later restore has the lower revision")]
 async fn a_restore_with_a_fast_clock_does_not_outrank_a_later_one() {
-    assert_later_restore_counts(HOUR, [DAY_S, 0]).await;
+    assert_later_restore_counts(HOUR, [DAY_S, 0], false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later restore has the lower revision")]
+async fn a_link_that_is_printed_offline_with_a_fast_clock_does_not_outrank_a_later_restore() {
+    assert_later_restore_counts(HOUR, [DAY_S, 0], true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_with_a_fast_clock_does_not_outrank_a_later_restore() {
+    for is_retirement in [false, true] {
+        let network = TestNetwork::new();
+        let [administrator, lost_device, member] = create_team(&network).await;
+        let backup = lost_device.copy_without_tokens(20);
+        let lost_device = DeviceClock::new(&network, DAY_S).start_process(&lost_device);
+        network.lock().faults.is_device_offline = true;
+        lost_device.create_mailbox("new").unwrap();
+        match is_retirement {
+            true => lost_device.retire_mailbox("default", Some("new"), Retirement::Graceful).unwrap(),
+            false => lost_device.move_contact("gusta", "new").unwrap(),
+        }
+        lost_device.send_move_notices(TIMEOUT).await.unwrap();
+        network.lock().faults.is_device_offline = false;
+        exchange_messages(&[&lost_device, &administrator, &member]).await;
+        assert!(writes_to(&administrator, "bob", &lost_device.get_link(Some("new")).unwrap()));
+
+        let bob = restore_backup(&backup, 21);
+        exchange_messages(&[&bob, &administrator, &member]).await;
+        assert!(knows_mailbox(&administrator, &bob) && knows_mailbox(&member, &bob), "is_retirement={is_retirement}");
+    }
+}
+
+async fn assert_forward_step_erases_nothing(boot_clock: BootClock) {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    alice.save_text("bob", "secret").await;
+    bob.run_poll(Full).await;
+    let clock = DeviceClock::with_boot_clock(&network, DAY_S, boot_clock);
+    let users = [alice, bob].map(|user| clock.start_process(&user));
+    sleep(HOUR - TIMEOUT).await;
+    assert_eq!(users.each_ref().map(list_texts), [["secret"]; 2], "erased early");
+    network.advance_calendar(TIMEOUT);
+    assert_eq!(users.each_ref().map(list_texts), [[""; 0]; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked() {
+    assert_forward_step_erases_nothing(BootClock::Shared).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "erased early")]
-async fn a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked() {
-    let (network, alice, bob) = create_timed_conversation(HOUR).await;
-    alice.save_text("bob", "secret").await;
-    bob.run_poll(Full).await;
-    let bob = DeviceClock::new(&network, DAY_S).start_process(&bob);
-    assert_eq!(list_texts(&bob), ["secret"], "erased early");
+async fn a_clock_that_is_set_forward_at_a_reboot_erases_nothing_before_a_guard_is_asked() {
+    assert_forward_step_erases_nothing(BootClock::Absent).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -356,13 +430,13 @@ fn delay_clock_check(network: &TestNetwork) {
 }
 
 /// Removes a member offline with a clock that is 1 hour slow. Its error is `later_error_s` at the next poll.
-async fn assert_offline_removal_hides_nothing(mode: PollMode, later_error_s: i64) {
+async fn assert_offline_removal_hides_nothing(mode: PollMode, later_error_s: i64, boot_clock: BootClock) {
     let network = TestNetwork::new();
     let [administrator, member, removed_member] = create_team(&network).await;
     administrator.suspend();
     sleep(2 * HOUR).await;
     write_to_team(&removed_member, "before").await;
-    let clock = DeviceClock::new(&network, -HOUR_S);
+    let clock = DeviceClock::with_boot_clock(&network, -HOUR_S, boot_clock);
     network.lock().faults.is_device_offline = true;
     let administrator = clock.start_process(&administrator);
     administrator.mint_tokens(4);
@@ -379,14 +453,21 @@ async fn assert_offline_removal_hides_nothing(mode: PollMode, later_error_s: i64
 #[tokio::test(start_paused = true)]
 async fn an_offline_removal_by_a_slow_clock_hides_no_earlier_message() {
     for mode in [Full, Routine] {
-        assert_offline_removal_hides_nothing(mode, -HOUR_S).await;
+        for boot_clock in [BootClock::Absent, BootClock::Shared] {
+            assert_offline_removal_hides_nothing(mode, -HOUR_S, boot_clock).await;
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an earlier message is hidden")]
 async fn an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right() {
-    assert_offline_removal_hides_nothing(Full, 0).await;
+    assert_offline_removal_hides_nothing(Full, 0, BootClock::Shared).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an earlier message is hidden")]
+async fn an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right_at_a_reboot() {
+    assert_offline_removal_hides_nothing(Full, 0, BootClock::Absent).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -435,13 +516,11 @@ async fn a_later_timer_outranks_several_offline_settings_by_a_fast_clock() {
     assert_eq!([get_contact(&alice, "bob").timer_seconds, get_contact(&bob, "alice").timer_seconds], [Some(3600); 2]);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "withdrawn early")]
-async fn a_slow_clock_that_is_set_right_withdraws_no_new_message() {
+async fn assert_corrected_clock_withdraws_nothing(boot_clock: BootClock) {
     let (network, alice, bob) = create_timed_conversation(HOUR).await;
     alice.suspend();
     wait_with_directory(&network, 2 * DAY + HOUR).await;
-    let clock = DeviceClock::new(&network, -2 * DAY_S);
+    let clock = DeviceClock::with_boot_clock(&network, -2 * DAY_S, boot_clock);
     network.lock().faults.is_device_offline = true;
     let alice = clock.start_process(&alice);
     assert_eq!(alice.send("bob", b"secret", TIMEOUT).await.unwrap().status, SendStatus::Pending);
@@ -451,6 +530,17 @@ async fn a_slow_clock_that_is_set_right_withdraws_no_new_message() {
     alice.mint_tokens(2);
     alice.run_poll(Full).await;
     assert_eq!(bob.receive_texts(Full).await, ["secret"], "withdrawn early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_clock_that_is_set_right_withdraws_no_new_message() {
+    assert_corrected_clock_withdraws_nothing(BootClock::Shared).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "withdrawn early")]
+async fn a_slow_clock_that_is_set_right_at_a_reboot_withdraws_no_new_message() {
+    assert_corrected_clock_withdraws_nothing(BootClock::Absent).await;
 }
 
 /// Runs `operation` until it has waited `await_count` times. Returns its output if it ends before that.
@@ -472,10 +562,11 @@ struct ClockFault {
     initial_error_s: i64,
     later_error_s: i64,
     sleep_duration: Duration,
+    boot_clock: BootClock,
 }
 
 impl ClockFault {
-    fn draw(rng: &mut StdRng) -> Self {
+    fn draw(rng: &mut StdRng, boot_clock: BootClock) -> Self {
         let [initial_error_s, other_error_s] = [(); 2].map(|()| *CLOCK_ERRORS_S.choose(rng).unwrap());
         let sleep_duration = *[Duration::ZERO, Duration::ZERO, 2 * HOUR, 2 * DAY].choose(rng).unwrap();
         // In a paused virtual machine the calendar stops too.
@@ -484,6 +575,7 @@ impl ClockFault {
             initial_error_s,
             later_error_s: *[0, initial_error_s, other_error_s, paused_error_s].choose(rng).unwrap(),
             sleep_duration,
+            boot_clock,
         }
     }
 }
@@ -513,7 +605,7 @@ async fn check_poll(mode: PollMode, await_index: usize, fault: ClockFault) -> bo
         alice.suspend();
         wait_with_directory(&network, DAY).await;
     }
-    let clock = DeviceClock::new(&network, fault.initial_error_s);
+    let clock = DeviceClock::with_boot_clock(&network, fault.initial_error_s, fault.boot_clock);
     let bob = clock.start_process(&bob);
     let mut poll = pin!(bob.run_poll(mode));
     if run_until_await(poll.as_mut(), await_index).await.is_some() {
@@ -545,7 +637,7 @@ async fn check_send(await_index: usize, fault: ClockFault) -> bool {
     let (network, alice, bob) = create_timed_conversation(TIMER).await;
     alice.suspend();
     wait_with_directory(&network, 2 * DAY + HOUR).await;
-    let clock = DeviceClock::new(&network, fault.initial_error_s);
+    let clock = DeviceClock::with_boot_clock(&network, fault.initial_error_s, fault.boot_clock);
     let alice = clock.start_process(&alice);
     alice.mint_tokens(4);
     let mut send = pin!(alice.send("bob", b"text", TIMEOUT));
@@ -567,11 +659,13 @@ async fn check_send(await_index: usize, fault: ClockFault) -> bool {
 
 /// Calls `check_case` with a fault of `seed` at each await, until the operation has no more.
 async fn check_each_await(seed: u64, check_case: impl AsyncFn(usize, ClockFault) -> bool) {
-    let (mut rng, mut await_index) = (StdRng::seed_from_u64(seed), 0);
-    while check_case(await_index, ClockFault::draw(&mut rng)).await {
-        await_index += 1;
+    for boot_clock in [BootClock::Absent, BootClock::Shared] {
+        let (mut rng, mut await_index) = (StdRng::seed_from_u64(seed), 0);
+        while check_case(await_index, ClockFault::draw(&mut rng, boot_clock)).await {
+            await_index += 1;
+        }
+        assert!(await_index > 2, "await_index={await_index}");
     }
-    assert!(await_index > 2, "await_index={await_index}");
 }
 
 #[tokio::test(start_paused = true)]

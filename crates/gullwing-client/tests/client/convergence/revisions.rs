@@ -41,7 +41,6 @@ async fn a_move_between_two_mailboxes_with_equal_revisions_is_followed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the peer has kept a mailbox that the second backup lacks")]
 async fn a_restore_outranks_another_that_precedes_it_by_seconds() {
     let (_network, alice, phone) = create_mutual_contacts();
     let early_backup = phone.copy_without_tokens(3);
@@ -56,4 +55,21 @@ async fn a_restore_outranks_another_that_precedes_it_by_seconds() {
     alice.run_poll(Full).await;
     let is_followed = writes_to(&alice, "bob", &bob.get_link(None).unwrap());
     assert!(is_followed, "the peer has kept a mailbox that the second backup lacks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_outranks_the_moves_that_precede_it_within_a_second() {
+    for (seed, move_count) in (3..).zip([1, 1, 1, 2, 8, 40]) {
+        let (_network, alice, phone) = create_mutual_contacts();
+        let backup = phone.copy_without_tokens(seed);
+        for name in (0..move_count).map(|index| format!("mailbox-{seed}-{index}")) {
+            phone.create_mailbox(&name).unwrap();
+            phone.move_contact("alice", &name).unwrap();
+        }
+        phone.save_text("alice", "moved").await;
+        let bob = backup.restore_identity(seed + 10);
+        bob.save_text("alice", "restored").await;
+        alice.run_poll(Full).await;
+        assert!(writes_to(&alice, "bob", &bob.get_link(None).unwrap()), "move_count={move_count}");
+    }
 }
