@@ -14,7 +14,7 @@ use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
 use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
 use gullwing_routing::{Router, RoutingError};
-use gullwing_runtime::store::{Store, StoreError, Table, Transaction};
+use gullwing_runtime::store::{Record, Store, StoreError, Table, Transaction};
 use gullwing_transport::cell::ForwardFailure;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, OnceCell};
@@ -462,18 +462,34 @@ fn list_valid_tokens(
         is_token_valid(token.key_epoch(), epoch, directory.parameters())
             && !directory.get_issuer_key(&token.token().issuer_key_id).is_some_and(|key| key.is_suspended)
     };
-    let mut records = TOKENS.list_first(transaction, limit)?;
-    if records.len() == limit && !records.iter().all(|(_, token)| is_valid(token)) {
-        records = TOKENS.list(transaction)?;
+    let mut tokens = Vec::new();
+    if let Some(link_voucher) = link_voucher {
+        let select_token = |(voucher, token)| (voucher == link_voucher && is_valid(&token)).then_some(token);
+        tokens = select_oldest_tokens(transaction, &LINK_TOKENS, limit, select_token)?;
     }
-    let link_records = if link_voucher.is_some() { LINK_TOKENS.list(transaction)? } else { Vec::new() };
-    let link_records = link_records.into_iter().filter(|(_, (voucher, _))| Some(*voucher) == link_voucher);
-    Ok(link_records
-        .map(|(id, (_, token))| (id, token))
-        .chain(records)
-        .filter(|(_, token)| is_valid(token))
-        .take(limit)
-        .collect())
+    let select_token = |token| is_valid(&token).then_some(token);
+    tokens.extend(select_oldest_tokens(transaction, &TOKENS, limit - tokens.len(), select_token)?);
+    Ok(tokens)
+}
+
+/// Returns the first `limit` results of `select_token`. It reads at most four times the records that precede the last.
+fn select_oldest_tokens<V: Record>(
+    transaction: &mut dyn Transaction,
+    table: &Table<TokenId, V>,
+    limit: usize,
+    select_token: impl Fn(V) -> Option<SpendableToken>,
+) -> Result<Vec<(TokenId, SpendableToken)>, StoreError> {
+    let mut read_count = limit;
+    loop {
+        let records = table.list_first(transaction, read_count)?;
+        let is_end = records.len() < read_count;
+        let tokens = records.into_iter().filter_map(|(id, value)| Some((id, select_token(value)?)));
+        let tokens = Vec::from_iter(tokens.take(limit));
+        if is_end || tokens.len() == limit {
+            return Ok(tokens);
+        }
+        read_count *= 2;
+    }
 }
 
 /// Deletes the oldest tokens while they have expired by the certified time, which a wrong device clock cannot advance.
@@ -486,7 +502,12 @@ fn delete_expired_tokens(transaction: &mut dyn Transaction, directory: &Director
     {
         TOKENS.delete(transaction, &id)?;
     }
-    LINK_TOKENS.delete_matching(transaction, |_, (_, token)| is_expired(token)).map(drop)
+    while let Some((id, (_, token))) = LINK_TOKENS.list_first(transaction, 1)?.pop()
+        && is_expired(&token)
+    {
+        LINK_TOKENS.delete(transaction, &id)?;
+    }
+    Ok(())
 }
 
 /// Deletes the tokens and batches of the vouchers that `list_link_vouchers` omits, which would identify their link.
