@@ -106,6 +106,23 @@ impl ReceivedLog {
         Ok([lower, upper])
     }
 
+    /// Records that `message` has not arrived in a usable form, unless it is acknowledged. With a `withheld_id` it has been
+    /// inserted under that id.
+    pub(crate) fn record_incomplete_message(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        message: MessageReference,
+        withheld_id: Option<MessageId>,
+        absence: Absence,
+    ) -> Result<(), StoreError> {
+        let is_unacknowledged = match withheld_id {
+            Some(id) => UNACKNOWLEDGED_MESSAGES.get(transaction, &self.key, &id)? == Some(message),
+            None => !self.has_message(transaction, message)?,
+        };
+        self.updates.extend(is_unacknowledged.then_some(StreamUpdate::Incomplete(message, absence)));
+        Ok(())
+    }
+
     /// Records the statement that the messages of `ranges` are saved. It may name one of them.
     pub(crate) fn record_saved_messages(
         &mut self,
@@ -310,6 +327,42 @@ impl ConversationLog {
             }
         }
         Ok(())
+    }
+
+    /// Stops reporting the message with the `withheld_id` `id` as missing. The caller saves the conversation.
+    pub(crate) fn record_complete_message(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        id: MessageId,
+    ) -> Result<(), StoreError> {
+        for log in &mut self.received {
+            if let Some(message) = UNACKNOWLEDGED_MESSAGES.get(transaction, &log.key, &id)? {
+                log.push_update(StreamUpdate::Withheld(message));
+                log.flush_updates(transaction, self.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the acknowledged `message` of the stream `stream_id` an incomplete one, with each of `withheld_ids`. The caller
+    /// saves the conversation.
+    pub(crate) fn revoke_acknowledgement(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        (stream_id, message): (StreamId, MessageReference),
+        withheld_ids: &[MessageId],
+        absence: Absence,
+    ) -> Result<(), StoreError> {
+        let Some(log) = self.received.iter_mut().find(|log| log.id == stream_id) else { return Ok(()) };
+        if !log.has_message(transaction, message)? {
+            return Ok(());
+        }
+        let key = log.key;
+        withheld_ids.iter().try_for_each(|id| UNACKNOWLEDGED_MESSAGES.put(transaction, &key, id, &message))?;
+        log.edit_stream(transaction, self.id, |transaction, stream| {
+            stream.apply_update(&StreamUpdate::Incomplete(message, absence));
+            stream.remove_message(message, |message| Ok(PREDECESSORS.get(transaction, &key, &message)?.flatten()))
+        })
     }
 
     /// Returns whether an unverified sender may add to the stream `stream_id` without displacing another.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::announcements::{compute_route_hash, record_route_save};
 use super::consent::{check_message, is_permitted};
 use super::content::{self, Content};
+use super::file_sending::has_repeatable_descriptor;
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
 use super::routes::{Destination, Hold, resolve_route};
 use crate::conversations::{ConversationLog, FIRST_RECOVERY_GENERATION, Position, Save, SentMessage};
@@ -71,7 +72,10 @@ fn resolve_message(
     let ends_membership = unlisted.as_ref().is_some_and(UnlistedMessage::ends_membership);
     let mut result = resolve_route(transaction, record.conversation_id, ends_membership && !is_repeat)?;
     if let Ok(destination) = &result {
-        if is_repeat && !message.iter().any(|message| message.is_repeatable(Some(destination.version))) {
+        if is_repeat
+            && !message.iter().any(|message| message.is_repeatable(Some(destination.version)))
+            && !has_repeatable_descriptor(transaction, id, destination.version)?
+        {
             return Ok(Err(Preparation::Obsolete));
         }
         result = check_message(transaction, &record, unlisted.as_ref(), destination)?.map_or(result, Err);

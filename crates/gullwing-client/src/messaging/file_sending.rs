@@ -220,6 +220,41 @@ pub(super) fn restart_transfer(transaction: &mut dyn Transaction, id: MessageId)
     Ok(())
 }
 
+/// Queues the chunks of the message `id` again, if it is a descriptor whose repeat a header has requested although every
+/// chunk has been confirmed. The recipient has then erased some of them.
+pub(super) fn repeat_erased_chunks(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<(), StoreError> {
+    let Some(OutboxRecord { seed, payload: Payload::Repeat { .. }, .. }) = OutboxRecord::load(transaction, id)? else {
+        return Ok(());
+    };
+    let mut chunks = Vec::new();
+    for index in 0..unlisted::list_child_ids(transaction, id)?.len() as u32 {
+        let seed = seed.derive_chunk_seed(index);
+        match SentMessage::load(transaction, seed.derive_id())? {
+            Some(chunk) if chunk.confirmation != Confirmation::Unconfirmed => {
+                chunks.push(SentMessage { seed: Some(seed), ..chunk })
+            }
+            _ => return Ok(()),
+        }
+    }
+    chunks.iter().try_for_each(|chunk| queue_repeat(router, transaction, chunk, false))
+}
+
+/// Returns whether the message `id` is a chunk that may be repeated for the peer with `version` because its descriptor may.
+pub(super) fn has_repeatable_descriptor(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    version: PeerVersion,
+) -> Result<bool, StoreError> {
+    let Some(UnlistedMessage { source: BodySource::Chunk(id, _), .. }) = UnlistedMessage::load(transaction, id)? else {
+        return Ok(false);
+    };
+    Ok(SentMessage::load(transaction, id)?.is_some_and(|descriptor| descriptor.is_repeatable(Some(version))))
+}
+
 /// Returns an upper bound of the bytes of the descriptor `id` that are saved.
 pub(super) fn compute_saved_length(transaction: &mut dyn Transaction, id: MessageId) -> Result<u64, StoreError> {
     let mut length = 0;

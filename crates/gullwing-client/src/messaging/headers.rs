@@ -1,10 +1,14 @@
 //! The effects of a received header on the streams of its conversation.
 
-use gullwing_protocol::message::{ConversationHeader, MessagePart, MessageReference, StreamAcknowledgement, StreamId};
+use gullwing_protocol::message::{
+    ConversationHeader, MessageKind, MessagePart, MessageReference, StreamAcknowledgement, StreamId,
+};
+use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
 
 use super::attribution::is_open_claimant;
 use super::confirmations::queue_confirmation;
+use super::file_sending::repeat_erased_chunks;
 use super::members::record_rollback;
 use super::outbox::{OutboxRecord, Payload, fork_stream};
 use super::release::find_withheld_id;
@@ -64,6 +68,29 @@ pub(crate) fn apply_header(
     log.save(transaction).map(|()| is_forked)
 }
 
+/// Returns the absence of a message that was saved before one of `epoch` that arrives now.
+pub(crate) fn build_absence(router: &Router, epoch: Epoch) -> Absence {
+    let calendar = &router.genesis().parameters.calendar;
+    Absence::new(router.now().min(calendar.get_put_cutoff(epoch)), calendar.get_expiry(epoch))
+}
+
+/// Records that the chunk of which `received` is a part was refused. The user is told of its file instead.
+pub(super) fn record_refused_chunk(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    received: &AttributedEnvelope<'_>,
+) -> Result<(), StoreError> {
+    let part = &received.envelope.part;
+    let is_numbered = received.attribution.is_verified() && part.header.sequence > 0;
+    let Some(id) = received.conversation_id.filter(|_| is_numbered) else { return Ok(()) };
+    let mut log = ConversationLog::load(transaction, id)?;
+    let stream = log.open_received_log(transaction, Some(received.identity_id), part.header.stream_id, None)?;
+    let message = MessageReference { sequence: part.header.sequence, id: part.seed.derive_id() };
+    stream.record_incomplete_message(transaction, message, None, build_absence(router, received.epoch))?;
+    stream.flush_updates(transaction, id)?;
+    log.save(transaction)
+}
+
 fn get_highest_sequence(header: &ConversationHeader) -> u32 {
     header.saved_ranges.iter().map(|range| *range.end()).fold(header.sequence, u32::max)
 }
@@ -76,11 +103,9 @@ fn record_own_stream(
     received: &AttributedEnvelope<'_>,
     is_verified: bool,
 ) -> Result<bool, StoreError> {
-    let (id, part, calendar) = (log.id, &received.envelope.part, &router.genesis().parameters.calendar);
+    let (id, part, absence) = (log.id, &received.envelope.part, build_absence(router, received.epoch));
     let &ConversationHeader { stream_id, sequence, previous, .. } = &part.header;
     let (identity_id, generation) = (Some(received.identity_id), received.envelope.certificate.generation());
-    let absence =
-        Absence::new(router.now().min(calendar.get_put_cutoff(received.epoch)), calendar.get_expiry(received.epoch));
     if is_verified {
         part.header.predecessor.into_iter().for_each(|end| log.record_stream_end(generation, end));
         for query in part.header.queries.iter().rev() {
@@ -99,6 +124,9 @@ fn record_own_stream(
     } else if sequence > 0 && received.is_complete && part.kind.is_content() {
         let withheld_id = find_withheld_id(transaction, received)?;
         let neighbours = stream.insert_message(transaction, message, previous, withheld_id)?;
+        if is_verified && part.kind == MessageKind::FILE && withheld_id.is_some() {
+            stream.record_incomplete_message(transaction, message, withheld_id, absence)?;
+        }
         if !stream.is_forked() && shows_fork(router, transaction, part, neighbours)? {
             let ids = Vec::from_iter(stream.record_fork(transaction)?.into_iter().map(|message| message.id));
             history::order_by_time(transaction, &ids)?;
@@ -193,6 +221,13 @@ fn apply_acknowledgements(
         // The confirmation of a repeat lists the ranges that this header has omitted.
         let requests_confirmation = acknowledgement.omitted_sequence > 0;
         queue_repeats(router, transaction, (log.id, sent), &conclusions.repeated_sequences, requests_confirmation)?;
+        for sequence in conclusions.repeated_sequences {
+            if acknowledgement.missing_ranges.iter().any(|range| range.contains(&sequence))
+                && let Some((id, _)) = sent.load_message(transaction, sequence)?
+            {
+                repeat_erased_chunks(router, transaction, id)?;
+            }
+        }
     }
     if is_copy {
         fork_stream(router, transaction, log)?;

@@ -102,6 +102,7 @@ pub(super) fn deliver_or_withhold(
     if has_thread(router, transaction, &message)? {
         return Ok(());
     }
+    record_complete_file(transaction, id, &message)?;
     let pending = describe_pending_message(transaction, id, &message)?;
     events.push(if contact.is_stranger && withheld::exceeds_quota(transaction, contact.id)? {
         withheld::delete_messages(transaction, &[id])?;
@@ -114,6 +115,21 @@ pub(super) fn deliver_or_withhold(
         Event::Pending(pending)
     });
     Ok(())
+}
+
+/// Stops requesting the chunks of the withheld message `id`, if it is a file that has them all.
+fn record_complete_file(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    message: &WithheldMessage,
+) -> Result<(), StoreError> {
+    let Some(origin) = message.record.origin.filter(|_| message.record.file_key.is_some()) else { return Ok(()) };
+    if !is_file_complete(transaction, message)? {
+        return Ok(());
+    }
+    let mut log = ConversationLog::load(transaction, origin.conversation_id)?;
+    log.record_complete_message(transaction, id)?;
+    log.save(transaction)
 }
 
 /// Describes a message that waits for its group, and for none of its parts.
@@ -134,7 +150,10 @@ pub(super) fn release_message(
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     let Some(message) = WithheldMessage::load(transaction, id)? else { return Ok(()) };
-    if !is_ready(router, transaction, &message)? {
+    if !has_thread(router, transaction, &message)? {
+        return record_complete_file(transaction, id, &message);
+    }
+    if !is_file_complete(transaction, &message)? {
         return Ok(());
     }
     WithheldMessage::take(transaction, id)?;

@@ -2,6 +2,7 @@
 
 pub(super) mod acknowledgements;
 mod confirmations;
+mod files;
 mod groups;
 mod issued_routes;
 
@@ -17,6 +18,7 @@ const CONVERSIONS: &[Conversion] = &[
     issued_routes::write_issued_routes,
     groups::record_sent_reports,
     confirmations::convert_immediate_confirmations,
+    files::revoke_descriptor_acknowledgements,
 ];
 
 pub(super) fn convert_records(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {

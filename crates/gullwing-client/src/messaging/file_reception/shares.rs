@@ -14,6 +14,7 @@ use crate::files::shares::{
 };
 use crate::limits::{MAX_STRANGER_FILE_LENGTH, MAX_TOTAL_STRANGER_FILE_LENGTH};
 use crate::messaging::content::{build_withheld_message, report_refused_file};
+use crate::messaging::headers::record_refused_chunk;
 use crate::messaging::members::is_party;
 use crate::messaging::messages::{CompletedMessage, build_received_record};
 use crate::messaging::reassembly::{discard_messages, get_unidentified_length};
@@ -88,6 +89,7 @@ pub(in crate::messaging) fn admit_part(
     }
     if !is_kept {
         refuse_chunks(transaction, &[id], epoch)?;
+        record_refused_chunk(router, transaction, &message.received)?;
     }
     if has_refusal {
         report_refused_file(router, transaction, message, events)?;

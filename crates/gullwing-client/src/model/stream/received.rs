@@ -52,8 +52,9 @@ impl Absence {
 
     /// Returns whether the message must now be reported.
     fn record_search(&mut self, search: Search) -> bool {
-        let is_due = !self.is_reported && self.deadline <= search.start_time;
-        let is_reported = is_due && (!search.has_pending_envelopes || self.expiry <= search.start_time);
+        let is_due = self.deadline <= search.start_time;
+        let is_reported =
+            is_due && !self.is_reported && (!search.has_pending_envelopes || self.expiry <= search.start_time);
         self.is_searched |= is_due;
         self.is_reported |= is_reported;
         is_reported
@@ -75,6 +76,9 @@ pub(crate) enum StreamUpdate {
     Ignored(u32),
     /// This message has arrived, so it is not missing. It is acknowledged only by a later [`Self::Received`].
     Withheld(MessageReference),
+    /// This part of a file has arrived, but was refused, or is a descriptor whose file lacks chunks. Unless a later
+    /// [`Self::Received`] or [`Self::Withheld`] precedes the search, its sender is told that it is missing. The user is not.
+    Incomplete(MessageReference, Absence),
 }
 
 /// The messages of one gap that are newly missing, in ascending order, each with its id if that is known.
@@ -117,6 +121,11 @@ impl ReceivedStream {
                 self.settle_sequences(message.sequence..=message.sequence);
                 self.absent_messages.remove(&message);
             }
+            StreamUpdate::Incomplete(message, absence) if message.sequence > self.ignored_sequence => {
+                self.settle_sequences(message.sequence..=message.sequence);
+                self.absent_messages.insert(message, Absence { is_reported: true, ..absence });
+            }
+            StreamUpdate::Incomplete(..) => {}
         }
         while self.absent_sequences.len().max(self.absent_messages.len()).max(self.ranges.len()) > MAX_ENTRY_COUNT {
             let sequences = [
@@ -236,10 +245,23 @@ impl ReceivedStream {
         Ok(())
     }
 
+    /// Stops acknowledging the received `message`. `get_previous` is that of [`Self::split_range`].
+    pub(crate) fn remove_message<E>(
+        &mut self,
+        message: MessageReference,
+        mut get_previous: impl FnMut(MessageReference) -> Result<Option<MessageReference>, E>,
+    ) -> Result<(), E> {
+        for end in [Some(message), get_previous(message)?].into_iter().flatten() {
+            self.split_range(end, &mut get_previous)?;
+        }
+        self.ranges.remove(&message);
+        Ok(())
+    }
+
     /// Returns the earliest time from which a complete poll can report a message.
     pub(crate) fn get_search_deadline(&self) -> Option<Timestamp> {
         let absences = self.absent_sequences.iter().map(|(_, absence)| absence).chain(self.absent_messages.values());
-        absences.filter(|absence| !absence.is_reported).map(|absence| absence.deadline).min()
+        absences.filter(|absence| !(absence.is_reported && absence.is_searched)).map(|absence| absence.deadline).min()
     }
 
     /// Returns whether the first messages are absent, and nothing has named the last of them yet.

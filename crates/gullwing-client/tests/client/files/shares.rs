@@ -2,7 +2,7 @@
 
 use gullwing_client::PollMode::Full;
 use gullwing_client::store::StoreError;
-use gullwing_client::{ClientError, Notice, SendOptions, SendStatus};
+use gullwing_client::{ClientError, Event, Notice, SendOptions, SendStatus};
 use gullwing_protocol::message::CHUNK_LENGTH;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::voucher::Voucher;
@@ -67,6 +67,18 @@ async fn the_share_counts_a_chunk_from_its_first_part() {
     let notice = bob.list_history(None).unwrap().pop().unwrap().notice;
     assert_eq!((notice, count_records(&bob, "file_chunks")), (Some(Notice::FileRefused), 1));
     assert!(count_records(&bob, "partial_messages_v4") < 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_file_is_reported_only_by_its_notice() {
+    let (_network, alice, bob) = create_stranger(2).await;
+    let events = bob.record_events();
+    save_file(&alice, "bob", &build_file(12 * CHUNK_LENGTH)).await;
+    for _ in 0..3 {
+        bob.run_poll(Full).await;
+    }
+    assert_eq!(bob.list_history(None).unwrap().pop().unwrap().notice, Some(Notice::FileRefused));
+    assert_eq!(events.try_iter().filter(|event| matches!(event, Event::Missing(_))).count(), 0);
 }
 
 /// Returns a user whose stored quota is too small for a file of 200 KiB, and its voucher.

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use super::{build_file, count_records, get_last_message, save_file};
-use crate::absences::{refill_tokens, skip_days};
+use crate::absences::{exchange_messages, refill_tokens, skip_days};
 use crate::indexes::observed_store::ObservedStore;
 use crate::moves::{Envelope, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
@@ -244,17 +244,54 @@ async fn a_file_that_one_identity_has_shown_is_confirmed_by_another_only_with_it
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the file needs a resend")]
 async fn erased_chunks_are_repeated_without_a_resend() {
+    let erasures = [Erasure::ClearHistory, Erasure::RemoveContact, Erasure::RestoreBackup];
+    for (erasure, has_descriptor) in itertools::iproduct!(erasures, [false, true]) {
+        let (network, alice, mut bob) = create_timed_contacts(u32::MAX).await;
+        let (file, context) = (build_file(4 * CHUNK_LENGTH), format!("{erasure:?}, has_descriptor={has_descriptor}"));
+        let id = save_file(&alice, "bob", &file).await;
+        let mut envelopes = take_envelopes(&network);
+        let later_envelopes = Vec::from_iter(envelopes.drain(40..65 - usize::from(has_descriptor)));
+        restore_envelopes(&network, envelopes);
+        bob.run_poll(Full).await;
+        let _directory = apply_erasure(&network, &alice, &mut bob, erasure).await;
+        restore_envelopes(&network, later_envelopes);
+        // A chunk that lacks a part is repeated first, and the confirmed ones in the next epoch.
+        for _ in 0..2 {
+            skip_days(&network, 1).await;
+            refill_tokens(&network, &alice, 70);
+            exchange_messages(&network, [&bob, &alice]).await;
+            query_delivery(&network, [&alice, &bob], id).await;
+            exchange_messages(&network, [&alice, &bob]).await;
+        }
+        assert!(bob.read_file(id).is_ok_and(|content| content == file.content), "the file needs a resend: {context}");
+        assert_eq!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed, "{context}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_chunks_of_an_interrupted_send_are_repeated_after_their_erasure() {
     let (network, alice, bob) = create_mutual_contacts();
     let id = interrupt_send(&network, &alice, &build_file(4 * CHUNK_LENGTH), Duration::from_secs(4)).await;
     bob.run_poll(Full).await;
     bob.delete_conversation("alice").unwrap();
     resend_file(&network, &alice, id).await;
-    crate::absences::exchange_messages(&network, [&bob, &alice]).await;
+    exchange_messages(&network, [&bob, &alice]).await;
     query_delivery(&network, [&alice, &bob], id).await;
-    crate::absences::exchange_messages(&network, [&alice, &bob]).await;
+    exchange_messages(&network, [&alice, &bob]).await;
     assert!(bob.read_file(id).is_ok(), "the file needs a resend");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_chunk_is_repeated_without_the_others() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let id = save_file(&alice, "bob", &build_file(4 * CHUNK_LENGTH)).await;
+    restore_envelopes(&network, take_envelopes(&network).into_iter().skip(16));
+    for _ in 0..2 {
+        bob.run_poll(Full).await;
+    }
+    query_delivery(&network, [&alice, &bob], id).await;
+    assert_eq!(count_records(&alice, "outbox_v4"), 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -179,8 +179,7 @@ impl AcknowledgementQueue {
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
         let is_overdue = self.is_full() || self.limited_since.is_some_and(|time| time + MAX_PAGING_DELAY <= now);
-        let max_count =
-            if is_paging && !is_overdue { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
+        let max_count = if is_paging && !is_overdue { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         while self.in_flight.len() < max_count
             && let Some((mut entry, form)) = self.waiting.pop_front()
