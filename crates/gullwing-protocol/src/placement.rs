@@ -7,11 +7,11 @@ mod absence;
 mod draw;
 mod timeline;
 
-use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::RwLock;
 
 pub use self::absence::{Listing, UnrepairedPeriod};
@@ -123,6 +123,7 @@ pub(crate) struct DrawInputs<'a> {
 pub(crate) struct PlacementCache {
     draws: MemoTable<Epoch, Arc<EpochDraw>, MAX_CACHED_EPOCHS>,
     placements: MemoTable<(Epoch, PlacementGroup), Arc<Placement>, MAX_CACHED_PLACEMENTS>,
+    departure_times: MemoTable<(Epoch, PlacementGroup), Arc<[Timestamp]>, MAX_CACHED_PLACEMENTS>,
     relay_groups: MemoTable<(Epoch, RelayIndex), Arc<[PlacementGroup]>, MAX_CACHED_EPOCHS>,
 }
 
@@ -138,6 +139,15 @@ impl PlacementCache {
         self.placements.get_or_compute((epoch, group), || {
             Arc::new(self.get_draw(inputs, epoch).compute_placement(inputs.relays, group))
         })
+    }
+
+    pub(crate) fn get_departure_times(
+        &self,
+        epoch: Epoch,
+        group: PlacementGroup,
+        compute_times: impl FnOnce() -> Arc<[Timestamp]>,
+    ) -> Arc<[Timestamp]> {
+        self.departure_times.get_or_compute((epoch, group), compute_times)
     }
 
     pub(crate) fn get_relay_groups(

@@ -269,6 +269,20 @@ impl DirectoryView {
         self.relay_tables.placements.get_placement(self.get_draw_inputs(), epoch, group)
     }
 
+    /// Returns, in ascending order, each time at which a [member](Placement::members) of `group` has become inactive since
+    /// the puts of `epoch` opened, even if it has returned. The result is cached.
+    pub fn get_departure_times(&self, epoch: Epoch, group: PlacementGroup) -> Arc<[Timestamp]> {
+        self.relay_tables.placements.get_departure_times(epoch, group, || {
+            let (placement, put_opening) =
+                (self.get_placement(epoch, group), self.parameters().calendar.get_put_opening(epoch));
+            let members = placement.members.iter().filter_map(|&member| self.get_relay(member));
+            let times = members.flat_map(|entry| entry.activity_changes.iter().copied().skip(1).step_by(2));
+            let mut times: Vec<_> = times.filter(|&time| time >= put_opening).collect();
+            times.sort_unstable();
+            times.into()
+        })
+    }
+
     /// Returns the groups of `epoch` whose [`Placement::members`] include `relay`, in ascending order. The
     /// result is cached; computing it visits every group.
     pub fn get_relay_groups(&self, epoch: Epoch, relay: RelayIndex) -> Arc<[PlacementGroup]> {

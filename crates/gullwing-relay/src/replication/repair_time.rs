@@ -96,11 +96,8 @@ fn list_departures(directory: &DirectoryView, group: GroupId) -> Vec<(RelayIndex
 /// Returns the latest time up to which `directory` shows no departure from `group` after `repair_time`. That includes
 /// the departures of members that have returned, since a client's directory may precede the return.
 pub(crate) fn extend_repair_time(directory: &DirectoryView, group: GroupId, repair_time: Timestamp) -> Timestamp {
-    let put_opening = directory.parameters().calendar.get_put_opening(group.epoch);
-    let placement = directory.get_placement(group.epoch, group.group);
-    let entries = placement.members.iter().filter_map(|&member| directory.get_relay(member));
-    let times = entries.flat_map(|entry| entry.activity_changes.iter().skip(1).step_by(2));
-    let first_time = times.filter(|&&time| time >= put_opening && time > repair_time).min();
+    let times = directory.get_departure_times(group.epoch, group.group);
+    let first_time = times.get(times.partition_point(|&time| time <= repair_time));
     first_time.map_or(directory.timestamp(), |time| Timestamp(time.0 - 1))
 }
 
