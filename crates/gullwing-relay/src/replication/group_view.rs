@@ -134,6 +134,18 @@ impl<'a> GroupView<'a> {
         larger_peers.count() < self.node.required_count()
     }
 
+    /// Returns whether the digests of the members that have answered claim every index of their envelopes. They may be
+    /// forged.
+    pub(crate) fn has_balanced_digests(&self) -> bool {
+        let counted_members = self.members.iter().filter(|member| member.is_counted);
+        counted_members.map(|member| member.summary.fragments.sum).fold(0, u64::wrapping_add) == 0
+    }
+
+    /// Returns how many candidates include `missing_count` working ones, if n - k fail or lie.
+    pub(crate) fn count_needed_candidates(&self, missing_count: usize) -> usize {
+        missing_count + usize::from(self.node.fragment_count()) - self.node.required_count()
+    }
+
     pub(crate) fn has_majority(&self) -> bool {
         self.members.len() > self.absent_count
     }

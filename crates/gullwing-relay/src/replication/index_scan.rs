@@ -45,8 +45,9 @@ pub(super) struct IndexScan {
     pub incomplete_keys: Vec<EnvelopeKey>,
     /// Those of them that would lack k indexes even if each member that gave no listing had one.
     pub unrecoverable_keys: Vec<EnvelopeKey>,
-    /// The member indexes of the candidates that could repair a defect.
-    pub candidate_positions: BTreeSet<usize>,
+    /// The member indexes of the candidates that could repair a defect, each with whether it is among the
+    /// [needed](GroupView::count_needed_candidates) ones of any.
+    pub candidate_positions: BTreeMap<usize, bool>,
     /// Whether an envelope that may be recoverable would lose an index with this relay, or the scan could not tell.
     pub has_sole_copy: bool,
     /// The members that gave a summary, and then failed a request.
@@ -238,7 +239,10 @@ impl Search<'_> {
             let candidate_position =
                 candidates.clone().position(|position| members[position].is_local).map(|position| position as u8);
             let mut scan = self.scan.lock();
-            scan.candidate_positions.extend(candidates);
+            for (rank, position) in candidates.enumerate() {
+                *scan.candidate_positions.entry(position).or_default() |=
+                    rank < self.group_view.count_needed_candidates(missing_count);
+            }
             scan.defects.push(Defect { key, missing_count, first_missing_index, candidate_position });
         }
     }

@@ -112,7 +112,9 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
     let mut group_view = GroupView::collect(node, group, history.has_turn).await;
     inherit_repair_time(&group_view);
     recover_hints(&group_view).await;
-    if history.has_newly_silent_holder(&group_view) {
+    // If the digests are forged, this relay's exhaustive scan finds that after the departure timeout.
+    let is_balanced = group_view.has_balanced_digests();
+    if !is_balanced && history.has_newly_silent_holder(&group_view) {
         notify_candidates(&group_view).await;
     }
     // Helpers that still count the excluded member refuse its index, while the others' grants bind the requester.
@@ -142,11 +144,12 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
         );
     }
     let has_report = |member: &Member| !member.summary.suspects.is_empty() || !member.summary.gaps.is_empty();
-    let is_settled = is_finished
-        && group_view.absent_count == 0
-        && !group_view.members.iter().any(has_report)
-        && list_suspected_peers(&group_view).is_empty();
+    let has_suspicion = group_view.members.iter().any(has_report) || !list_suspected_peers(&group_view).is_empty();
+    let is_settled = is_finished && group_view.absent_count == 0 && !has_suspicion;
     if std::mem::take(&mut history.has_turn) {
+        // The other holders need not wait for a silent member that has no index to contribute.
+        let lacks_no_index = (is_finished || is_postponed) && is_balanced && group_view.has_majority();
+        let is_settled = is_settled || (lacks_no_index && !has_suspicion && !group_view.has_refusal);
         let holders = list_due_holders(&group_view, is_settled, &mut history.checked_digests).await;
         send_round_requests(&group_view, holders.into_iter().map(|holder| (holder, false)).collect()).await;
     }
@@ -380,7 +383,8 @@ async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaust
     let lagging_successors = is_retiring.then(|| list_lagging_successors(group_view)).flatten();
     requests.extend(lagging_successors.iter().flatten().map(|member| (member.index, false)));
     if !scan.defects.is_empty() {
-        let candidates = scan.candidate_positions.iter().map(|&position| &group_view.members[position]);
+        let candidates = scan.candidate_positions.iter().filter(|&(_, &is_needed)| is_needed || is_retry);
+        let candidates = candidates.map(|(&position, _)| &group_view.members[position]);
         let candidates = candidates.filter(|member| member.is_candidate || is_retry);
         requests.extend(candidates.filter(|member| !member.is_local).map(|member| (member.index, is_exhaustive)));
     }
@@ -388,13 +392,14 @@ async fn request_rounds(group_view: &GroupView<'_>, scan: &IndexScan, is_exhaust
     lagging_replicas.is_empty() && lagging_successors.is_none()
 }
 
-/// Asks for a round at the candidates that lack most of the group, as soon as a holder is silent. Each relay measures
+/// Asks for a round at the first candidates that lack most of the group, as soon as a holder is silent. Each relay measures
 /// a silence itself, and otherwise their departure timeouts would start only when this relay's has ended.
 async fn notify_candidates(group_view: &GroupView<'_>) {
     let local_count = group_view.node.build_summary(group_view.group).fragments.count;
     let candidates = group_view
         .list_peers()
-        .filter(|peer| peer.is_candidate && peer.summary.fragments.count < local_count.div_ceil(2));
+        .filter(|peer| peer.is_candidate && peer.summary.fragments.count < local_count.div_ceil(2))
+        .take(group_view.count_needed_candidates(group_view.undecided_members.len()));
     send_round_requests(group_view, candidates.map(|peer| (peer.index, false)).collect()).await;
 }
 

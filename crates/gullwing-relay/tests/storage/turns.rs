@@ -5,8 +5,10 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_relay::replication::wire::{Message, Request};
+use gullwing_relay::replication::wire::{Message, Request, Response};
+use gullwing_relay::store::{Inventory, KeyRange};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::cluster::*;
 use crate::fixture::*;
@@ -58,8 +60,8 @@ async fn count_messages(has_traffic: bool) -> (f64, BTreeMap<String, f64>) {
     let recorded_counts = Arc::clone(&counts);
     cluster.set_filter(move |_, _, message| {
         if let Message::Request { request, .. } = message {
-            let kind = format!("{request:?}").chars().take_while(char::is_ascii_alphabetic).collect();
-            *recorded_counts.lock().entry(kind).or_default() += 2.0 / (GROUP_COUNT as f64 * MINUTE_COUNT as f64);
+            let count = 2.0 / (GROUP_COUNT as f64 * MINUTE_COUNT as f64);
+            *recorded_counts.lock().entry(get_request_kind(request)).or_default() += count;
         }
         true
     });
@@ -73,6 +75,71 @@ async fn count_messages(has_traffic: bool) -> (f64, BTreeMap<String, f64>) {
     }
     let counts = counts.lock().clone();
     (counts.values().sum(), counts)
+}
+
+/// Cuts one relay off for `outage_s`. Only the first six relays of each group have fragments, and each group gets a put
+/// every 5 s. Returns the requests of each kind per group in the 3 minutes from the cut, for the groups in which that relay
+/// is among the first five, and for the others.
+async fn count_outage_requests(seed: u64, outage_s: u64) -> [BTreeMap<String, f64>; 2] {
+    const PUT_COUNT: usize = 36;
+    let cluster = Cluster::start_with_groups(RELAY_COUNT, GROUP_COUNT, seed).await;
+    let groups = seal_group_envelopes(GROUP_COUNT, STORED_COUNT + PUT_COUNT);
+    for envelopes in &groups {
+        put_at_first_choices(&cluster, &envelopes[1..STORED_COUNT]).await;
+        let ranks = cluster.list_group_ranks(envelopes[0].get_group());
+        for (index, rank) in [0, 1, 2, 3, 5].into_iter().enumerate() {
+            cluster.put_fragments(&envelopes[..1], index, ranks[rank]).await;
+        }
+    }
+    sleep_seconds(300 + seed * 7).await;
+    let find_class = |envelopes: &Vec<Envelope>| {
+        let group = envelopes[0].get_group();
+        (group, usize::from(!cluster.list_group_ranks(group)[..5].contains(&0)))
+    };
+    let classes: BTreeMap<_, _> = groups.iter().map(find_class).collect();
+    let counts = Arc::new(Mutex::new([BTreeMap::<String, f64>::new(), BTreeMap::new()]));
+    let (recorded_counts, end_time) = (Arc::clone(&counts), Instant::now() + Duration::from_secs(outage_s));
+    cluster.set_filter(move |sender, receiver, message| {
+        let is_cut_off = Instant::now() < end_time;
+        if let Message::Request { request, group, .. } = message
+            && sender != 0
+        {
+            let class = classes[&group.group];
+            let group_count = classes.values().filter(|&&other| other == class).count();
+            *recorded_counts.lock()[class].entry(get_request_kind(request)).or_default() += 1.0 / group_count as f64;
+        }
+        !is_cut_off || (sender != 0 && receiver != 0)
+    });
+    for position in STORED_COUNT..STORED_COUNT + PUT_COUNT {
+        for envelopes in &groups {
+            let ranks = cluster.list_group_ranks(envelopes[0].get_group()).into_iter();
+            for (index, rank) in ranks.filter(|&rank| rank != 0 || Instant::now() >= end_time).take(5).enumerate() {
+                cluster.put_fragments(&envelopes[position..=position], index, rank).await;
+            }
+        }
+        sleep_seconds(5).await;
+    }
+    counts.lock().clone()
+}
+
+fn get_request_kind(request: &Request) -> String {
+    format!("{request:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement: see docs/replication.md"]
+async fn measure_outage() {
+    for outage_s in [0, 20, 35, 60, 180] {
+        let mut totals = [BTreeMap::<String, f64>::new(), BTreeMap::new()];
+        for seed in 0..8 {
+            for (total, counts) in totals.iter_mut().zip(count_outage_requests(seed, outage_s).await) {
+                counts.into_iter().for_each(|(kind, count)| *total.entry(kind).or_default() += count / 8.0);
+            }
+        }
+        for (name, counts) in ["holder", "other member"].into_iter().zip(totals) {
+            println!("outage_s={outage_s}, {name}: {:.0} requests, {counts:.0?}", counts.values().sum::<f64>());
+        }
+    }
 }
 
 /// Returns the seconds from a departure, which the directory never shows, until every envelope has five indexes.
@@ -127,6 +194,42 @@ async fn a_departure_is_repaired_in_every_group_within_a_minute() {
     for seed in 0..5 {
         let delay_s = measure_repair_s(seed).await;
         assert!(delay_s <= 60, "seed={seed}, delay_s={delay_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_20_seconds_starts_rounds_only_at_the_members_that_a_repair_would_need() {
+    let mut totals = [0.0; 2];
+    for seed in 0..4 {
+        for (total, counts) in totals.iter_mut().zip(count_outage_requests(seed, 20).await) {
+            *total += counts.values().sum::<f64>() / 4.0;
+        }
+    }
+    assert!(totals[0] < 450.0 && totals[1] < 350.0, "requests per group with and without fragments: {totals:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn digests_that_conceal_a_departure_delay_its_repair_by_one_departure_timeout() {
+    for seed in 0..5 {
+        let (mut cluster, groups) = start_cluster(seed, STORED_COUNT, STORED_COUNT).await;
+        let (departed_rank, lying_rank) = (seed as usize, RELAY_COUNT - 1);
+        let (store, mut requested_groups) = (Arc::clone(&cluster.relays[&departed_rank].store), BTreeMap::new());
+        cluster.stop_relay(departed_rank);
+        cluster.set_filter(move |sender, receiver, message| {
+            match message {
+                Message::Request { id, group, .. } => _ = requested_groups.insert((sender, *id), *group),
+                Message::Response { id, response: Response::Summary(summary) } if sender == lying_rank => {
+                    let group = requested_groups[&(receiver, *id)];
+                    let digest = store.replica().compute_digest(group, Inventory::Fragments, KeyRange::ALL);
+                    summary.fragments.sum = summary.fragments.sum.wrapping_add(digest.sum);
+                }
+                Message::Response { .. } => {}
+            }
+            true
+        });
+        let is_repaired = |envelope| cluster.count_indexes(envelope, &[]) == 5;
+        let delay_s = measure_delay_s(|| groups.iter().flatten().all(is_repaired)).await;
+        assert!(delay_s <= 90, "seed={seed}, delay_s={delay_s}");
     }
 }
 
