@@ -1,6 +1,7 @@
 //! One round of anti-entropy and repair in one group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use gullwing_protocol::directory::{RelayEntry, RelayIndex};
@@ -19,6 +20,7 @@ use super::repair::{DefectTimes, repair_defects};
 use super::repair_time::{
     Confirmation, inherit_repair_time, list_lagging_successors, record_abandoned_seals, would_conceal_loss,
 };
+use super::rpc::MIN_REQUEST_TIMEOUT;
 use super::tombstones::{FetchedDigests, fetch_tombstones, look_up_tombstones};
 use super::turns::{CheckedDigests, list_due_holders};
 use super::wire::{Gap, Request};
@@ -178,6 +180,14 @@ impl GroupHistory {
                 && postponed_since.min(undecided_since).elapsed() < timeout
         });
         !join_all(checks).await.contains(&false)
+    }
+
+    /// Returns the time until a request can show that the first of the awaited members has departed.
+    pub(crate) fn get_departure_check_delay(&self, node: &Node) -> Option<Duration> {
+        let silence_starts =
+            self.undecided_since.keys().filter_map(|&relay| node.rpc.get_peer_status(relay).get_silence_start());
+        let check_time = silence_starts.min()? + node.timers.departure_timeout - MIN_REQUEST_TIMEOUT;
+        check_time.checked_duration_since(Instant::now())
     }
 
     /// Treats as departed the members that keep ending their silence, but give no summary.

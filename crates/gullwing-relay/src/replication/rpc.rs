@@ -26,6 +26,8 @@ const TRANSMISSION_COUNT: u32 = 3;
 /// delay extends it.
 const MIN_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(3);
+/// The least time that a request takes to time out.
+pub(super) const MIN_REQUEST_TIMEOUT: Duration = MIN_RETRANSMISSION_INTERVAL.saturating_mul(TRANSMISSION_COUNT);
 /// For how long after a timeout requests to a silent peer fail without being sent.
 const SILENCE_BACKOFF: Duration = Duration::from_secs(2);
 /// The expected length of the responses that one peer may have outstanding, in bytes: about 48 cells.

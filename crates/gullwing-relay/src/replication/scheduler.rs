@@ -339,7 +339,9 @@ impl<'a> Scheduler<'a> {
         }
         let timers = self.node.timers;
         let retry_delay = if outcome.is_postponed {
-            timers.retry_interval / ROUND_SPACING_DIVISOR
+            // A check shortly before the departure timeout would delay the decisive one.
+            let spacing = timers.retry_interval / ROUND_SPACING_DIVISOR;
+            history.get_departure_check_delay(self.node).filter(|&delay| delay < 2 * spacing).unwrap_or(spacing)
         } else if history.unfinished_round_count <= MAX_QUICK_RETRY_COUNT {
             timers.retry_interval
         } else {
