@@ -3,5 +3,6 @@
 - **Found by:** A model developer, while fixing [the same fault for texts](app-sends-text-to-another-contact-after-rename.md).
 - **Symptom:** Select Carol as a new member of a group. Before submitting, run `contact rename Carol Caroline` and `contact rename Dave Carol`. The former Dave is invited.
 - **Cause:** `group.create`, `group.add`, `group.remove` and the checklists of a restore or a recovery pass the contacts' names from when the dialog opened.
-- **Fix:** Open. These calls need the contacts' ids, as `conversation_id` gives that of the conversation.
-- **Test:** Expected to fail, in `known_issues.test.js`: "invites the selected contact after another has taken over its name".
+- **Fix:** The dialogs keep the contacts' ids, which the program resolves in one function when the call arrives.
+- **Cost:** One more read for each selected contact.
+- **Test:** In `groups.test.js`, "invites the selected contact after another has taken over its name", which failed before.

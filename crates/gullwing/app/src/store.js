@@ -172,6 +172,15 @@ export function findConversationById(id) {
   return store.conversationsById.get(id);
 }
 
+/**
+ * Returns the parameter with which a later call selects the contact that now has `name`. An unlisted one has no id.
+ * @param {string} name
+ */
+export function getSelector(name) {
+  const conversation = findConversation(name);
+  return conversation ? { conversation_id: conversation.id } : { name };
+}
+
 /** @param {Message} message */
 export function getConversationName(message) {
   return message.group ?? message.from ?? message.to ?? "";

@@ -54,7 +54,8 @@
 /**
  * A contact, or a group, which lacks the properties that only a contact can have.
  * @typedef {object} Conversation
- * @property {string} id No rename changes it. A method takes it as `conversation_id`, instead of `name`.
+ * @property {string} id No rename changes it. A method takes it as `conversation_id` instead of `name`, and
+ *   a member's as `contact_id` or in `contact_ids`.
  * @property {string} name
  * @property {Group} [group]
  * @property {number | null} timer_seconds

@@ -45,3 +45,24 @@ test("keeps the confirmations of a removed member", async () => {
   await alice.run("group", "remove", "Convoy", "Bob");
   assert.equal(await readDelivery(), "confirmed");
 });
+
+test("invites the selected contact after another has taken over its name", async (t) => {
+  const [{ alice }, carol, dave] = await Promise.all([createContacts(), createUser(), createUser()]);
+  await alice.run("contact", "add", "Carol", carol.link);
+  await alice.run("contact", "add", "Dave", dave.link);
+  await alice.run("group", "create", "Convoy", "Bob");
+  const page = await openUnlockedApp(t, alice.directory);
+  await page.findRow("Convoy").click();
+  await page.clickButton("Members");
+  await page.clickButton("Add members");
+  await page.getByRole("checkbox", { name: "Carol" }).check();
+  await alice.run("contact", "rename", "Carol", "Caroline");
+  await alice.run("contact", "rename", "Dave", "Carol");
+  await page.clickButton("Invite");
+  const members = await waitUntil(async () => {
+    const { group } = (await page.callMethod("conversation.list")).find(({ name }) => name === "Convoy");
+    assert.equal(group.members.length, 2);
+    return group.members;
+  });
+  assert.ok(members.includes("Caroline"));
+});

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 
-import { openApp, openUnlockedApp, waitUntil } from "./browser.js";
+import { openApp, openUnlockedApp } from "./browser.js";
 import {
   createContacts,
   createDirectory,
@@ -47,27 +47,6 @@ describe("known issues", { concurrency: true }, () => {
     const commandArguments = ["recover", "--network", NETWORK_FILE, "--voucher", readVoucher()];
     const [{ status }] = await runCommand(createDirectory(), commandArguments, variables);
     await expectFailure(async () => assert.notEqual(status, "recovered"));
-  });
-
-  test("invites the selected contact after another has taken over its name", async (t) => {
-    const [{ alice }, carol, dave] = await Promise.all([createContacts(), createUser(), createUser()]);
-    await alice.run("contact", "add", "Carol", carol.link);
-    await alice.run("contact", "add", "Dave", dave.link);
-    await alice.run("group", "create", "Convoy", "Bob");
-    const page = await openUnlockedApp(t, alice.directory);
-    await page.findRow("Convoy").click();
-    await page.clickButton("Members");
-    await page.clickButton("Add members");
-    await page.getByRole("checkbox", { name: "Carol" }).check();
-    await alice.run("contact", "rename", "Carol", "Caroline");
-    await alice.run("contact", "rename", "Dave", "Carol");
-    await page.clickButton("Invite");
-    const members = await waitUntil(async () => {
-      const { group } = (await page.callMethod("conversation.list")).find(({ name }) => name === "Convoy");
-      assert.equal(group.members.length, 2);
-      return group.members;
-    });
-    await expectFailure(async () => assert.ok(members.includes("Caroline")));
   });
 
   test("refuses names that differ only in case", async () => {

@@ -80,6 +80,23 @@ enum Call {
     Daemon,
 }
 
+/// Replaces each id by the current name. Another program can give a name to another conversation before the page has
+/// refreshed.
+fn resolve_conversation_ids(client: &Client, parameters: &mut Parameters) -> Result<(), RpcError> {
+    let get_name = |id: &Value| -> Result<Value, RpcError> {
+        Ok(client.get_conversation_name(&String::deserialize(id).map_err(RpcError::from_parameter_error)?)?.into())
+    };
+    for (id_key, name_key) in [("conversation_id", "name"), ("contact_id", "contact"), ("contact_ids", "contacts")] {
+        let names = match parameters.remove(id_key) {
+            Some(Value::Array(ids)) => ids.iter().map(get_name).collect::<Result<_, _>>()?,
+            Some(id) => get_name(&id)?,
+            None => continue,
+        };
+        parameters.insert(name_key.into(), names);
+    }
+    Ok(())
+}
+
 pub(super) async fn call_session_method(
     client: &Client,
     data_directory: &Path,
@@ -87,11 +104,7 @@ pub(super) async fn call_session_method(
     mut parameters: Parameters,
 ) -> Result<Value, RpcError> {
     parameters.insert("method".into(), method.clone().into());
-    // Another program can give a name to another conversation before the page has refreshed.
-    if let Some(id) = parameters.remove("conversation_id") {
-        let id = String::deserialize(id).map_err(RpcError::from_parameter_error)?;
-        parameters.insert("name".into(), client.get_conversation_name(&id)?.into());
-    }
+    resolve_conversation_ids(client, &mut parameters)?;
     let network_id = &client.network_id();
     Ok(match Call::deserialize(&parameters).map_err(RpcError::from_parameter_error)? {
         Call::ListConversations {} => list_conversations(client)?,

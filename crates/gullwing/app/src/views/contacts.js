@@ -21,6 +21,7 @@ import {
   findTipLine,
   followStore,
   getDisplayName,
+  getSelector,
   navigate,
   notifyChange,
   store,
@@ -189,6 +190,7 @@ export async function openVerificationDialog(name) {
 
 /** @param {string} name */
 export function openBlockDialog(name) {
+  const selector = getSelector(name);
   const conversation = findConversation(name);
   const isSource = conversation && findTipLine(conversation);
   const groups = store.conversations.flatMap(({ group }) => (group?.state === "member" ? group : []));
@@ -211,7 +213,7 @@ export function openBlockDialog(name) {
     ],
     submitLabel: translate("contact.block"),
     isDangerous: true,
-    submit: () => applyChange("contact.block", conversation ? { conversation_id: conversation.id } : { name }),
+    submit: () => applyChange("contact.block", selector),
   });
 }
 

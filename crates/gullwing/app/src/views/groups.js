@@ -13,6 +13,7 @@ import {
   applyChange,
   applyDeletion,
   findConversation,
+  findConversationById,
   followStore,
   getDisplayName,
   navigate,
@@ -40,18 +41,16 @@ export async function applySharedChange(method, parameters) {
 }
 
 /**
- * Returns a checkbox per contact that can be invited. `readValue` returns the selected names.
+ * Returns a checkbox per contact that can be invited. `readValue` returns the selected contacts' ids.
  * @param {string[]} memberNames
  */
 function createMemberField(memberNames) {
   const isCandidate = (/** @type {Conversation} */ { name, group, is_stranger, is_blocked, revoked_contact }) =>
     !group && !is_stranger && !is_blocked && !revoked_contact && !memberNames.includes(name);
-  const names = store.conversations
-    .filter(isCandidate)
-    .map(({ name }) => name)
-    .sort(new Intl.Collator().compare);
-  const options = names.map((name) => createOption(getDisplayName(name)));
-  const list = names.length
+  const collator = new Intl.Collator();
+  const candidates = store.conversations.filter(isCandidate).sort((a, b) => collator.compare(a.name, b.name));
+  const options = candidates.map(({ name }) => createOption(getDisplayName(name)));
+  const list = candidates.length
     ? createElement(
         "div",
         { class: "checklist" },
@@ -60,7 +59,7 @@ function createMemberField(memberNames) {
     : createNotice({ level: "info", text: translate("group.noCandidates") });
   const selectAll = () => options.forEach((option) => (option.input.checked = true));
   const allButton =
-    names.length > 1 &&
+    candidates.length > 1 &&
     createElement("button", { type: "button", class: "text-button", onclick: selectAll }, translate("group.selectAll"));
   const hint = createElement(
     "p",
@@ -70,9 +69,9 @@ function createMemberField(memberNames) {
     translate("group.membersHint"),
   );
   const readValue = () => {
-    const selectedNames = names.filter((_, index) => options[index].input.checked);
-    if (!selectedNames.length) throw new InputError(translate("group.noSelection"), options[0]?.input);
-    return selectedNames;
+    const selectedIds = candidates.filter((_, index) => options[index].input.checked).map(({ id }) => id);
+    if (!selectedIds.length) throw new InputError(translate("group.noSelection"), options[0]?.input);
+    return selectedIds;
   };
   return { element: createFieldset(translate("group.contacts"), list, hint), readValue };
 }
@@ -90,10 +89,10 @@ export function openGroupCreationDialog() {
     content: [name.element, members.element, immediate.element],
     submitLabel: translate("group.createSubmit"),
     submit: async (showProgress) => {
-      const contacts = members.readValue();
+      const contact_ids = members.readValue();
       const { name: storedName } = await callMethod("app.check", { name: name.input.value }).catch(name.explainError);
       showProgress(translate("group.inviting"));
-      await applySharedChange("group.create", { name: storedName, contacts })
+      await applySharedChange("group.create", { name: storedName, contact_ids })
         .catch(explainErrors(name.input, { [ErrorCode.ALREADY_EXISTS]: "contact.duplicate" }))
         .catch(explainRefusedMember);
       if (immediate.input.checked) await applyChange("confirmations.set", { name: storedName, is_immediate: true });
@@ -111,9 +110,9 @@ function openAdditionDialog({ name, members: memberNames }) {
     content: [members.element],
     submitLabel: translate("group.addSubmit"),
     submit: async (showProgress) => {
-      const contacts = members.readValue();
+      const contact_ids = members.readValue();
       showProgress(translate("group.inviting"));
-      const changes = contacts.map((contact) => applySharedChange("group.add", { conversation_id, contact }));
+      const changes = contact_ids.map((contact_id) => applySharedChange("group.add", { conversation_id, contact_id }));
       await Promise.all(changes).catch(explainRefusedMember);
     },
   });
@@ -121,14 +120,14 @@ function openAdditionDialog({ name, members: memberNames }) {
 
 /** @param {string} name */
 export function openMembersDialog(name) {
-  const dialog = openDialog();
+  const [dialog, conversation_id] = [openDialog(), findConversation(name)?.id ?? ""];
   let shownState = "";
   const showMembers = () => {
-    const group = findConversation(name)?.group;
+    const group = findConversationById(conversation_id)?.group;
     if (!group) return dialog.close();
     const state = JSON.stringify([
       group,
-      group.members.map((member) => describeMember(group, findConversation(member))),
+      group.members.map(findConversation).map((member) => [member?.id, describeMember(group, member)]),
     ]);
     if (state === shownState) return;
     shownState = state;
@@ -145,7 +144,11 @@ export function openMembersDialog(name) {
           text: translate("group.removeText"),
           submitLabel: translate("group.remove"),
           isDangerous: true,
-          submit: () => applySharedChange("group.remove", { name, contact }),
+          submit: () =>
+            applySharedChange("group.remove", {
+              conversation_id,
+              ...(conversation ? { contact_id: conversation.id } : { contact }),
+            }),
         });
       const menu = createMenuButton("more", translate("group.memberMenu", { name: displayName }), () => [
         { label: translate("group.openMember"), icon: "message", run: openConversation },

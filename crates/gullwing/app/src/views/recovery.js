@@ -9,7 +9,7 @@ import { createElement } from "../dom.js";
 import { explainInvalidValue } from "../errors.js";
 import { translate } from "../i18n.js";
 import { callMethod, ErrorCode, hasErrorCode } from "../rpc.js";
-import { applyChange, getDisplayName, refreshStore, store } from "../store.js";
+import { applyChange, getDisplayName, getSelector, refreshStore, store } from "../store.js";
 import { createRecoveryCodeField, showRecoveryCodeSteps } from "./secrets.js";
 import { openProxyDialog } from "./settings.js";
 import { openVoucherDialog } from "./tokens.js";
@@ -18,7 +18,7 @@ import { openWipeDialog } from "./wipe.js";
 /** @import {ShowStep} from "../controls/surfaces.js" */
 
 /**
- * Returns a checkbox per contact. A backup lacks later blocks, so the caller blocks those that the user clears.
+ * Returns a checkbox per contact. A backup lacks later blocks, so `blockUnchecked` blocks those that the user clears.
  * @param {string} legend
  * @param {string[]} names
  */
@@ -30,8 +30,13 @@ function createContactChecklist(legend, names) {
     options.map((option) => option.element),
   );
   const hint = createElement("p", { class: "hint" }, translate("restored.checklistHint"));
-  const listUnchecked = () => names.filter((_, index) => !options[index].input.checked);
-  return { element: names.length > 0 && createFieldset(legend, list, hint), listUnchecked };
+  const selectors = names.map(getSelector);
+  const blockUnchecked = async () => {
+    for (const selector of selectors.filter((_, index) => !options[index].input.checked)) {
+      await callMethod("contact.block", selector);
+    }
+  };
+  return { element: names.length > 0 && createFieldset(legend, list, hint), blockUnchecked };
 }
 
 /**
@@ -46,7 +51,7 @@ export function showRestored(finish) {
       .map((contact) => contact.name);
     const checklist = createContactChecklist(translate("restored.contacts"), names);
     const submit = async () => {
-      for (const name of checklist.listUnchecked()) await callMethod("contact.block", { name });
+      await checklist.blockUnchecked();
       await callMethod("contact.list");
       await finish();
     };
@@ -100,7 +105,7 @@ async function showRecovery(showStep, finish, goBack) {
       explainInvalidValue(links.input, "link.invalid"),
     );
     await callMethod("recovery.check", parameters).catch(explainInvalidValue(code.input, "recovery.refused"));
-    for (const name of checklist.listUnchecked()) await callMethod("contact.block", { name });
+    await checklist.blockUnchecked();
     await runRecovery({ showStep, finish, goBack: showForm, isCodeNew }, parameters);
   };
   const createCode = {
