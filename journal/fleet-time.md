@@ -226,11 +226,4 @@ The last machine had no more work than the others, but its host withheld 42% of 
 
 Not tried: six-core machines, which have fewer packets per tunnel; moving devices off a machine that its host starves; 15 million devices.
 
-## The product's own figure
-
-The runs above had a profile-guided build, polls on idle cores only, and the best 123 of 133 machines. The questions for the next run, which only the full size answers:
-
-1. With the plain release build, polls and sends at equal priority, and the machines as they come, does `fleet-window.toml` recover from its window? It collapsed twice.
-2. Which role is late in the slowest 1% of the sends: the device's own machine, the guard, the middle or a holder? And does a packet wait in a tunnel or for a core?
-
-125 eight-core machines are the size that the target names. `fleet-window.toml` needs them for a third of the time of `fleet.toml`.
+The runs that followed are in [The fleet on ordinary machines](ordinary-fleet.md).
