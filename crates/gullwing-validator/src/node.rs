@@ -22,7 +22,7 @@ use gullwing_consensus::{Application as _, Config, Engine, EngineError, KeyShare
 use gullwing_ledger::Ledger;
 use gullwing_ledger::executor::ThreadExecutor;
 use gullwing_protocol::directory::DirectoryView;
-use gullwing_protocol::genesis::{Genesis, ValidatorEntry};
+use gullwing_protocol::genesis::{Genesis, GroupKey, ValidatorEntry};
 use gullwing_protocol::signature::NodeId;
 use gullwing_runtime::bootstrap::{maintain_bootstrap_directory, read_bootstrap_directory};
 use gullwing_runtime::files::{self, DirectoryLock, FileError, WithPath as _};
@@ -50,7 +50,7 @@ pub use self::restart::prepare_restart;
 use self::term::{CurrentTerm, Term};
 use self::watermark::{Watermark, WatermarkRecord};
 use crate::config::ValidatorConfig;
-use crate::data_directory::{StateDirectory, read_config};
+use crate::data_directory::{StateDirectory, read_config, read_key_share};
 use crate::revocation_archive::RevocationArchive;
 use crate::service::{PeerHandler, Service};
 use crate::shares::{SecretFiles, ShareManager};
@@ -127,6 +127,11 @@ impl Node {
         let recovered_keys =
             newest_directory.directory().recoveries().iter().map(|recovery| recovery.request.group_key);
         let secret_files = Box::new(SecretFiles::open(data_directory)?);
+        // A repeated recovery replaces a share of the first one, whose key no directory lists. `open` reports a damaged file.
+        let is_recovering =
+            PendingRecovery::load_file(data_directory)?.is_some_and(|other| other.get_successor().is_some());
+        let replaced_share = is_recovering.then(|| read_key_share(data_directory).ok()).flatten();
+        let recovered_keys = recovered_keys.chain(replaced_share.map(|share| GroupKey(share.get_group_key())));
         let shares = ShareManager::open(
             identity.clone(),
             &Vec::from_iter([genesis.group_key].into_iter().chain(recovered_keys)),

@@ -186,7 +186,12 @@ impl Node {
         else {
             return Ok(None);
         };
-        certificate.verify(&self.service.network_id, self.ledger.get_directory().group_key())?;
+        // No directory has the key of a recovery whose completion was interrupted after a peer had saved its handover.
+        let (network_id, term) = (&self.service.network_id, self.current_term.get_term());
+        let successor = term.as_ref().and_then(|term| term.pending_recovery.as_ref()?.get_successor());
+        if successor.is_none_or(|(group_key, _)| certificate.verify(network_id, group_key).is_err()) {
+            certificate.verify(network_id, self.ledger.get_directory().group_key())?;
+        }
         let (header, mut state) = (certificate.header, Vec::new());
         for offset in (0..header.length).step_by(CHUNK_LENGTH as usize) {
             let chunk =

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_consensus::KeyShare;
-use gullwing_protocol::genesis::{NetworkId, ValidatorEntry};
+use gullwing_protocol::genesis::{GroupKey, NetworkId, ValidatorEntry};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::key_recovery::{Recovery, RecoveryId, RecoveryKey, RecoveryRequest};
 use gullwing_protocol::signature::{NodeId, Signature};
@@ -107,6 +107,11 @@ impl PendingRecovery {
     fn save_file(&self, data_directory: &Path) -> Result<(), FileError> {
         let content = Zeroizing::new(encode_value(&(PENDING_FILE_PREFIX, self)));
         SecretFiles::new(data_directory).write_secret(PENDING_FILE_NAME, Some(&content)).with_path(data_directory)
+    }
+
+    /// Returns the new group key and its committee, if this validator has abandoned the old chain for this request.
+    pub(super) fn get_successor(&self) -> Option<(&GroupKey, &[ValidatorEntry])> {
+        (!self.approvals.is_empty()).then_some((&self.prepared.request.group_key, &self.members))
     }
 
     pub(super) fn decode_key_share(&self) -> io::Result<KeyShare> {

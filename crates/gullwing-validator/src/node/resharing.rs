@@ -101,6 +101,8 @@ impl Node {
         // A validator that has lost its handover may know no current validator but those of `bootstrap_directory`.
         let is_directory_newer = self.bootstrap_directory.timestamp() > newest.started_at;
         let listed = self.bootstrap_directory.validators().iter().filter(|_| is_directory_newer);
+        let successor = term.pending_recovery.as_ref().and_then(|pending| pending.get_successor());
+        let listed = listed.chain(successor.into_iter().flat_map(|(_, members)| members));
         let validators = listed.chain(&term.membership.members).chain(&newest.members).chain(newest.get_players());
         let mut peers: BTreeMap<_, _> = validators.map(|validator| (validator.id, validator.clone())).collect();
         peers.remove(&self.service.get_id());

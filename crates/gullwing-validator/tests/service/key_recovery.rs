@@ -329,9 +329,7 @@ async fn a_participant_with_the_greatest_restart_number_can_only_abort_a_recover
     assert_refusals(results.split_off(3), "cannot supersede this validator's restart_number");
 }
 
-/// A row of `docs/known-issues.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "precedes the last recovery")]
 async fn a_second_recovery_needs_only_identity_keys_and_the_directory() {
     let mut committee = TestCommittee::start_with_quorum().await;
     committee.lose_validators(&ALL[2..], &ALL[..2]).await;
@@ -348,20 +346,45 @@ async fn a_second_recovery_needs_only_identity_keys_and_the_directory() {
         fs::write(committee.get_path(index, "network.directory"), view.encode_file()).unwrap();
     }
     let members = [0, 1, committee.add_candidate(), committee.add_candidate()];
-    committee.prepare_request(&members, Some(0)).await;
+    let prepared = committee.prepare_request(&members, Some(0)).await;
+    committee.complete_request(&members, sign_approvals(&prepared, &[0, 1])).await;
+    committee.start_validators(&members);
+    let new_view = committee.wait_for_directory(|view| view.directory().recoveries().len() == 2).await;
+    assert!(new_view.version() > view.version() && new_view.directory().relays.len() == view.directory().relays.len());
+    view.check_successor(&new_view, Timestamp(u64::MAX / 2)).unwrap();
+    committee.grant_unit(&members[1..], 0).await;
+    committee.stop_validators(&members).await;
 }
 
-/// A row of `docs/known-issues.md`. Only validator 0 had saved the handover when a new validator was lost.
+/// Only validator 0 had saved the handover when a new validator was lost.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "have the same state")]
+async fn the_ledger_resumes_after_only_one_former_validator_has_completed_a_recovery() {
+    let (mut committee, members) = interrupt_recovery().await;
+    committee.start_validators(&members[..3]);
+    committee.wait_for_block(&members[..3]).await;
+    committee.stop_validators(&members[..3]).await;
+}
+
+/// Both new validators are lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_can_be_repeated_after_only_one_former_validator_has_completed_it() {
+    let (mut committee, _) = interrupt_recovery().await;
+    committee.start_validators(&ALL[..2]);
+    wait_until("validator 1 has the handover", async || committee.get_path(1, "handover").exists()).await;
+    committee.stop_validators(&ALL[..2]).await;
+    sleep(DELAY).await;
+    let members = [0, 1, committee.add_candidate(), committee.add_candidate()];
+    committee.recover_ledger(&members).await;
+    committee.stop_validators(&members).await;
+}
+
+/// Returns the members of a recovery whose handover only validator 0 has.
+async fn interrupt_recovery() -> (TestCommittee, [usize; 4]) {
     let mut committee = TestCommittee::start_with_quorum().await;
     committee.lose_validators(&ALL[2..], &ALL[..2]).await;
-    let mut members = [0, 1, committee.add_candidate(), committee.add_candidate()];
+    let members = [0, 1, committee.add_candidate(), committee.add_candidate()];
     let prepared = committee.prepare_request(&members, None).await;
     committee.complete_request(&members, sign_approvals(&prepared, &[0, 1])).await;
     members[1..].iter().for_each(|&index| fs::remove_file(committee.get_path(index, "handover")).unwrap());
-    members[3] = committee.add_candidate();
-    sleep(DELAY).await;
-    committee.prepare_request(&members, None).await;
+    (committee, members)
 }

@@ -64,9 +64,11 @@ fn compute_state_hash(snapshot: &[u8]) -> [u8; 32] {
 }
 
 /// Returns the restart number of the chain that continues a state with `kept_number`, at the restart block's `height`.
-/// That is the time in milliseconds, and no restart of the old chain has added more to its number.
-fn compute_restart_number(kept_number: u64, height: u64) -> Option<u64> {
-    height.checked_add(1)?.checked_mul(MAX_LOST_RESTART_COUNT)?.checked_add(kept_number)
+/// That is the time in milliseconds, and no restart of the old chain has added more to its number. Each of the
+/// `lost_recovery_count` recoveries that the state may precede has added one such step, and its restarts another.
+fn compute_restart_number(kept_number: u64, height: u64, lost_recovery_count: usize) -> Option<u64> {
+    let step = height.checked_add(1)?.checked_mul(MAX_LOST_RESTART_COUNT)?;
+    step.checked_mul(2 * lost_recovery_count as u64 + 1)?.checked_add(kept_number)
 }
 
 fn rank_directory(view: &DirectoryView) -> (u64, u64) {
@@ -175,6 +177,7 @@ impl Preparation<'_> {
             format!("validator {sender} sent another state than it offered")
         })?;
         service.restore_state(0, &snapshot).await?;
+        let lost_recovery_count = self.adopt_recoveries(links, &directory).await?;
         let mut ledger = self.apply_restart_block(links, sender, &directory).await?;
 
         let ids: BTreeSet<_> = self.members.iter().map(|member| member.id).collect();
@@ -183,7 +186,7 @@ impl Preparation<'_> {
         ledger.replace_committee(self.members.to_vec(), SharingId(key_share.compute_sharing_id()));
         let key_share = key_share.with_term(ledger.membership().term);
         let (snapshot, watermark) = (ledger.encode_snapshot(), self.get_watermark());
-        let restart_number = compute_restart_number(state.restart_number, ledger.height());
+        let restart_number = compute_restart_number(state.restart_number, ledger.height(), lost_recovery_count);
         let restart_number = restart_number.filter(|number| *number > watermark.0).ok_or_else(|| {
             ValidatorError::RecoveryRefused(format!(
                 "the kept state with restart_number={} cannot supersede this validator's restart_number={}",
@@ -305,6 +308,29 @@ impl Preparation<'_> {
         Ok(Selection { state, endorsers })
     }
 
+    /// Gives the service's ledger the group key of `directory` if its state precedes a recovery, because a restart block
+    /// accepts only evidence of the ledger's own key. Returns the number of recoveries of `directory` in that case, or else 0.
+    async fn adopt_recoveries(
+        &self,
+        links: &mut CommitteeLinks,
+        directory: &DirectoryView,
+    ) -> Result<usize, ValidatorError> {
+        let (recoveries, mut ledger) = (directory.directory().recoveries(), self.node.service.ledger.write().await);
+        let own_recoveries = ledger.directory().directory().recoveries();
+        if own_recoveries.starts_with(recoveries) {
+            return Ok(0);
+        }
+        require_condition(recoveries.starts_with(own_recoveries), || {
+            "the state of the current validators belongs to another recovery than the directory".to_owned()
+        })?;
+        ledger.record_recoveries(recoveries.to_vec());
+        self.node.credits_file.load_credits(ledger.directory())?;
+        drop(ledger);
+        // No validator asks for credits before all can serve those of this key.
+        links.exchange_values(0_u8).await?;
+        Ok(recoveries.len())
+    }
+
     /// Applies the restart block of `sender` to the service's ledger, and returns the result.
     async fn apply_restart_block(
         &self,
@@ -313,10 +339,6 @@ impl Preparation<'_> {
         directory: &Arc<DirectoryView>,
     ) -> Result<Ledger, ValidatorError> {
         let service = &self.node.service;
-        let view = Arc::clone(service.ledger.read().await.directory());
-        require_condition(view.directory().recoveries().starts_with(directory.directory().recoveries()), || {
-            "the state of the current validators precedes the last recovery".to_owned()
-        })?;
         let inputs = self.node.find_restart_inputs(directory.validators(), async { Arc::clone(directory) }).await;
         let payload = links.distribute_content(sender, || service.build_restart_payload(&inputs).into()).await?;
         require_condition(service.verify_restart_payload(&payload, &inputs).await, || {
