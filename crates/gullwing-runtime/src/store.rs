@@ -111,6 +111,12 @@ pub trait Store: Send + Sync + 'static {
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
         Ok(())
     }
+
+    /// Like [`Self::purge_deleted_records`], for a caller with a deadline. It waits only for a running transaction of
+    /// another process, and not for a suspended one.
+    fn try_purge_deleted_records(&self) -> Result<(), StoreError> {
+        self.purge_deleted_records()
+    }
 }
 
 /// An open transaction. Dropping it without [`Transaction::commit`] rolls it back.

@@ -21,7 +21,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, OpenFlags, OptionalExtension as _};
 
 use self::record_cache::RecordCache;
-use self::writer::{Savepoint, Writer};
+use self::writer::{CHECKPOINT_TIMEOUT, SHORT_CHECKPOINT_TIMEOUT, Savepoint, Writer};
 use super::{AccessMode, Store, StoreError, Transaction, Value, WriteOperation};
 use crate::cipher::{Cipher, KeyRecord, StoreKey};
 
@@ -248,9 +248,11 @@ impl Store for SqliteStore {
     }
 
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
-        // The checkpoint zeroes the free pages in the file, which a truncation would leave on the disk as they are.
-        self.writer.run_checkpoint()?;
-        if self.writer.release_free_pages()? { self.writer.run_checkpoint() } else { Ok(()) }
+        self.writer.purge_pages(CHECKPOINT_TIMEOUT)
+    }
+
+    fn try_purge_deleted_records(&self) -> Result<(), StoreError> {
+        self.writer.purge_pages(SHORT_CHECKPOINT_TIMEOUT)
     }
 }
 

@@ -15,14 +15,23 @@ impl Receiver<'_> {
     /// Erases the keys and records of expired epochs. Erasure is irreversible, so the certified time must agree.
     pub fn erase_expired_state(&self) -> Result<(), StoreError> {
         let oldest_epoch = self.get_oldest_certified_epoch();
-        if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() >= oldest_epoch {
-            // This covers spent tokens, and an erasure that a crash interrupted.
-            return match self.store().purge_deleted_records() {
-                Ok(()) | Err(StoreError::Busy) => Ok(()),
-                Err(error) => Err(error),
-            };
+        if self.store().read(|transaction| OLDEST_EPOCH.get(transaction, &()))?.unwrap_or_default() < oldest_epoch {
+            self.delete_expired_state(oldest_epoch)?;
+            // The commit stands in any case, and the next poll purges again.
+            if let Err(error) = self.store().try_purge_deleted_records() {
+                tracing::warn!(%error, "the expired keys are deleted, but not overwritten yet");
+            }
+            return Ok(());
         }
-        self.store().erase(|transaction| {
+        // This covers spent tokens, and an erasure that a crash interrupted.
+        match self.store().try_purge_deleted_records() {
+            Ok(()) | Err(StoreError::Busy) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn delete_expired_state(&self, oldest_epoch: Epoch) -> Result<(), StoreError> {
+        self.store().write(|transaction| {
             envelopes::delete_expired_records(transaction, oldest_epoch)?;
             closure::CLOSURES.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;

@@ -16,7 +16,9 @@ use crate::store::StoreError;
 /// The most transactions per commit. It bounds the wait of the first one.
 const MAX_GROUP_SIZE: usize = 32;
 /// How long an erasure waits for the transactions of other connections.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same within a poll, whose successor purges again.
+pub(super) const SHORT_CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(200);
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// Up to this many free pages, of 4 KiB each, are kept for the next records.
 const MAX_FREE_PAGE_COUNT: u32 = 32;
@@ -37,7 +39,7 @@ struct WriterState {
     /// Set when the open SQLite transaction has been committed or has failed.
     group_result: Option<GroupResult>,
     group_size: usize,
-    /// Whether another process prevented the last erasure. Until one succeeds, the next does not wait again.
+    /// Whether another process prevented the last erasure for [`CHECKPOINT_TIMEOUT`]. Until one succeeds, the next does not wait again.
     is_checkpoint_blocked: bool,
 }
 
@@ -136,9 +138,15 @@ impl Writer {
         })
     }
 
+    pub(super) fn purge_pages(&self, timeout: Duration) -> Result<(), StoreError> {
+        // The checkpoint zeroes the free pages in the file, which a truncation would leave on the disk as they are.
+        self.run_checkpoint(timeout)?;
+        if self.release_free_pages()? { self.run_checkpoint(timeout) } else { Ok(()) }
+    }
+
     /// Empties the write-ahead log, which has older versions of the pages.
-    pub(super) fn run_checkpoint(&self) -> Result<(), StoreError> {
-        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+    fn run_checkpoint(&self, timeout: Duration) -> Result<(), StoreError> {
+        let deadline = Instant::now() + timeout;
         run_blocking(|| {
             loop {
                 let mut state = self.state.lock();
@@ -147,7 +155,8 @@ impl Writer {
                 let is_busy: bool =
                     state.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get("busy"))?;
                 if !is_busy || state.is_checkpoint_blocked || Instant::now() >= deadline {
-                    state.is_checkpoint_blocked = is_busy;
+                    state.is_checkpoint_blocked =
+                        is_busy && (state.is_checkpoint_blocked || timeout >= CHECKPOINT_TIMEOUT);
                     return if is_busy { Err(StoreError::Busy) } else { Ok(()) };
                 }
                 drop(state);
