@@ -1,10 +1,12 @@
 //! The client object.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::{BroadcastList, ContactLink, HistoryQuery, PollMode, Retirement, SendOptions};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::error::GullwingError;
@@ -17,11 +19,38 @@ pub struct Client {
     pub(crate) inner: gullwing_client::Client,
     dispatcher: Arc<Dispatcher>,
     suspension: Notify,
+    /// Whether no call has started since the last `suspend`.
+    is_suspended: Mutex<bool>,
+}
+
+/// The client for one call that uses the network. `suspend` ends its sends, whenever they start.
+pub(crate) struct NetworkCall<'a> {
+    inner: gullwing_client::Client,
+    is_suspended: &'a Mutex<bool>,
+}
+
+impl Deref for NetworkCall<'_> {
+    type Target = gullwing_client::Client;
+
+    fn deref(&self) -> &Self::Target {
+        &self.inner
+    }
+}
+
+impl Drop for NetworkCall<'_> {
+    /// A call on another thread can open a connection before it notices the suspension.
+    fn drop(&mut self) {
+        let is_suspended = self.is_suspended.lock();
+        if *is_suspended {
+            self.inner.suspend();
+        }
+    }
 }
 
 impl From<gullwing_client::Client> for Client {
     fn from(inner: gullwing_client::Client) -> Self {
-        let client = Self { inner, dispatcher: Arc::default(), suspension: Notify::new() };
+        let client =
+            Self { inner, dispatcher: Arc::default(), suspension: Notify::new(), is_suspended: Mutex::default() };
         let (dispatcher, network_id) = (client.dispatcher.clone(), client.inner.network_id());
         client.inner.set_event_handler(move |event| dispatcher.dispatch_event(event, &network_id));
         client
@@ -29,11 +58,18 @@ impl From<gullwing_client::Client> for Client {
 }
 
 impl Client {
+    pub(crate) fn start_call(&self) -> NetworkCall<'_> {
+        let mut is_suspended = self.is_suspended.lock();
+        *is_suspended = false;
+        NetworkCall { inner: self.inner.bind_interruption(), is_suspended: &self.is_suspended }
+    }
+
     /// Returns the output of `future`, or `None` if `suspend` is called first.
     pub(crate) async fn run_until_suspended<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let (suspension, _call) = (self.suspension.notified(), self.start_call());
         tokio::select! {
             biased;
-            () = self.suspension.notified() => None,
+            () = suspension => None,
             output = future => Some(output),
         }
     }
@@ -48,7 +84,7 @@ impl Client {
 
     /// Sends at most 64 KiB. A message that is not saved within `timeout` stays in the outbox.
     pub async fn send(&self, contact: String, body: Vec<u8>, timeout: Duration) -> Result<SendReport, GullwingError> {
-        Ok(self.inner.send(&contact, &body, timeout).await?.into())
+        Ok(self.start_call().send(&contact, &body, timeout).await?.into())
     }
 
     /// Sends to the contact `name`, or to each member of the list or group `name`, within one `timeout`. A message that fails
@@ -63,12 +99,16 @@ impl Client {
         idempotency_key: Option<String>,
     ) -> Result<Vec<RecipientReport>, GullwingError> {
         let options = SendOptions { requests_confirmation, idempotency_key };
-        Ok(self.inner.send_message(&name, &body, &options, timeout).await?.into_iter().map(Into::into).collect())
+        Ok(self.start_call().send_message(&name, &body, &options, timeout).await?.into_iter().map(Into::into).collect())
     }
 
     /// Sends a failed or unconfirmed message again. Its recipient gets it at most once.
     pub async fn resend_message(&self, id: String, timeout: Duration) -> Result<SendReport, GullwingError> {
-        Ok(self.inner.resend_message(id.parse().map_err(GullwingError::from_parse_error)?, timeout).await?.into())
+        Ok(self
+            .start_call()
+            .resend_message(id.parse().map_err(GullwingError::from_parse_error)?, timeout)
+            .await?
+            .into())
     }
 
     /// Fetches the waiting messages and tries the outbox once. `timeout` does not count the wait of a full poll.
@@ -123,6 +163,8 @@ impl Client {
     /// Ends all running calls and closes all connections. A poll then reports that it is incomplete, and a send that it
     /// is pending. The next async call reconnects.
     pub fn suspend(&self) {
+        let mut is_suspended = self.is_suspended.lock();
+        *is_suspended = true;
         self.suspension.notify_waiters();
         self.inner.interrupt_sends();
         self.inner.suspend();

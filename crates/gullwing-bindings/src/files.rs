@@ -45,7 +45,7 @@ impl Client {
         idempotency_key: Option<String>,
     ) -> Result<Vec<RecipientReport>, GullwingError> {
         let options = SendOptions { requests_confirmation, idempotency_key };
-        Ok(self.inner.send_file(&name, &file, &options, timeout).await?.into_iter().map(Into::into).collect())
+        Ok(self.start_call().send_file(&name, &file, &options, timeout).await?.into_iter().map(Into::into).collect())
     }
 
     /// Returns the content of the file of the message `id`.

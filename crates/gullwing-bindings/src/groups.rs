@@ -49,7 +49,7 @@ impl Client {
         contacts: Vec<String>,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, GullwingError> {
-        Ok(convert_reports(self.inner.create_group(&name, &contacts, timeout).await?))
+        Ok(convert_reports(self.start_call().create_group(&name, &contacts, timeout).await?))
     }
 
     /// Invites `contact` to a group that the user administers.
@@ -59,7 +59,7 @@ impl Client {
         contact: String,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, GullwingError> {
-        Ok(convert_reports(self.inner.add_group_member(&name, &contact, timeout).await?))
+        Ok(convert_reports(self.start_call().add_group_member(&name, &contact, timeout).await?))
     }
 
     /// Removes `contact` from a group that the user administers.
@@ -69,17 +69,17 @@ impl Client {
         contact: String,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, GullwingError> {
-        Ok(convert_reports(self.inner.remove_group_member(&name, &contact, timeout).await?))
+        Ok(convert_reports(self.start_call().remove_group_member(&name, &contact, timeout).await?))
     }
 
     /// Accepts an invitation. The members get the user's link.
     pub async fn accept_group(&self, name: String, timeout: Duration) -> Result<Vec<SendReport>, GullwingError> {
-        Ok(convert_reports(self.inner.accept_group(&name, timeout).await?))
+        Ok(convert_reports(self.start_call().accept_group(&name, timeout).await?))
     }
 
     /// Leaves a group, or declines its invitation. If the administrator leaves, all members are removed.
     pub async fn leave_group(&self, name: String, timeout: Duration) -> Result<Vec<SendReport>, GullwingError> {
-        Ok(convert_reports(self.inner.leave_group(&name, timeout).await?))
+        Ok(convert_reports(self.start_call().leave_group(&name, timeout).await?))
     }
 
     /// Erases a group of which the user is no member, with its history.
@@ -105,7 +105,7 @@ impl Client {
         seconds: Option<u32>,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, GullwingError> {
-        Ok(convert_reports(self.inner.set_timer(&name, seconds, timeout).await?))
+        Ok(convert_reports(self.start_call().set_timer(&name, seconds, timeout).await?))
     }
 
     /// Sets whether the contact or group `name` gets its confirmations within seconds, which shows when this device receives.

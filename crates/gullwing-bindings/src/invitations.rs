@@ -42,7 +42,7 @@ impl Client {
     /// Stores the voucher of the invitation `link`, adds the inviter as `name`, and writes to it.
     pub async fn join(&self, link: String, name: String, timeout: Duration) -> Result<SendReport, GullwingError> {
         let invitation = Invitation::parse(&link).map_err(GullwingError::from_parse_error)?;
-        Ok(self.inner.join(&invitation, &name, timeout).await?.into())
+        Ok(self.start_call().join(&invitation, &name, timeout).await?.into())
     }
 
     /// Gives a stranger its suggested name, and returns that. `name` is that name, or the stranger's own.

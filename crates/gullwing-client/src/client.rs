@@ -10,6 +10,7 @@ use gullwing_protocol::mailbox::MailboxSecret;
 use gullwing_runtime::clock::Clock;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::configured_sockets::ConfiguredSockets;
@@ -28,7 +29,11 @@ type EventHandler = Arc<dyn Fn(Event) + Send + Sync>;
 
 /// One identity on one network. Clones share their state, and dropping the last one stops all its tasks.
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>);
+pub struct Client(
+    Arc<ClientState>,
+    /// Set by [`Client::bind_interruption`].
+    Option<CancellationToken>,
+);
 
 struct ClientState {
     store: Arc<dyn Store>,
@@ -68,22 +73,25 @@ impl Client {
         let router = Router::open(environment)?;
         let has_created_store = prepare_store(&router, &*store, create_secret)?;
         let wallet = TokenWallet::open(router.clone(), store.clone());
-        Ok(Self(Arc::new(ClientState {
-            sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
-            receive_state: ReceiveState::new(router.clone(), store.clone()),
-            store,
-            has_created_store,
-            sockets,
-            clock,
-            router,
-            wallet,
-            active_sends: ActiveSends::default(),
-            delivery_queue: DeliveryQueue::default(),
-            connection_state: Mutex::default(),
-            event_handler: Mutex::default(),
-            is_retaining_events: AtomicBool::new(false),
-            refill_task: Mutex::default(),
-        })))
+        Ok(Self(
+            Arc::new(ClientState {
+                sender: Sender::new(router.clone(), wallet.clone(), store.clone()),
+                receive_state: ReceiveState::new(router.clone(), store.clone()),
+                store,
+                has_created_store,
+                sockets,
+                clock,
+                router,
+                wallet,
+                active_sends: ActiveSends::default(),
+                delivery_queue: DeliveryQueue::default(),
+                connection_state: Mutex::default(),
+                event_handler: Mutex::default(),
+                is_retaining_events: AtomicBool::new(false),
+                refill_task: Mutex::default(),
+            }),
+            None,
+        ))
     }
 
     /// Returns the id with which a [`crate::ContactLink`] of this network is encoded and parsed.
@@ -101,6 +109,17 @@ impl Client {
     pub fn suspend(&self) {
         *self.0.refill_task.lock() = None;
         self.router().suspend();
+    }
+
+    /// Returns a clone for one call. The next [`Client::interrupt_sends`] ends all its sends, even those that have not
+    /// started by then, as when another thread is still committing the message.
+    pub fn bind_interruption(&self) -> Self {
+        Self(Arc::clone(&self.0), Some(self.get_interruption()))
+    }
+
+    /// Returns the token that ends the sends of this handle.
+    pub(crate) fn get_interruption(&self) -> CancellationToken {
+        self.1.clone().unwrap_or_else(|| self.active_sends().interruption.lock().clone())
     }
 
     /// Returns the error of a guard that has recently refused this client's version of the wire protocol. It explains

@@ -12,6 +12,7 @@ mod poll;
 mod poll_report;
 mod reports;
 mod retry;
+mod send_markers;
 
 pub(crate) use self::attempt::read_clocks;
 pub(crate) use self::erasure::{erase_by_proven_time, erase_expired_messages, settle_times};

@@ -14,4 +14,4 @@ pub use gullwing_runtime::store::{
 pub use self::memory::MemoryStore;
 pub(crate) use self::sqlite::FILE_NAME;
 pub use self::sqlite::SqliteStore;
-pub(crate) use self::wipe::{CONSUMER_LOCK_FILE_NAME, wipe_directory};
+pub(crate) use self::wipe::{CONSUMER_LOCK_FILE_NAME, SEND_MARKER_PREFIX, wipe_directory};

@@ -100,15 +100,15 @@ impl Client {
         options: &SendOptions,
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
-        let (length, mut timeout, mut needs_prefetch) = (file.content.len(), timeout, false);
+        let (client, mut needs_prefetch) = (self.bind_interruption(), false);
         if !self.store().read(|transaction| has_submission(transaction, options))? {
             tokio::select! {
                 biased;
-                () = self.active_sends().interruption.notified() => timeout = Duration::ZERO,
-                result = self.prepare_file(name, length, timeout / 2) => needs_prefetch = result?,
+                () = client.get_interruption().cancelled_owned() => {}
+                result = self.prepare_file(name, file.content.len(), timeout / 2) => needs_prefetch = result?,
             }
         }
-        self.send_prepared_file(name, file, needs_prefetch, options, timeout).await
+        client.send_prepared_file(name, file, needs_prefetch, options, timeout).await
     }
 
     /// The first step of [`Client::send_file`], which queues nothing and can therefore be cancelled: it fetches the first

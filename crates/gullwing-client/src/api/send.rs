@@ -113,7 +113,7 @@ impl Client {
         options: &SendOptions,
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
-        let (deadline, mut is_interrupted) = (compute_deadline(timeout), false);
+        let (deadline, client) = (compute_deadline(timeout), &self.bind_interruption());
         synchronize_groups(self, true)?;
         let (list, messages) = self.store().write(|transaction| {
             submit_message(self.router(), transaction, (name, draft), options, read_clocks(self))
@@ -124,25 +124,26 @@ impl Client {
             let redemption = self.wallet().prefetch(messages.len() * envelope_count);
             tokio::select! {
                 biased;
-                () = self.active_sends().interruption.notified() => is_interrupted = true,
+                () = client.get_interruption().cancelled_owned() => {}
                 _ = timeout_at(compute_deadline(timeout / 2), redemption) => {}
             }
         }
         let progress = Notify::new();
         let transmit_message = async |(contact, id, result): QueuedMessage| {
             let result = match result {
-                Ok(()) if is_interrupted => build_pending_report(self, id, None).map_err(Into::into),
-                Ok(()) => self.transmit_or_withdraw(id, deadline, &progress).await,
+                Ok(()) => client.transmit_or_withdraw(id, deadline, &progress).await,
                 Err(error) => Err(error),
             };
             RecipientReport { contact, list: list.clone(), id, result }
         };
         // A user that only writes must not leave the members without a removal.
         let instruction_ids = self.store().read(|transaction| list_queued_instructions(transaction, name))?;
-        let instructions = instruction_ids.into_iter().filter(|_| !is_interrupted).map(|id| (id, Duration::ZERO));
-        let (_, mut reports) =
-            join(attempt_messages(self, instructions, deadline), join_all(messages.into_iter().map(transmit_message)))
-                .await;
+        let instructions = instruction_ids.into_iter().map(|id| (id, Duration::ZERO));
+        let (_, mut reports) = join(
+            attempt_messages(client, instructions, deadline),
+            join_all(messages.into_iter().map(transmit_message)),
+        )
+        .await;
         let is_blocked = |report: &RecipientReport| matches!(report.result, Err(ClientError::BlockedContact(_)));
         if !reports.iter().all(is_blocked) {
             reports.retain(|report| !is_blocked(report));
@@ -172,7 +173,7 @@ impl Client {
 
     /// Makes the running sends return as if their timeouts had passed.
     pub fn interrupt_sends(&self) {
-        self.active_sends().interruption.notify_waiters();
+        std::mem::take(&mut *self.active_sends().interruption.lock()).cancel();
     }
 
     async fn transmit_or_withdraw(

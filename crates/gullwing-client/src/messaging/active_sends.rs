@@ -9,6 +9,7 @@ use gullwing_protocol::message::MessageId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce};
 use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use crate::model::ids::FileKey;
 use crate::model::send_report::SendReport;
@@ -26,7 +27,8 @@ pub(crate) struct ActiveSends {
     sends: Mutex<BTreeMap<MessageId, Weak<ActiveSend>>>,
     pub background_permits: Semaphore,
     pub chunk_window: ChunkWindow,
-    pub interruption: Notify,
+    /// Cancelled and replaced by [`crate::Client::interrupt_sends`].
+    pub interruption: Mutex<CancellationToken>,
 }
 
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl Default for ActiveSends {
     fn default() -> Self {
         Self {
             sends: Mutex::default(),
-            interruption: Notify::new(),
+            interruption: Mutex::default(),
             chunk_window: ChunkWindow {
                 permits: Semaphore::new(1),
                 file_locks: Mutex::default(),

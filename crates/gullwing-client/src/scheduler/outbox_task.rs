@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::poll::receive_messages;
 use super::retry::{RetryPolicy, is_withdrawal, list_released_records, run_attempts};
+use super::send_markers::is_sent_elsewhere;
 use crate::messaging::outbox::Payload;
 use crate::routing::Priority;
 use crate::store::StoreError;
@@ -21,6 +22,8 @@ use crate::{Client, ClientError, ErrorKind, PollMode};
 
 /// How often the outbox is listed, and how long a new message is left to the process that queued it.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+/// A message that is due later is left to a later scan, because a notice can join its record and make it due at once.
+const MAX_SCHEDULED_DELAY: Duration = SCAN_INTERVAL.saturating_mul(3);
 /// For how long a poll serves the attempts of a disconnected follower that have not failed in the network.
 const MAX_POLL_AGE: Duration = Duration::from_secs(30);
 /// The longest time for which the outbox waits for one poll.
@@ -40,8 +43,8 @@ pub(super) async fn run_outbox_task(client: &Client) -> Result<Infallible, Store
         let records = list_released_records(client)?;
         attempted_ids = records.iter().map(|(id, _)| *id).filter(|id| attempted_ids.contains(id)).collect();
         for (id, record) in records {
-            if !client.active_sends().contains(id) {
-                let delay = record.get_delay(client.router()).max(SCAN_INTERVAL);
+            let delay = record.get_delay(client.router()).max(SCAN_INTERVAL);
+            if delay <= MAX_SCHEDULED_DELAY && !client.active_sends().contains(id) {
                 // A poll at the time of each confirmation would relate the two.
                 let is_confirmation = record.due_at.is_some() && matches!(record.payload, Payload::Control { .. });
                 let needs_poll = attempted_ids.insert(id) && !is_confirmation;
@@ -64,6 +67,9 @@ async fn retry_message(
     let (_send, mut failure_count) = (client.active_sends().join_send(id), 0);
     loop {
         sleep(delay).await;
+        while is_sent_elsewhere(client, id) {
+            sleep(SCAN_INTERVAL).await;
+        }
         let attempt = async {
             Box::pin(fetch_announcements(client, needs_poll, last_poll_time)).await?;
             let deadline = compute_deadline(Duration::MAX);

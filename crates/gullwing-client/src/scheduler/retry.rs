@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::attempt::{AttemptOutcome, attempt_message};
 use super::file_attempt::attempt_file;
+use super::send_markers::maintain_marker;
 use crate::message_options::find_options_mismatch;
 use crate::messaging::active_sends::ActiveSend;
 use crate::messaging::lifecycle::is_unchecked;
@@ -100,9 +101,10 @@ pub(crate) async fn run_attempts(
     let result = tokio::select! {
         biased;
         report = send.saved_report.wait() => return Ok(report.clone()),
-        () = client.active_sends().interruption.notified() => None,
+        () = client.get_interruption().cancelled_owned() => None,
         result = attempts => Some(result),
         () = send.wait_for_timeout(deadline, idle_timeout, group_progress) => None,
+        never = maintain_marker(client, id), if policy == RetryPolicy::Send => match never {},
     };
     result.unwrap_or_else(|| Ok(build_pending_report(client, id, last_error)?))
 }

@@ -14,6 +14,9 @@ const HEADER_LENGTH: u64 = 64 << 10;
 /// The empty file on which each consumer of the events of all processes holds a shared lock.
 pub(crate) const CONSUMER_LOCK_FILE_NAME: &str = "consumer.lock";
 
+/// The start of the name of each empty file that marks a running send.
+pub(crate) const SEND_MARKER_PREFIX: &str = "sending-";
+
 /// Overwrites and deletes the files of the identity in `data_directory`, and then the directory if it is empty. It takes
 /// no lock, so no other process can delay it.
 pub(crate) fn wipe_directory(data_directory: &Path) -> Result<(), StoreError> {
@@ -26,7 +29,9 @@ pub(crate) fn wipe_directory(data_directory: &Path) -> Result<(), StoreError> {
         overwrite_file(path, max_length)?;
     }
     let is_own_file = |name: &str| {
-        ["daemon.sock", CONSUMER_LOCK_FILE_NAME].contains(&name) || name.starts_with("output-") && name.len() == 23
+        ["daemon.sock", CONSUMER_LOCK_FILE_NAME].contains(&name)
+            || name.starts_with("output-") && name.len() == 23
+            || name.strip_prefix(SEND_MARKER_PREFIX).is_some_and(|digits| digits.len() == 32)
     };
     let entries = data_directory.read_dir().with_path(data_directory)?.flatten();
     let markers = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_own_file)).map(|entry| entry.path());

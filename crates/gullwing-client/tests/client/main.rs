@@ -7,6 +7,7 @@ mod blocks;
 mod catch_up;
 mod chains;
 mod compact;
+mod concurrent_calls;
 mod connectivity;
 mod consent;
 mod consent_order;

@@ -109,7 +109,7 @@ async fn refills_grow_only_while_they_follow_each_other_closely() {
     }
 }
 
-fn generate_voucher(network: &TestNetwork) -> Voucher {
+pub fn generate_voucher(network: &TestNetwork) -> Voucher {
     Voucher::generate(&network.genesis.directory.issuers[0].node.id, &mut rand::rng())
 }
 

@@ -67,7 +67,11 @@ impl Connection {
 }
 
 pub fn start_daemon(client: &TestClient) -> (BackgroundProcess, Connection) {
-    let daemon = BackgroundProcess::spawn(&mut client.build_command(&["daemon"]));
+    start_daemon_with_options(client, &[])
+}
+
+pub fn start_daemon_with_options(client: &TestClient, options: &[&str]) -> (BackgroundProcess, Connection) {
+    let daemon = BackgroundProcess::spawn(&mut client.build_command(&[options, &["daemon"]].concat()));
     let connection = Connection::open(Path::new(daemon.read_record()["socket"].as_str().unwrap()));
     (daemon, connection)
 }

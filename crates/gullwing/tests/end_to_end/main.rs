@@ -26,6 +26,7 @@ mod relay_refusals;
 mod safety;
 mod send_faults;
 mod settings;
+mod shared_outbox;
 mod sponsors;
 mod storage_faults;
 mod terminal;

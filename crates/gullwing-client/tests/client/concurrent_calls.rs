@@ -1,0 +1,80 @@
+//! Calls that must not wait for each other, or outlast an interruption.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode::{Full, Routine};
+use gullwing_client::store::{AccessMode, SqliteStore, Store as _};
+use gullwing_client::{OutgoingFile, Retirement, SendOptions, SendStatus};
+use tokio::time::{sleep, timeout};
+
+use crate::groups::CONFIRMED;
+use crate::network::TestNetwork;
+use crate::store::PASSPHRASE;
+use crate::tokens::generate_voucher;
+use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_sends_a_move_notice_at_once_although_a_delayed_confirmation_has_its_record() {
+    let (_network, alice, bob) = create_mutual_contacts();
+    alice.mint_tokens(1);
+    bob.mint_tokens(4);
+    alice.send_message("bob", b"text", &CONFIRMED, TIMEOUT).await.unwrap();
+    bob.run_poll(Routine).await;
+    let retire_mailbox = async {
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(bob.list_outbox().unwrap().len(), 1, "the confirmation is not delayed");
+        bob.create_mailbox("new").unwrap();
+        bob.retire_mailbox("default", Some("new"), Retirement::Graceful).unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(bob.list_outbox().unwrap().is_empty(), "the notice waits for the confirmation");
+    };
+    let (_, ()) = tokio::join!(timeout(Duration::from_secs(30), bob.follow()), retire_mailbox);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_interrupted_during_its_token_check_opens_no_connection() {
+    let (network, alice, _bob) = create_conversation();
+    alice.add_voucher(&generate_voucher(&network)).unwrap();
+    let file = OutgoingFile { name: "photo.jpg".into(), media_type: None, content: vec![0; 300_000] };
+    let suspend = async {
+        alice.interrupt_sends();
+        alice.suspend();
+    };
+    let options = SendOptions::default();
+    let (reports, ()) = tokio::join!(biased; alice.send_file("bob", &file, &options, TIMEOUT), suspend);
+    assert_eq!(reports.unwrap().remove(0).result.unwrap().status, SendStatus::Pending);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(network.lock().open_link_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interruption_ends_the_send_of_a_call_that_has_not_committed_its_message_yet() {
+    let (network, alice, _bob) = create_conversation();
+    alice.mint_tokens(2);
+    let call = alice.bind_interruption();
+    alice.interrupt_sends();
+    assert_eq!(call.send("bob", b"first", TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    assert_eq!(network.lock().open_link_count, 0);
+    assert_eq!(alice.bind_interruption().send("bob", b"second", TIMEOUT).await.unwrap().status, SendStatus::Saved);
+}
+
+/// Each purge that has waited for its whole timeout makes the next one return at once.
+#[tokio::test(start_paused = true)]
+async fn a_poll_does_not_wait_for_the_snapshot_of_a_suspended_process() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    let user = User::create_on_disk(&network, directory.path());
+    user.run_poll(Full).await;
+    let reader = SqliteStore::open(directory.path(), PASSPHRASE).unwrap();
+    let mut snapshot = reader.begin_transaction(AccessMode::Read).unwrap();
+    snapshot.count_records("records").unwrap();
+    user.add_contact("self", &user.get_link(None).unwrap()).unwrap();
+    user.run_poll(Routine).await;
+    // So this purge outlasts the reader only if that of the poll has not waited so long.
+    let store = &user.store;
+    std::thread::scope(|scope| {
+        let purge = scope.spawn(|| store.purge_deleted_records());
+        std::thread::sleep(Duration::from_millis(300));
+        drop(snapshot);
+        purge.join().unwrap().expect("the poll has waited for the reader");
+    });
+}
