@@ -4,6 +4,7 @@
 
 mod chains;
 mod connection;
+mod dials;
 mod monitor;
 mod next_hops;
 mod peer;
@@ -14,7 +15,7 @@ mod receive;
 mod send;
 mod slow_relays;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -35,6 +36,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::{Connection, ConnectionState};
+use self::dials::DialedLinks;
 use self::monitor::Monitor;
 use self::next_hops::{Deactivations, WarmUp};
 use self::peer::Peer;
@@ -109,8 +111,9 @@ pub(crate) struct Links {
     /// In order of `received_at`.
     entries: LinkedHashMap<LinkId, LinkEntry>,
     peers: PeerTable,
-    /// The relays that have sent a replication message since the last tick.
-    replicating_peers: BTreeSet<NodeId>,
+    dialed_links: DialedLinks,
+    /// When each relay last sent a replication message, for at least [`TICK_INTERVAL`].
+    replicating_peers: BTreeMap<NodeId, Instant>,
     /// The cells for each node since the last flush, unless they are in its link's queue.
     staged_frames: BTreeMap<NodeId, (Vec<Bytes>, Delivery)>,
     /// Empty lists for `staged_frames`, kept for their allocations.
@@ -179,7 +182,8 @@ impl Links {
             ready_links,
             entries: LinkedHashMap::new(),
             peers: PeerTable::default(),
-            replicating_peers: BTreeSet::new(),
+            dialed_links: DialedLinks::default(),
+            replicating_peers: BTreeMap::new(),
             staged_frames: BTreeMap::new(),
             spare_frame_lists: Vec::new(),
             frame_arena: FrameArena::default(),
@@ -224,6 +228,7 @@ impl Links {
         let (network, peer, address) = (Arc::clone(&self.network), node.id, node.address.clone());
         let handshake = Box::pin(async move { network.connect(peer, &address, LinkProtocol::Cells).await });
         let id = self.insert_link(Some(peer), ConnectionState::Connecting(handshake));
+        self.dialed_links.add_link(id);
         self.update_connection(id, |connection| connection.charged_retry = is_retry.then_some(retry));
         self.peers.update_peer(peer, |peer| peer.link = Some(id));
         Some(id)
@@ -326,7 +331,7 @@ impl Links {
 
     /// Records a replication message from `node`.
     pub(crate) fn record_replication(&mut self, node: NodeId) {
-        self.replicating_peers.insert(node);
+        self.replicating_peers.insert(node, Instant::now());
     }
 
     /// Returns by how much the network's queues lengthened a round trip at the last tick.
@@ -404,7 +409,8 @@ impl Links {
             self.close_link(id);
         }
         self.close_stalled_link();
-        self.replicating_peers.clear();
+        self.close_unneeded_links(directory, now);
+        self.replicating_peers.retain(|_, received_at| now < *received_at + TICK_INTERVAL);
         self.last_tick = (now, TICK_INTERVAL.min(now - self.last_tick.0));
         self.check_silent_peers(directory);
         self.metrics.open_links.set(self.entries.len() as i64);
@@ -413,6 +419,8 @@ impl Links {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use futures::StreamExt as _;
     use gullwing_protocol::signature::SigningKey;
     use gullwing_protocol::time::Epoch;

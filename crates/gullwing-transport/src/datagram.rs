@@ -102,6 +102,8 @@ pub struct DatagramEndpoint {
     /// The larger of that estimate and the budget's, at the last tick.
     queueing_delay: Duration,
     responsive_peers: Vec<NodeId>,
+    /// The relays whose session has opened or resumed after their frames were left to a link.
+    connected_peers: Vec<NodeId>,
     handshakes: Handshakes,
     lookups: FuturesUnordered<BoxFuture<'static, (SessionId, io::Result<SocketAddr>)>>,
     returned_frames: Vec<(NodeId, Vec<Bytes>)>,
@@ -133,6 +135,7 @@ impl DatagramEndpoint {
             arrival_time: Instant::now(),
             queueing_delay: Duration::ZERO,
             responsive_peers: Vec::new(),
+            connected_peers: Vec::new(),
             handshakes: Handshakes::new(identity),
             lookups: FuturesUnordered::new(),
             returned_frames: Vec::new(),
@@ -192,16 +195,18 @@ impl DatagramEndpoint {
     }
 
     /// Asks `relay` for an acknowledgement in the session that carries its cells. Without one, or after an unanswered
-    /// probe, it asks in each of its sessions. Returns whether one carries cells. [`Self::drain_responsive_peers`] reports
+    /// probe, it asks in each of its current sessions, or else in the others. Returns whether one carries cells. [`Self::drain_responsive_peers`] reports
     /// the response.
     pub fn send_probe(&mut self, relay: &NodeId, cause: ProbeCause, now: Instant) -> bool {
         let selected_id = self.select_session(relay, 0, now).filter(|id| !self.sessions[id].has_pending_probe());
-        let ids = self.list_sessions(relay).map(|(id, _)| id);
+        let has_current_session = self.list_sessions(relay).any(|(_, session)| session.is_current(now));
+        let sessions = self.list_sessions(relay).filter(|(_, session)| session.is_current(now) == has_current_session);
+        let ids = sessions.map(|(id, _)| id);
         for id in ids.filter(|&id| selected_id.is_none_or(|selected_id| selected_id == id)).collect::<Vec<_>>() {
             self.counters.count_probe(cause);
             self.update_session(id, now, Session::send_probe);
         }
-        self.list_sessions(relay).any(|(_, session)| session.is_usable(now))
+        self.has_usable_session(relay, now)
     }
 
     /// Returns whether so many packets are lost that a repetition is likely to help.
@@ -212,6 +217,16 @@ impl DatagramEndpoint {
     /// Returns the relays from which a datagram without new cells has arrived since the last call.
     pub fn drain_responsive_peers(&mut self) -> impl Iterator<Item = NodeId> {
         self.responsive_peers.drain(..)
+    }
+
+    /// Returns a relay whose session has opened or resumed after a failure, so that a link which is being opened is no longer needed.
+    pub fn pop_connected_peer(&mut self) -> Option<NodeId> {
+        self.connected_peers.pop()
+    }
+
+    /// Returns whether a session carries cells to `relay`.
+    pub fn has_usable_session(&self, relay: &NodeId, now: Instant) -> bool {
+        self.list_sessions(relay).any(|(_, session)| session.is_usable(now))
     }
 
     /// Sends the acknowledgements and copies that are due. Call it after each batch, and at [`Self::get_deadline`].
@@ -415,7 +430,9 @@ impl DatagramEndpoint {
     pub fn handle_tick(&mut self, now: Instant) {
         self.queueing_delay = self.budget.get_queueing_delay().max(self.link_delays.get_delay(now).unwrap_or_default());
         let fallback_delay = FALLBACK_DELAY + self.get_timeout_extension().max(4 * self.queueing_delay);
-        for dial in self.handshakes.dials.values_mut().filter(|dial| now >= dial.started_at + fallback_delay) {
+        let is_late = |dial: &&mut Dial| !dial.is_overdue && now >= dial.started_at + fallback_delay;
+        for dial in self.handshakes.dials.values_mut().filter(is_late) {
+            dial.is_overdue = true;
             self.peers.entry(dial.peer.id).and_modify(Peer::record_failure);
             self.returned_frames.push((dial.peer.id, std::mem::take(&mut dial.frames)));
         }

@@ -3,9 +3,11 @@
 //! With `--nocapture`, each test prints the links' load by cause.
 
 mod site_links;
+mod sockets;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
@@ -240,12 +242,15 @@ fn relays_that_respond_late_from_their_start_accumulate_no_links() {
             let parameters = Parameters { group_count: 36, ..Parameters::new(calendar) };
             let mut world = World::new(&WorldPlan::new(0, parameters, RELAY_COUNT, 0)).unwrap();
             let routes = Arc::new(Mutex::new(BTreeMap::new()));
+            let has_dial = Arc::new(AtomicBool::new(false));
+            let tap_has_dial = Arc::clone(&has_dial);
             let (tap_routes, end_time) = (Arc::clone(&routes), Instant::now() + 5 * MINUTE);
             world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
                 if matches!([route.source, route.destination], [Machine::Relay(_), Machine::Relay(_)]) {
                     transit.delay += Duration::from_millis(delay_ms) * (Instant::now() < end_time).into();
                     match packet {
                         Packet::Frame(_) => _ = tap_routes.lock().entry(route.link_id).or_insert(Some(route)),
+                        Packet::Handshake => tap_has_dial.store(true, Ordering::Relaxed),
                         Packet::Close => _ = tap_routes.lock().insert(route.link_id, None),
                         _ => {}
                     }
@@ -260,7 +265,7 @@ fn relays_that_respond_late_from_their_start_accumulate_no_links() {
                 // Both ends of a pair may dial.
                 assert!(link_count < 2 * RELAY_COUNT as usize, "delay_ms={delay_ms}: link_count={link_count}");
             }
-            assert!(!routes.lock().is_empty(), "no relay has dialed: delay_ms={delay_ms}");
+            assert!(has_dial.load(Ordering::Relaxed), "no relay has dialed: delay_ms={delay_ms}");
             // A session may take 10 minutes to replace a link, which closes after 10 idle minutes.
             sleep(21 * MINUTE).await;
             let link_count = routes.lock().values().flatten().count();

@@ -110,12 +110,15 @@ impl Links {
             // Each relay starts after its own index, so that the probes of a class are spread evenly.
             let relays = &directory.directory().relays;
             let (earlier, later) = relays.split_at(relays.partition_point(|other| other.index < relay.index));
+            let max_probe_count = PROBES_PER_PEER * self.count_peers();
+            // Clients with an older directory still address these, and a chain through one would be lost.
+            let deactivated = self.deactivations.list_relays(directory);
+            let is_addressed = |other: &RelayEntry| other.is_active() || deactivated.contains(&other.index);
             let next_hops = later
                 .iter()
                 .chain(earlier)
-                .filter(|other| other.is_active() && is_next_hop(relay, other, &[next.storage]));
-            self.warm_up.relays =
-                next_hops.map(|other| other.index).take(PROBES_PER_PEER * self.count_peers()).collect();
+                .filter(|other| is_addressed(other) && is_next_hop(relay, other, &[next.storage]));
+            self.warm_up.relays = next_hops.map(|other| other.index).take(max_probe_count).collect();
             let period = get_warm_up_period(&directory.parameters().calendar);
             self.warm_up.probes_per_second = self.warm_up.relays.len() as f32 / (PROBING_SHARE * period.as_secs_f32());
         }

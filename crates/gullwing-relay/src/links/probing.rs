@@ -130,7 +130,7 @@ impl Links {
                     let is_connecting =
                         |entry: &LinkEntry| matches!(entry.connection.state, ConnectionState::Connecting(_));
                     if let Some(id) = link.filter(|id| self.entries.get(id).is_some_and(is_connecting)) {
-                        self.abandon_link(node, id);
+                        self.abandon_link(id);
                     }
                 }
                 (PeerAction::FallBack, Some(descriptor)) => match link {
@@ -139,7 +139,7 @@ impl Links {
                     None => self.peers.update_peer(node, Peer::postpone_fallback),
                 },
                 (PeerAction::Reconnect, Some(descriptor)) => {
-                    link.inspect(|&id| self.abandon_link(node, id));
+                    link.inspect(|&id| self.abandon_link(id));
                     self.redial_peer(descriptor, Retry::Redial, directory);
                 }
             }
@@ -156,12 +156,6 @@ impl Links {
                 self.datagrams.iter_mut().for_each(|endpoint| endpoint.forget_dials(&node.id));
             }
         }
-    }
-
-    /// Closes the link `id` of `node` without counting a failure.
-    fn abandon_link(&mut self, node: NodeId, id: LinkId) {
-        self.remove_entry(id);
-        self.peers.update_peer(node, |peer| peer.link = None);
     }
 
     /// Probes `node` on a new link, or else starts a session if it has none. Returns whether it has dialed.

@@ -4,7 +4,6 @@
 //! written together, so a busy relay sends several in each packet.
 
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, DirectoryView, NodeDescriptor, RelayEntry};
@@ -23,9 +22,6 @@ use super::{LinkId, Links, find_node};
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// Cells in all send queues beyond their reserves, about 45 MB.
 const SHARED_CELL_COUNT: usize = 32_768;
-/// For how long cells wait behind a link that is being opened. The failure detector does not replace such a link while
-/// the peer's datagrams arrive.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The lists of staged frames that are kept between batches, at most 0.5 MB.
 const MAX_SPARE_LIST_COUNT: usize = 256;
 
@@ -68,7 +64,7 @@ impl Links {
     /// expects none. If it is a request and is lost, its retransmission does.
     pub(crate) fn send_replication(&mut self, node: &NodeDescriptor, message: Bytes) -> Result<(), ForwardFailure> {
         let cell = Cell::Peer(message);
-        if self.replicating_peers.contains(&node.id) {
+        if self.replicating_peers.contains_key(&node.id) {
             self.send_to_node(node, cell, Delivery::BestEffort)
         } else {
             self.send_request(node, cell)
@@ -167,7 +163,7 @@ impl Links {
             let (frames, _) = self.staged_frames.remove(&node.id).unwrap_or_default();
             self.move_to_link(node, &frames);
         }
-        if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) && !self.close_overdue_dial(&node.id) {
+        if self.get_connection(&node.id).is_some_and(Connection::is_backlogged) {
             let id = self.get_or_open_link(node)?;
             self.enqueue_frame(id, cell.encode())?;
         } else {
@@ -180,18 +176,10 @@ impl Links {
         Ok(())
     }
 
-    /// Closes the link to `node` if it has exceeded [`CONNECT_TIMEOUT`], and returns whether it did.
-    fn close_overdue_dial(&mut self, node: &NodeId) -> bool {
-        let is_overdue = |id: &LinkId| {
-            self.entries.get(id).is_some_and(|entry| {
-                matches!(entry.connection.state, ConnectionState::Connecting(_))
-                    && entry.received_at.elapsed() >= CONNECT_TIMEOUT
-            })
-        };
-        self.peers.get_link(node).filter(is_overdue).map(|id| self.close_link(id)).is_some()
-    }
-
     pub(super) fn stage_returned_frames(&mut self) {
+        while let Some(node) = self.datagrams.as_mut().and_then(DatagramEndpoint::pop_connected_peer) {
+            self.cancel_dial(node);
+        }
         let returned_frames = self.datagrams.iter_mut().flat_map(DatagramEndpoint::take_returned_frames);
         for (node, frames) in returned_frames.filter(|(_, frames)| !frames.is_empty()) {
             self.staged_frames.entry(node).or_default().0.extend(frames);

@@ -36,6 +36,8 @@ pub(super) struct Dial {
     /// The frames that wait for the session.
     pub frames: Vec<Bytes>,
     pub delivery: Delivery,
+    /// Whether it has counted as a failure, and returned its frames.
+    pub is_overdue: bool,
     /// Set once the peer's address is resolved.
     handshake: Option<(Initiator, SocketAddr)>,
     flight: Vec<u8>,
@@ -99,6 +101,7 @@ impl Handshakes {
                 deadline: now + LOOKUP_TIMEOUT,
                 frames: Vec::new(),
                 delivery: Delivery::BestEffort,
+                is_overdue: false,
                 handshake: None,
                 flight: Vec::new(),
                 hello_count: 1,

@@ -106,7 +106,7 @@ impl DatagramEndpoint {
             self.insert_session(id, session);
         }
         if let Some(session) = self.sessions.get_mut(&id) {
-            let (peer, had_low_mtu) = (session.peer, session.has_low_mtu());
+            let (peer, had_low_mtu, was_suspended) = (session.peer, session.has_low_mtu(), session.is_suspended());
             let cells = session.open_packet(body, source, now, &mut self.loss_rate)?;
             self.arrival_time = now;
             if let Some((round_trip_time, delay)) = session.take_delay_sample() {
@@ -114,6 +114,10 @@ impl DatagramEndpoint {
                 if delay.is_zero() {
                     (self.timely_response_count, self.timely_response_time) = (self.timely_response_count + 1, now);
                 }
+            }
+            if was_suspended && session.is_usable(now) {
+                self.peers.entry(peer).and_modify(|peer| peer.has_failed = false);
+                self.connected_peers.push(peer);
             }
             if cells.is_empty() {
                 self.responsive_peers.push(session.peer);
@@ -170,6 +174,11 @@ impl DatagramEndpoint {
             session.baseline.merge(other.baseline, session.created_at);
         }
         let peer = self.peers.entry(session.peer).or_insert_with(|| Peer::new(session.created_at));
+        if peer.has_failed {
+            // Either end's handshake shows that the peer runs and has UDP. Its next cells wait for a session again.
+            peer.reset_backoff(session.created_at);
+            self.connected_peers.push(peer_id);
+        }
         if let Some(previous_id) = peer.sessions[session.cipher.side as usize].replace(id)
             && self.sessions.get(&previous_id).is_some_and(|previous| previous.peer == session.peer)
         {

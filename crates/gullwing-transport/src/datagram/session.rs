@@ -36,8 +36,12 @@ const RESPONSE_PERIOD: Duration = Duration::from_secs(20);
 /// For how long a suspended session is only probed. A handshake has 40 times the bytes of a probe, and a peer that has
 /// lost the session responds to a probe with a reset.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(60);
-/// The received packets with cells after which an acknowledgement is sent without waiting for a cell.
-const MAX_UNACKNOWLEDGED_COUNT: u8 = MIN_WINDOW_PACKET_COUNT as u8 / 4;
+/// The received packets with cells after which an acknowledgement is sent without waiting for a cell. Its mask covers them.
+const MAX_UNACKNOWLEDGED_COUNT: u8 = 24;
+/// A packet that follows the previous one within [`BURST_INTERVAL`] counts as this many, so that a quarter of the smallest
+/// window is acknowledged. Rarer packets leave the window by its timeout.
+const BURST_PACKET_WEIGHT: u8 = MAX_UNACKNOWLEDGED_COUNT / (MIN_WINDOW_PACKET_COUNT as u8 / 4);
+const BURST_INTERVAL: Duration = Duration::from_millis(250);
 /// A protected packet is sent twice at once, and again after one and after two more retransmission timeouts.
 const TRANSMISSION_COUNT: usize = 4;
 /// The content of an MTU probe. No cell starts with this byte.
@@ -160,6 +164,10 @@ impl Session {
         self.suspension = Some((self.cipher.sent_count(), self.suspension.map_or(now, |(_, start)| start)));
     }
 
+    pub(super) fn is_suspended(&self) -> bool {
+        self.suspension.is_some()
+    }
+
     /// Returns whether the path drops the longest packets. The session then carries no more cells.
     pub(super) fn has_low_mtu(&self) -> bool {
         self.mtu.is_too_low()
@@ -206,7 +214,8 @@ impl Session {
         !self.is_current(now) || self.suspension.is_some_and(|(_, start)| now >= start + SUSPENSION_TIMEOUT)
     }
 
-    fn is_current(&self, now: Instant) -> bool {
+    /// Returns whether the session would carry cells without a suspension.
+    pub(super) fn is_current(&self, now: Instant) -> bool {
         // Both ends have the id.
         let jitter = Duration::from_secs((self.id.get() % LIFETIME_JITTER_S).into());
         !self.has_low_mtu()
@@ -358,7 +367,12 @@ impl Session {
         let loss_rate = if self.is_congested(now) { &mut LossRate::default() } else { loss_rate };
         self.apply_acknowledgement(header.acknowledgement, now, loss_rate);
         let requests_acknowledgement = header.flags & Header::REQUESTS_ACKNOWLEDGEMENT != 0;
-        let weight = if requests_acknowledgement { MAX_UNACKNOWLEDGED_COUNT } else { (!cells.is_empty()).into() };
+        let weight = match cells {
+            _ if requests_acknowledgement => MAX_UNACKNOWLEDGED_COUNT,
+            [] => 0,
+            _ if now < self.received_at + BURST_INTERVAL => BURST_PACKET_WEIGHT,
+            _ => 1,
+        };
         self.unacknowledged_count = self.unacknowledged_count.saturating_add(weight);
         self.received_at = now;
         self.unacknowledged_frames.clear();

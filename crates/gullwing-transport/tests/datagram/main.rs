@@ -6,6 +6,7 @@ mod corking;
 mod node;
 mod path;
 mod resumption;
+mod sparse_links;
 
 use std::time::Duration;
 
