@@ -30,6 +30,10 @@ const MAX_SILENT_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const SILENCE_DIVISOR: u32 = 3;
 /// For a relay that the directory lists as inactive, this multiple of that growth postpones each retry.
 const INACTIVE_BACKOFF_FACTOR: u32 = 6;
+/// A redial is also postponed by this multiple of the silence before it. It costs a congested relay about ten packets.
+const REDIAL_SILENCE_FACTOR: u32 = 2;
+/// If a probe or the directory would show the peer's return too, that is at most this multiple of the probes' backoff.
+const MAX_REDIAL_BACKOFF_FACTOR: u32 = 60;
 /// The time after which a link to a silent peer, or the attempt to open one, is replaced.
 const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(8));
 /// A link's handshake takes this many round trips, and a session's takes one.
@@ -116,13 +120,23 @@ impl Timeouts {
         max_interval.saturating_sub(SILENT_PROBE_INTERVAL)
     }
 
-    /// Returns by how much the cause postpones the first dial, and every retry.
+    /// Returns by how much the cause postpones the first dial, and every repeated probe.
     fn get_postponements(&self) -> [Duration; 2] {
         match self.cause {
             SilenceCause::Unknown | SilenceCause::BlockedDatagrams => [Duration::ZERO; 2],
             SilenceCause::Peer => [self.get_max_backoff(), Duration::ZERO],
             SilenceCause::Departure => [self.get_max_backoff() * INACTIVE_BACKOFF_FACTOR; 2],
         }
+    }
+
+    /// Returns the silence after which to replace the link, if a small network would do that after `due_time`.
+    fn get_redial_time(&self, due_time: Duration) -> Duration {
+        let max_factor = match self.cause {
+            SilenceCause::BlockedDatagrams => 0,
+            SilenceCause::Unknown => INACTIVE_BACKOFF_FACTOR,
+            SilenceCause::Peer | SilenceCause::Departure => MAX_REDIAL_BACKOFF_FACTOR,
+        };
+        due_time + (due_time * REDIAL_SILENCE_FACTOR).min(self.get_max_backoff() * max_factor)
     }
 }
 
@@ -153,6 +167,10 @@ struct Silence {
     next_probe: Option<Duration>,
     next_link: Option<Duration>,
     redial_backoff: Backoff,
+}
+
+fn draw_probation(silence: Duration, rng: &mut impl Rng) -> Duration {
+    rng.random_range(Duration::ZERO..MAX_PROBATION.min(silence / 2))
 }
 
 /// The reachability of one node.
@@ -288,17 +306,23 @@ impl Peer {
             SilenceCause::BlockedDatagrams => MIN_BLOCKED_SILENCE,
             _ => DATAGRAM_TIMEOUT + timeouts.extension + dial_delay,
         };
-        if duration >= silence.next_link.map_or(fallback_time, |time| time + retry_delay) {
+        if silence.is_reported && self.remaining_demand.is_zero() {
+            return Some(PeerAction::Remove);
+        }
+        if duration >= silence.next_link.map_or(fallback_time, |time| timeouts.get_redial_time(time)) {
             let delay =
                 silence.redial_backoff.next_delay(rng) + LINK_ROUND_TRIP_COUNT * timeouts.extension.max(backoff);
             if silence.next_link.replace(duration + delay).is_none() {
                 return Some(PeerAction::FallBack);
             }
-            self.next_probation = rng.random_range(Duration::ZERO..MAX_PROBATION.min(duration / 2));
-            return Some(if self.remaining_demand.is_zero() { PeerAction::Remove } else { PeerAction::Reconnect });
+            self.next_probation = draw_probation(duration, rng);
+            return Some(PeerAction::Reconnect);
         }
         if duration < silence.next_probe.map_or(timeouts.probe, |time| time + retry_delay) {
             return None;
+        }
+        if silence.next_link.is_some_and(|time| duration >= time) {
+            self.next_probation = draw_probation(duration, rng);
         }
         let interval =
             if silence.is_reported || !timeouts.has_loss { SILENT_PROBE_INTERVAL } else { MIN_PROBE_INTERVAL };
@@ -374,7 +398,7 @@ pub(super) mod tests {
 
     #[test]
     fn backs_off_in_a_long_silence_only_in_a_large_network() {
-        for (relay_count, expected_probes, expected_redials) in [(250, 55..=60, 7..=24), (3000, 5..=6, 2..=3)] {
+        for (relay_count, expected_probes, expected_redials) in [(250, 55..=60, 7..=24), (3000, 5..=6, 0..=1)] {
             let (mut peer, timeouts) = (Peer::default(), build_timeouts().with_relay_count(relay_count));
             peer.admit_request();
             let ticks =
@@ -407,6 +431,22 @@ pub(super) mod tests {
         peer.admit_request();
         assert_eq!(list_actions(&mut peer, 3000, Departure, 500).iter().flatten().count(), 1);
         assert_eq!(list_actions(&mut peer, 3000, Unknown, 2), [Some(FallBack), Some(RepeatProbe)]);
+    }
+
+    #[test]
+    fn the_dials_to_a_silent_relay_of_a_large_network_become_rare_although_requests_continue() {
+        for (cause, expected_counts) in
+            [(SilenceCause::Peer, 2..=4), (SilenceCause::Departure, 2..=3), (SilenceCause::Unknown, 7..=10)]
+        {
+            let (mut peer, timeouts) = (Peer::default(), build_timeouts().with_relay_count(3000).with_cause(cause));
+            let run_tick = |_| {
+                peer.admit_request();
+                peer.handle_tick((Instant::now() + TICK, TICK), || timeouts, &mut rand::rng())
+            };
+            let dial_count =
+                (0..6000).filter_map(run_tick).filter(|action| matches!(action, FallBack | Reconnect)).count();
+            assert!(expected_counts.contains(&dial_count), "cause={cause:?} dial_count={dial_count} in 10 minutes");
+        }
     }
 
     #[test]

@@ -147,13 +147,23 @@ impl Links {
     }
 
     /// Forgets the failures of each relay whose address differs in `current`. They belong to its address in `previous`,
-    /// so the first dial of the new one is no retry.
+    /// so the first dial of the new one is no retry. A relay that is active again, and has no session to probe, is
+    /// redialed at once.
     pub(crate) fn forget_former_addresses(&mut self, previous: &DirectoryView, current: &DirectoryView) {
-        for RelayEntry { index, node, .. } in &current.directory().relays {
-            if previous.get_relay(*index).is_some_and(|entry| entry.node.address != node.address) {
+        for relay @ RelayEntry { index, node, .. } in &current.directory().relays {
+            let Some(previous_entry) = previous.get_relay(*index) else { continue };
+            if previous_entry.node.address != node.address {
                 self.peers.get_link(&node.id).inspect(|&id| self.remove_entry(id));
                 self.peers.remove_peer(&node.id);
                 self.datagrams.iter_mut().for_each(|endpoint| endpoint.forget_dials(&node.id));
+            } else if relay.is_active()
+                && !previous_entry.is_active()
+                && self
+                    .datagrams
+                    .as_ref()
+                    .is_none_or(|endpoint| endpoint.get_session_round_trip_time(&node.id).is_none())
+            {
+                self.peers.update_peer(node.id, Peer::postpone_fallback);
             }
         }
     }

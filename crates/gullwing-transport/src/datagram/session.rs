@@ -41,7 +41,7 @@ const MAX_UNACKNOWLEDGED_COUNT: u8 = 24;
 /// A packet that follows the previous one within [`BURST_INTERVAL`] counts as this many, so that a quarter of the smallest
 /// window is acknowledged. Rarer packets leave the window by its timeout.
 const BURST_PACKET_WEIGHT: u8 = MAX_UNACKNOWLEDGED_COUNT / (MIN_WINDOW_PACKET_COUNT as u8 / 4);
-const BURST_INTERVAL: Duration = Duration::from_millis(250);
+const BURST_INTERVAL: Duration = Duration::from_millis(60);
 /// A protected packet is sent twice at once, and again after one and after two more retransmission timeouts.
 const TRANSMISSION_COUNT: usize = 4;
 /// The content of an MTU probe. No cell starts with this byte.
