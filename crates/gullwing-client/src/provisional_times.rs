@@ -18,6 +18,8 @@ const LAST_CHECK: Table<(), (Timestamp, BootTime)> = Table::local("last_clock_ch
 
 /// A smaller error is one that guards would not correct either.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+/// A revision counts seconds, so a clock with a larger error can rank a restore below the preceding one.
+const MAX_RESTORE_CLOCK_ERROR: Duration = Duration::from_millis(250);
 /// A [`TimeKind::Restore`] that is closer to its check keeps its links, unless its clock is known to have been wrong.
 const MIN_RESTORE_CORRECTION: Duration = Duration::from_mins(10);
 
@@ -204,7 +206,7 @@ impl Corrections {
             let elapsed_ms = age
                 .map_or(i128::from(device_time.0) - i128::from(reading.device_time.0), |age| age.as_millis() as i128);
             let clock_error_ms = (i128::from(now.0) - elapsed_ms).abs_diff(reading.assumed_time.0.into());
-            let was_clock_right = clock_error_ms <= CLOCK_TOLERANCE.as_millis();
+            let was_clock_right = clock_error_ms <= MAX_RESTORE_CLOCK_ERROR.as_millis();
             let reading_time = match (kind, age) {
                 (TimeKind::IncomingExpiry | TimeKind::Restore, _) => now,
                 (_, Some(age)) => now - age,

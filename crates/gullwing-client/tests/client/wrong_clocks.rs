@@ -338,6 +338,26 @@ async fn a_restore_with_a_slow_clock_outranks_an_earlier_one() {
     }
 }
 
+/// The directory of the backup limits the clock's error to seconds.
+#[tokio::test(start_paused = true)]
+async fn a_restore_of_a_recent_backup_with_a_slow_clock_outranks_an_earlier_one() {
+    for boot_clock in [BootClock::Absent, BootClock::Shared] {
+        let (network, alice, bob) = create_mutual_contacts();
+        network.publish_directory(&[]);
+        bob.save_text("alice", "gets the directory").await;
+        let backup = bob.copy_without_tokens(10);
+        sleep(Duration::from_secs(2)).await;
+        let first_device = backup.restore_identity(11);
+        first_device.save_text("alice", "restored").await;
+        backup.store.write(|transaction| transaction.put_record("pending_restore", &[], &[])).unwrap();
+        let second_device = DeviceClock::with_boot_clock(&network, -DAY_S, boot_clock).start_process(&backup);
+        second_device.save_text("alice", "restored again").await;
+        alice.run_poll(Full).await;
+        let revisions = [first_device, second_device].map(|user| user.get_link(None).unwrap().route.route().revision);
+        assert!(revisions[0] < revisions[1], "boot_clock={boot_clock:?}, revisions={revisions:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_with_a_fast_clock_does_not_outrank_a_later_one() {
     assert_later_restore_counts(HOUR, [DAY_S, 0], false).await;
