@@ -23,6 +23,10 @@ fn find_owner_id(transaction: &mut dyn Transaction, id: MessageId) -> Result<Mes
     })
 }
 
+pub(crate) fn has_required_options(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    REQUIRED_OPTIONS.contains(transaction, &id)
+}
+
 pub(crate) fn delete_required_options(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
     REQUIRED_OPTIONS.delete(transaction, &id).map(drop)
 }

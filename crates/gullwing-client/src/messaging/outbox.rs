@@ -15,7 +15,7 @@ use rand::RngExt as _;
 
 use super::file_sending::delete_renewals;
 use crate::conversations::{ConversationLog, SentMessage};
-use crate::message_options::delete_required_options;
+use crate::message_options::{delete_required_options, has_required_options};
 use crate::model::ids::ConversationId;
 use crate::routing::Router;
 use crate::send::delete_progress;
@@ -223,6 +223,12 @@ pub(crate) fn queue_control(
             Payload::Control { purpose, request_count: 0 },
         )
     });
+    // A confirmation or a report may use any connection, and has all that an announcement has. So it replaces one that
+    // waits for a proxy.
+    if is_delayed && !purpose.is_announcement && has_required_options(transaction, record.seed.derive_id())? {
+        delete_required_options(transaction, record.seed.derive_id())?;
+        record.due_at = Some(sample_due_time(router));
+    }
     if let Payload::Control { purpose: queued_purpose, request_count } = record.payload {
         purpose.is_report |= queued_purpose.is_report;
         purpose.is_announcement |= queued_purpose.is_announcement;

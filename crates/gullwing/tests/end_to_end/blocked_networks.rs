@@ -83,7 +83,6 @@ fn a_ledger_command_uses_the_proxy_of_its_data_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the confirmation is held")]
 fn a_notice_that_waits_for_a_proxy_holds_no_confirmation() {
     let network = TestNetwork::start(&[]);
     let (alice, bob) = network.create_contacts();
