@@ -145,8 +145,14 @@ impl ConversationLog {
     ) -> Result<Vec<VouchedStream>, StoreError> {
         let mut streams = Vec::new();
         for log in self.sent.iter().rev().skip(1) {
-            let last_message = log.find_message(transaction, log.stream.length)?;
-            streams.extend(last_message.map(|last_message| VouchedStream { stream_id: log.stream.id, last_message }));
+            let Some(last_message) = log.find_message(transaction, log.stream.length)? else { continue };
+            let (max_count, mut fingerprints) =
+                (if streams.is_empty() { VouchedStream::MAX_FINGERPRINT_COUNT } else { 0 }, Vec::new());
+            for sequence in (1..log.stream.length).rev().take(max_count) {
+                let Some(message) = log.find_message(transaction, sequence)? else { break };
+                fingerprints.push(VouchedStream::compute_fingerprint(message.id));
+            }
+            streams.push(VouchedStream { stream_id: log.stream.id, last_message, fingerprints });
         }
         Ok(streams)
     }

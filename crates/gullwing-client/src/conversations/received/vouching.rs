@@ -29,10 +29,9 @@ struct Statement {
 }
 
 impl Statement {
-    /// Returns the last message of `log` for which this statement vouches.
-    fn find_last_message(&self, log: &ReceivedLog) -> Option<MessageReference> {
-        let stream = self.streams.iter().find(|stream| stream.stream_id == log.id)?;
-        log.precedes_recovery(self.generation).then_some(stream.last_message)
+    /// Returns the part of `log` for which this statement vouches.
+    fn find_stream(&self, log: &ReceivedLog) -> Option<&VouchedStream> {
+        self.streams.iter().find(|stream| stream.stream_id == log.id).filter(|_| log.precedes_recovery(self.generation))
     }
 }
 
@@ -42,13 +41,14 @@ impl ReceivedLog {
         generation >= FIRST_RECOVERY_GENERATION && self.generation.is_some_and(|other| other < generation)
     }
 
-    /// Vouches for `last_message` and its chain of predecessors. Where that lacks a message, it continues at the next
-    /// lower number that only one message has.
-    fn vouch_for_chain(
-        &mut self,
-        transaction: &mut dyn Transaction,
-        last_message: MessageReference,
-    ) -> Result<(), StoreError> {
+    /// Vouches for the last message of `stream` and its chain of predecessors. Where that lacks a message, it continues
+    /// at the next lower number of which only one message has the fingerprint, if `stream` has one.
+    fn vouch_for_chain(&mut self, transaction: &mut dyn Transaction, stream: &VouchedStream) -> Result<(), StoreError> {
+        let last_message = stream.last_message;
+        let has_fingerprint = |message: &MessageReference| {
+            let fingerprint = stream.get_fingerprint(message.sequence);
+            fingerprint.is_none_or(|fingerprint| fingerprint == VouchedStream::compute_fingerprint(message.id))
+        };
         self.vouched_sequence = self.vouched_sequence.max(Some(last_message.sequence));
         let mut entries = PREDECESSORS.list(transaction, &self.key)?;
         entries.retain(|(message, _)| message.sequence <= last_message.sequence);
@@ -57,7 +57,7 @@ impl ReceivedLog {
         for entries in entries.chunk_by(|(first, _), (second, _)| first.sequence == second.sequence).rev() {
             let vouched_entry = match expected_message.filter(|other| other.sequence == entries[0].0.sequence) {
                 Some(expected_message) => entries.iter().find(|(message, _)| *message == expected_message),
-                None => entries.iter().exactly_one().ok(),
+                None => entries.iter().filter(|(message, _)| has_fingerprint(message)).exactly_one().ok(),
             };
             for entry @ (message, _) in entries.iter().filter(|_| vouched_entry.is_none() || entries.len() > 1) {
                 match vouched_entry == Some(entry) {
@@ -80,10 +80,10 @@ impl ReceivedLog {
     ) -> Result<(), StoreError> {
         if self.is_forked
             && let Some(statement) = STATEMENTS.get(transaction, &id)?
-            && let Some(last_message) = statement.find_last_message(self)
-            && message.sequence <= last_message.sequence
+            && let Some(stream) = statement.find_stream(self)
+            && message.sequence <= stream.last_message.sequence
         {
-            self.vouch_for_chain(transaction, last_message)?;
+            self.vouch_for_chain(transaction, stream)?;
         }
         Ok(())
     }
@@ -124,8 +124,8 @@ impl ConversationLog {
             return Ok(());
         }
         for log in &mut self.received {
-            if let Some(last_message) = statement.find_last_message(log) {
-                log.vouch_for_chain(transaction, last_message)?;
+            if let Some(stream) = statement.find_stream(log) {
+                log.vouch_for_chain(transaction, stream)?;
             }
         }
         STATEMENTS.put(transaction, &self.id, &statement)

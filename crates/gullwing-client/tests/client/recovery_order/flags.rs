@@ -124,8 +124,11 @@ async fn the_message_of_a_copy_is_flagged_even_if_the_announcement_precedes_the_
         }
         bob.run_recovery(&code, &RecoveryOptions::default()).await;
         batches.push(take_envelopes(&network));
-        for index in &order {
+        for (position, index) in order.iter().enumerate() {
             deliver_envelopes(&network, &alice, &batches[*index]).await;
+            if order[..=position].contains(&2) {
+                assert_eq!(list_flagged_texts(&alice), ["forged"], "order={order:?}, position={position}");
+            }
         }
         assert_eq!(list_flagged_texts(&alice), ["forged"], "order={order:?}");
     }
