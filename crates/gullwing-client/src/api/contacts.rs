@@ -7,6 +7,7 @@ use itertools::Itertools as _;
 use crate::contacts::{self, ContactRecord, RouteStatus, find_contact};
 use crate::event_log::delete_contact_events;
 use crate::messaging::group_changes::update_memberships;
+use crate::messaging::outbox::shared_values::resume_timer;
 use crate::messaging::{announcements, contact_changes, deletion, lifecycle, links, moves, reassembly, routes};
 use crate::names::{self, Namespace};
 use crate::store::{StoreError, Transaction};
@@ -191,7 +192,7 @@ impl Client {
     }
 
     /// Receives the later messages of a blocked contact again. Emits [`crate::Event::ContactChanged`] if its keys changed during
-    /// the block. A named contact is told the successor of a mailbox that was retired meanwhile.
+    /// the block, and applies the last timer that it has set. A named contact is told the successor of a mailbox that was retired meanwhile.
     pub fn unblock_contact(&self, name: &str) -> Result<(), ClientError> {
         let (router, mut events) = (self.router(), Vec::new());
         self.write_with_events(|transaction| {
@@ -201,6 +202,7 @@ impl Client {
                 contact_changes::save_changes(transaction, &mut contact, &mut events)?;
                 moves::move_to_successors(router, transaction, &mut contact)?;
                 for conversation in &contact.conversations {
+                    resume_timer(router, transaction, (&contact, conversation.id), &mut events)?;
                     if conversation.is_moved() {
                         announcements::queue_announcement(router, transaction, conversation.id, false)?;
                     }

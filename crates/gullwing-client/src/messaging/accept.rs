@@ -43,6 +43,7 @@ pub(crate) fn accept_envelope(
     }
     let sender = identify_sender(transaction, mailbox_id, epoch, envelope)?;
     let IdentifiedSender { attribution, identity_id, owner_conversation_id, .. } = sender;
+    let is_device_revoked = matches!(sender.key, SenderKey::RevokedDevice(_));
     legacy_moves::save_early_move(transaction, &sender, mailbox_id, epoch, envelope)?;
 
     let (id, is_content) = (part.seed.derive_id(), part.kind.is_content());
@@ -76,6 +77,7 @@ pub(crate) fn accept_envelope(
     let conversation = contact.as_ref().map(|(contact, index)| &contact.conversations[*index]);
     attributed.conversation_id = match attribution {
         Attribution::RevokedDevice => owner_conversation_id,
+        Attribution::Blocked if is_device_revoked => owner_conversation_id,
         _ => conversation.map(|conversation| conversation.id),
     };
     if let Some(id) = attributed.conversation_id.filter(|_| !is_content && attribution.is_verified())
@@ -104,6 +106,12 @@ pub(crate) fn accept_envelope(
     }
     if let Some(id) = attributed.conversation_id.filter(|_| attribution.is_verified()) {
         shared_values::record_peer_part(router, transaction, id, part)?;
+    } else if let Some(id) = attributed.conversation_id
+        && contact.as_ref().is_some_and(|(contact, _)| contact.is_blocked)
+        && !is_device_revoked
+        && !identities::get_binding(transaction, mailbox_id)?.is_revoked
+    {
+        shared_values::record_blocked_part(router, transaction, id, part)?;
     }
     // A contact that was moved to this mailbox knows that it has the owner of the earlier ones.
     let conversation =

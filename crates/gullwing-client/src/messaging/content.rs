@@ -192,7 +192,7 @@ pub(super) fn report_refused_file(
 }
 
 /// Adds `notice` to the history under `id`, with the other fields of `record`, which is that of its cause.
-pub(super) fn insert_notice(
+pub(crate) fn insert_notice(
     router: &Router,
     transaction: &mut dyn Transaction,
     (id, record): (MessageId, &HistoryRecord),

@@ -1,9 +1,9 @@
 //! A model-based test. Four users and a stranger run random commands while envelopes are delayed and reordered, and an
 //! oracle without client code checks what each of them is shown. A failure prints its seed and its shortest steps.
 
-mod known_issues;
 mod oracle;
 mod quiescence;
+mod regressions;
 mod scenario;
 
 use std::collections::BTreeMap;
@@ -73,11 +73,10 @@ fn shrink_steps(mut steps: Vec<Step>, name: &str) -> Verdict {
     run_steps(&steps)
 }
 
-/// `MODEL_SEEDS=200..10000` selects other seeds. Only the check `timer` may fail: [`known_issues`] has its open bugs.
+/// `MODEL_SEEDS=200..10000` selects other seeds.
 #[test]
 fn every_saved_message_reaches_the_right_users_under_the_right_name() {
-    let selected_range = std::env::var("MODEL_SEEDS").ok();
-    let seeds = selected_range.as_ref().map_or(0..SEED_COUNT, |range| {
+    let seeds = std::env::var("MODEL_SEEDS").map_or(0..SEED_COUNT, |range| {
         let (start, end) = range.split_once("..").expect("MODEL_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
@@ -97,7 +96,7 @@ fn every_saved_message_reaches_the_right_users_under_the_right_name() {
     println!("outcomes of the saved copies: {counts:?}");
     println!("failed seeds: {failed_seeds:?}");
     std::thread::scope(|scope| {
-        for (name, seeds) in failed_seeds.iter().filter(|(name, _)| **name != "timer" || selected_range.is_some()) {
+        for (name, seeds) in &failed_seeds {
             scope.spawn(move || {
                 let Verdict { violations, trace, .. } = shrink_steps(draw_steps(seeds[0]), name);
                 println!("{name} fails for seeds {seeds:?}: {}\n  {}", violations[name], trace.join("\n  "));
@@ -106,7 +105,6 @@ fn every_saved_message_reaches_the_right_users_under_the_right_name() {
     });
     let total_count: usize = counts.values().sum();
     assert!(counts["shown"] * 10 > total_count * 8, "the oracle excuses too many copies: {counts:?}");
-    failed_seeds.remove("timer");
     assert!(failed_seeds.is_empty(), "failed checks: {:?}", failed_seeds.keys());
 }
 

@@ -7,19 +7,27 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_truncated_hash;
-use gullwing_protocol::message::{Instruction, MessageId, MessageKind, MessagePart, StreamId};
+use gullwing_protocol::message::{Instruction, MessageId, MessageKind, MessagePart, StreamId, TimerSetting};
 
 use super::{OutboxRecord, get_oldest_retained_epoch, sample_reaction_delay};
+use crate::contacts::ContactRecord;
 use crate::conversations::SentMessage;
-use crate::messaging::content::queue_instruction;
-use crate::messaging::routes::{find_conversation, get_peer_version, is_accepted};
+use crate::history::{HistoryRecord, Origin};
+use crate::messaging::content::{insert_notice, queue_instruction};
+use crate::messaging::routes::{find_conversation, get_mailbox_name, get_peer_version, is_accepted};
 use crate::messaging::submission::delete_sent_messages;
+use crate::model::content::Notice;
+use crate::model::event::Event;
 use crate::model::ids::ConversationId;
+use crate::model::order::SenderOrder;
+use crate::received_ids::is_message_delivered;
 use crate::routing::Router;
 use crate::store::{StoreError, Table, Transaction};
 use crate::{identities, timers};
 
 const AGREEMENTS: Table<(ConversationId, SharedValue), Agreement> = Table::backed_up("shared_value_agreements");
+/// The latest timer that the peer has set during its block, with the id and the origin of its instruction.
+const BLOCKED_TIMERS: Table<ConversationId, (TimerSetting, MessageId, Origin)> = Table::backed_up("blocked_timers");
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum SharedValue {
@@ -38,6 +46,8 @@ struct Agreement {
     message_id: Option<MessageId>,
     /// The last stream with which the peer has continued another, as after a restore.
     restored_stream_id: Option<StreamId>,
+    /// Whether the peer has had several such streams. Their order of arrival does not show which is its current store's.
+    has_several_restores: bool,
 }
 
 /// Returns the instruction with `value` of the conversation `id`, and the hash of its [`Agreement`], if it has one.
@@ -134,7 +144,7 @@ pub(crate) fn reconcile_timer(
     Ok(())
 }
 
-/// Draws the conclusions from the verified `part` that the peer of the conversation `id` has sent.
+/// Draws the conclusions from the authentic `part` that the peer of the conversation `id` has sent.
 pub(crate) fn record_peer_part(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -153,15 +163,64 @@ pub(crate) fn record_peer_part(
         // The peer's restore can overtake a value that only its former device has.
         let precedes_restore = *kind == MessageKind::INSTRUCTION
             && agreement.message_id.is_none()
-            && agreement.restored_stream_id.is_some_and(|stream_id| stream_id != header.stream_id);
-        let is_restored = header.predecessor.is_some()
-            && agreement.restored_stream_id.replace(header.stream_id) != Some(header.stream_id);
+            && (agreement.has_several_restores
+                || agreement.restored_stream_id.is_some_and(|stream_id| stream_id != header.stream_id));
+        let is_restored = header.predecessor.is_some() && agreement.restored_stream_id != Some(header.stream_id);
+        if is_restored {
+            agreement.has_several_restores = agreement.restored_stream_id.replace(header.stream_id).is_some();
+        }
         if is_restored || has_other_value || precedes_restore {
             // A block or the peer's former device may have consumed a saved instruction without confirming it.
             if agreement.message_id.map_or(Ok(None), |id| OutboxRecord::load(transaction, id))?.is_none() {
                 agreement.hash = None;
             }
             AGREEMENTS.put(transaction, &(id, value), &agreement)?;
+        }
+    }
+    reconcile_timer(router, transaction, id)
+}
+
+/// Like [`record_peer_part`], for a peer that is blocked. It also keeps the timer that `part` sets.
+pub(crate) fn record_blocked_part(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+    part: &MessagePart,
+) -> Result<(), StoreError> {
+    if part.kind == MessageKind::INSTRUCTION
+        && part.header.group_id.is_none()
+        && let Ok(Instruction::Timer(setting)) = borsh::from_slice(&part.body)
+        && BLOCKED_TIMERS.get(transaction, &id)?.is_none_or(|(previous, ..)| previous < setting)
+    {
+        let order = SenderOrder::new(&part.header, part.sent_at.min(router.now()), false);
+        let origin = Origin { conversation_id: id, order, previous_id: None, is_forgeable: false };
+        BLOCKED_TIMERS.put(transaction, &id, &(setting, part.seed.derive_id(), origin))?;
+    }
+    record_peer_part(router, transaction, id, part)
+}
+
+/// Makes both ends of the conversation `id` agree on the timer again, after the block of its `contact` has ended.
+pub(crate) fn resume_timer(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (contact, id): (&ContactRecord, ConversationId),
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
+    if let Some((setting, message_id, origin)) = BLOCKED_TIMERS.get(transaction, &id)? {
+        BLOCKED_TIMERS.delete(transaction, &id)?;
+        if !is_message_delivered(transaction, message_id)?
+            && timers::merge_setting(transaction, id, setting, router.get_checked_time())?
+        {
+            let record = HistoryRecord::new(contact.id, get_mailbox_name(transaction, id)?, origin.order.written_at);
+            let record = HistoryRecord { kind: MessageKind::INSTRUCTION, origin: Some(origin), ..record };
+            let notice = Notice::TimerChanged { seconds: setting.seconds };
+            insert_notice(router, transaction, (message_id, &record), notice, events)?;
+        }
+        // The setting may be from a store that a restore has replaced.
+        if let Some(agreement) = AGREEMENTS.get(transaction, &(id, SharedValue::Timer))?
+            && agreement.restored_stream_id.is_some()
+        {
+            AGREEMENTS.put(transaction, &(id, SharedValue::Timer), &Agreement { hash: None, ..agreement })?;
         }
     }
     reconcile_timer(router, transaction, id)
@@ -178,6 +237,7 @@ pub(crate) fn record_peer_value(
 }
 
 pub(crate) fn delete_agreements(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    BLOCKED_TIMERS.delete(transaction, &id)?;
     SHARED_VALUES.into_iter().try_for_each(|value| AGREEMENTS.delete(transaction, &(id, value)).map(drop))
 }
 

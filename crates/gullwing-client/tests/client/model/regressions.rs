@@ -1,0 +1,94 @@
+//! Directed tests of the bugs that the model has found.
+
+use gullwing_client::{Event, Notice};
+use itertools::Itertools as _;
+
+use crate::consent::restore_backup;
+use crate::convergence::used_routes::{exchange_automatic_messages, refill_tokens};
+use crate::group_delivery::restore_envelopes;
+use crate::groups::{create_users, get_code, poll_users};
+use crate::moves::{get_contact, send_delayed_messages, take_envelopes};
+use crate::network::TestNetwork;
+use crate::user::TIMEOUT;
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_is_restored_twice_gets_back_its_timer_in_every_order_of_arrival() {
+    for order in (0..3).permutations(3) {
+        let network = TestNetwork::new();
+        let [gusta, backup] = create_users(&network);
+        let restore_backup = |seed| {
+            let device = backup.restore_identity(seed);
+            device.confirm_contact_list().unwrap();
+            refill_tokens(&network, &device);
+            device
+        };
+        let lost_device = restore_backup(20);
+        send_delayed_messages(&lost_device).await;
+        let first_notice = take_envelopes(&network);
+        lost_device.set_timer("gusta", Some(3600), TIMEOUT).await.unwrap();
+        let (timer, bob) = (take_envelopes(&network), restore_backup(21));
+        send_delayed_messages(&bob).await;
+        let envelopes = [first_notice, timer, take_envelopes(&network)];
+        for &index in &order {
+            restore_envelopes(&network, envelopes[index].clone());
+            poll_users(&[&gusta]).await;
+        }
+        exchange_automatic_messages(&network, &[&gusta, &bob]).await;
+        let timers = [get_contact(&gusta, "bob"), get_contact(&bob, "gusta")].map(|contact| contact.timer_seconds);
+        assert_eq!(timers, [Some(3600); 2], "the timers differ: order={order:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_that_is_fetched_during_a_block_applies_before_the_next_message() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_users(&network);
+    bob.set_timer("gusta", Some(3600), TIMEOUT).await.unwrap();
+    gusta.block_contact("bob").unwrap();
+    poll_users(&[&gusta]).await;
+    assert_eq!((get_contact(&gusta, "bob").timer_seconds, gusta.count_messages().unwrap()), (None, 0));
+    gusta.unblock_contact("bob").unwrap();
+    assert_eq!(get_contact(&gusta, "bob").timer_seconds, Some(3600), "the timers differ");
+    assert_eq!(gusta.list_history(None).unwrap()[0].notice, Some(Notice::TimerChanged { seconds: Some(3600) }));
+    assert_eq!(gusta.list_outbox().unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_is_restored_during_its_block_gets_back_the_timer_at_the_unblock() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device] = create_users(&network);
+    let backup = lost_device.copy_identity(20);
+    lost_device.set_timer("gusta", Some(3600), TIMEOUT).await.unwrap();
+    poll_users(&[&gusta]).await;
+    gusta.block_contact("bob").unwrap();
+    let bob = restore_backup(&backup, 21);
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    assert_eq!(get_contact(&bob, "gusta").timer_seconds, None);
+    gusta.unblock_contact("bob").unwrap();
+    exchange_automatic_messages(&network, &[&gusta, &bob]).await;
+    assert_eq!(get_contact(&bob, "gusta").timer_seconds, Some(3600));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_recovers_during_a_block_causes_no_missing_report() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_users(&network);
+    gusta.save_text("bob", "opens the stream").await;
+    poll_users(&[&bob]).await;
+    for text in ["discarded, and named by no later header", "discarded"] {
+        gusta.save_text("bob", text).await;
+    }
+    let text = take_envelopes(&network);
+    bob.block_contact("gusta").unwrap();
+    let gusta = gusta.recover_identity(&get_code(0), 20).await;
+    let announcement = take_envelopes(&network);
+    network.publish_directory(&[]);
+    poll_users(&[&bob]).await;
+    restore_envelopes(&network, text);
+    poll_users(&[&bob]).await;
+    bob.unblock_contact("gusta").unwrap();
+    restore_envelopes(&network, announcement);
+    let events = bob.record_events();
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))), "a false report of a missing message");
+}
