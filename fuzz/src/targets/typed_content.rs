@@ -51,6 +51,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         members: vec![MemberEntry { id: membership_id, version: 1, name: "bob".into(), route }],
         removals: removals.clone(),
         scope: ListScope::Part { index: 0, count: 1, requested_at: time },
+        starts: Vec::new(),
     };
     let (era_start, requested_at, routes) = (time, Some(time), vec![route]);
     let report = MemberReport { membership_id, is_member: true, removals, era_start, requested_at, routes };

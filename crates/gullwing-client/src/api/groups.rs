@@ -260,8 +260,10 @@ impl Client {
             conversation.peer.last_route().filter(|_| matches!(contact.sender, contacts::SenderKey::Identity(_)));
         let route = *route.ok_or_else(|| ClientError::ContactWithoutLink(contact.name.clone()))?;
         let secret = RemovalSecret(self.router().fork_rng().random());
+        let has_former_membership = group.role.list_parties().iter().any(|party| is_party(&contact, party));
+        let started_at = has_former_membership.then(|| self.router().get_proven_time().timestamp());
         let name = if contact.is_stranger { String::new() } else { contact.name };
-        let is_added = get_administration(group)?.add_member(secret, name, route);
+        let is_added = get_administration(group)?.add_member(secret, name, route, started_at);
         if is_added { Ok(()) } else { Err(ClientError::FullGroup(group.name.clone())) }
     }
 

@@ -5,7 +5,7 @@ use gullwing_protocol::time::Timestamp;
 
 use super::group_reception::is_instruction_applicable;
 use super::members::is_party;
-use crate::model::group::{GroupState, Role};
+use crate::model::group::{GroupState, Party, Role};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::withheld::WithheldMessage;
@@ -61,8 +61,12 @@ pub(crate) fn decide_admission(
     // An invitee writes only after its acceptance, which the message can overtake.
     let mut parties = group.role.list_parties();
     parties.retain(|party| is_party(&contact, party));
+    let is_during = |party: &Party| {
+        let follows_start = parties.len() == 1 || party.started_at <= Some(record.timestamp);
+        follows_start && party.removed_at.is_none_or(precedes_end)
+    };
     Ok(match group.role {
-        _ if parties.iter().any(|party| party.removed_at.is_none_or(precedes_end)) => Admission::Admitted,
+        _ if parties.iter().any(is_during) => Admission::Admitted,
         _ if parties.is_empty() || !group.role.has_whole_list() => Admission::Awaited,
         Role::Administrator(_) => ended,
         Role::Member(_) => provisional,

@@ -1,17 +1,18 @@
 //! The contacts that stand for the parties of a group. A group names identities, so it replaces no name.
 
-use gullwing_protocol::message::{MembershipId, MessageId};
-use gullwing_protocol::time::Epoch;
+use gullwing_protocol::message::{GroupId, MembershipId, MessageId};
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::contact_changes::save_changes;
 use super::outbox::{ControlPurpose, queue_control};
 use super::{announcements, links, moves, routes};
 use crate::contacts::{self, ContactRecord, Conversation, SenderKey, suggestions};
-use crate::conversations::ConversationLog;
+use crate::conversations::{ConversationLog, SentMessage};
 use crate::groups::{self, GroupRecord};
 use crate::model::event::Event;
 use crate::model::group::{GroupState, Party, Role, Rollback};
 use crate::model::ids::ConversationId;
+use crate::model::order::MAX_CLOCK_ERROR;
 use crate::model::peer_state::PeerVersion;
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -162,6 +163,22 @@ pub(super) fn record_rollback(
 pub(crate) fn has_ended_membership(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
     let membership = UnlistedMessage::load(transaction, id)?.and_then(|message| message.get_membership());
     membership.map_or(Ok(false), |membership| Ok(groups::find_recipient(transaction, membership)?.is_none()))
+}
+
+/// Returns the earliest timestamp with which the members of the group `group_id` accept the sent message `id`. A save
+/// has made its timestamp final.
+pub(crate) fn get_min_timestamp(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (id, group_id): (MessageId, Option<GroupId>),
+) -> Result<Timestamp, StoreError> {
+    let group = group_id.map_or(Ok(None), |id| groups::get_group(transaction, id))?;
+    Ok(match group.and_then(|group| group.role.get_own_start()) {
+        Some(time) if SentMessage::load(transaction, id)?.is_some_and(|message| message.last_save.is_none()) => {
+            time.min(router.now() + MAX_CLOCK_ERROR)
+        }
+        _ => Timestamp(0),
+    })
 }
 
 /// Returns whether a device that has since been revoked wrote the member list of `group`.

@@ -59,6 +59,8 @@ pub(crate) struct Party {
     pub is_joined: bool,
     /// Whether the user's messages to it wait, because the list may lack its removal.
     pub is_held: bool,
+    /// If it follows an ended membership of the same member, the earliest timestamp of its messages.
+    pub started_at: Option<Timestamp>,
     pub removed_at: Option<Timestamp>,
 }
 
@@ -100,6 +102,14 @@ impl Role {
         let mut parties = if self.get_state() == GroupState::Member { self.list_parties() } else { Vec::new() };
         parties.retain(|party| party.removed_at.is_none());
         parties
+    }
+
+    /// Returns the [`Party::started_at`] that the others have for the user.
+    pub(crate) fn get_own_start(&self) -> Option<Timestamp> {
+        match self {
+            Self::Administrator(_) => None,
+            Self::Member(participation) => participation.get_start(participation.membership_id()),
+        }
     }
 
     /// Returns false while the member list may lack members and removals that the administrator has.

@@ -21,7 +21,7 @@ use crate::message_options::find_options_mismatch;
 use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
 use crate::messaging::file_sending::list_unsent_chunks;
 use crate::messaging::lifecycle::is_unchecked;
-use crate::messaging::members::has_ended_membership;
+use crate::messaging::members::{get_min_timestamp, has_ended_membership};
 use crate::messaging::moves::complete_retirements;
 use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
 use crate::messaging::routes::{Hold, resolve_destination};
@@ -139,8 +139,12 @@ pub(super) async fn attempt_with_policy(
         };
         let get_timestamp = || {
             let time = correct_timestamp(client, message.parts[0].sent_at, written_at);
+            let order_timestamp = |transaction: &mut dyn Transaction| {
+                let min_time = get_min_timestamp(router, transaction, (id, message.parts[0].header.group_id))?;
+                message.order_timestamp(router, transaction, time.max(min_time))
+            };
             // The transaction of the seal repeats this read, and reports its error.
-            client.store().read(|transaction| message.order_timestamp(router, transaction, time)).unwrap_or(time)
+            client.store().read(order_timestamp).unwrap_or(time)
         };
         let saved = match Box::pin(put_message(client, &message, policy, &get_timestamp, record_progress)).await {
             Err(SendError::NotQueued) => continue,

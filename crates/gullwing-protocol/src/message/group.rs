@@ -77,6 +77,10 @@ pub struct GroupUpdate {
     /// How much of the member list it has.
     #[borsh(deserialize_with = "read_appended_field")]
     pub scope: ListScope,
+    /// For each membership of the recipient or of `members` that follows an ended one, a time up to its invitation. Its
+    /// member gives no message an earlier timestamp.
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub starts: Vec<(MembershipId, Timestamp)>,
 }
 
 impl GroupUpdate {

@@ -98,6 +98,7 @@ fn convert_participation(released: ReleasedParticipation, now: Timestamp) -> Par
         members: Vec::new(),
         removals: Vec::new(),
         scope: ListScope::Changes,
+        starts: Vec::new(),
     };
     let (mut participation, answer) =
         (Participation::new(released.administrator, &empty, time), answers.remove(&membership_id));

@@ -51,6 +51,7 @@ pub(crate) struct Membership {
     pub is_joined: bool,
     /// The version from which the other members are sent its entry, or a later one.
     pub listed_version: Option<u32>,
+    started_at: Option<Timestamp>,
     pub removed_at: Option<Timestamp>,
     /// The version of its last change.
     version: u32,
@@ -84,6 +85,7 @@ impl Membership {
             permitted_route: route,
             is_joined: false,
             listed_version: None,
+            started_at: None,
             removed_at: None,
             version,
             sent_version: None,
@@ -159,6 +161,7 @@ impl Administration {
             name: membership.name.clone(),
             is_joined: membership.is_joined,
             is_held: membership.is_unconfirmed && witness_count > usize::from(membership.can_confirm()),
+            started_at: membership.started_at,
             removed_at: membership.removed_at,
         };
         self.memberships.iter().map(build_party).collect()
@@ -172,14 +175,21 @@ impl Administration {
         }
     }
 
-    /// Invites the owner of `route`. Returns false if the group is full.
-    pub(crate) fn add_member(&mut self, secret: RemovalSecret, name: String, route: SignedRoute) -> bool {
+    /// Invites the owner of `route`, with a [`Party::started_at`]. Returns false if the group is full.
+    pub(crate) fn add_member(
+        &mut self,
+        secret: RemovalSecret,
+        name: String,
+        route: SignedRoute,
+        started_at: Option<Timestamp>,
+    ) -> bool {
         let member_count = self.memberships.values().filter(|other| other.removed_at.is_none()).count();
         if member_count >= MAX_GROUP_SIZE || self.memberships.len() >= MAX_MEMBERSHIP_COUNT {
             return false;
         }
         self.version += 1;
-        self.memberships.insert(secret.derive_membership_id(), Membership::new(secret, name, route, self.version));
+        let membership = Membership { started_at, ..Membership::new(secret, name, route, self.version) };
+        self.memberships.insert(secret.derive_membership_id(), membership);
         true
     }
 
@@ -330,7 +340,12 @@ impl Administration {
             members: vec![],
             removals: vec![],
             scope: ListScope::Changes,
+            starts: self.list_starts([membership_id]),
         }
+    }
+
+    fn list_starts(&self, ids: impl IntoIterator<Item = MembershipId>) -> Vec<(MembershipId, Timestamp)> {
+        ids.into_iter().filter_map(|id| Some((id, self.memberships.get(&id)?.started_at?))).collect()
     }
 
     /// Returns the entries of the latest former members that were members together with `recipient`. Its backup may lack
@@ -373,6 +388,7 @@ impl Administration {
         let (count, requested_at) = (batches.clone().count() as u8, recipient.request.0);
         let build_update = |(members, index): (&[MemberEntry], u8)| GroupUpdate {
             members: members.to_vec(),
+            starts: self.list_starts(members.iter().map(|entry| entry.id).chain([id])),
             removals: std::mem::take(&mut removals),
             scope: recipient
                 .sent_version

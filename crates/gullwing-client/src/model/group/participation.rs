@@ -22,6 +22,8 @@ pub(crate) struct Participation {
     settings: GroupSettings,
     members: MemberList,
     removals: BTreeMap<MembershipId, Removal>,
+    /// The merged [`GroupUpdate::starts`].
+    starts: BTreeMap<MembershipId, Timestamp>,
     answers: BTreeMap<MembershipId, Answer>,
     /// Whether the administrator's latest update ends the user's membership, so that it needs no report.
     is_dismissed: bool,
@@ -56,6 +58,7 @@ impl Participation {
             settings: update.settings.clone(),
             members: MemberList::default(),
             removals: BTreeMap::new(),
+            starts: BTreeMap::new(),
             answers: BTreeMap::new(),
             is_dismissed: false,
             requested_at: Some(now),
@@ -92,6 +95,10 @@ impl Participation {
         later.clone().find(|(other, _)| **other > 1).or(later.next()).map(|(other, time)| (*other, *time))
     }
 
+    pub(super) fn get_start(&self, id: MembershipId) -> Option<Timestamp> {
+        self.starts.get(&id).copied()
+    }
+
     pub(crate) fn get_state(&self) -> GroupState {
         match self.answers.get(&self.membership_id) {
             Some(Answer { left_at: Some(_), .. }) => GroupState::Left,
@@ -124,7 +131,15 @@ impl Participation {
         let build_party = |id, peer, name: &str, dropped_at| {
             let removed_at = self.removals.get(&id).map(|removal| removal.time).or(dropped_at);
             let is_held = !self.has_whole_list() && id != ADMINISTRATOR_ID;
-            Party { id, peer, name: name.to_owned(), is_joined: true, is_held, removed_at }
+            Party {
+                id,
+                peer,
+                name: name.to_owned(),
+                is_joined: true,
+                is_held,
+                started_at: self.get_start(id),
+                removed_at,
+            }
         };
         let members = self.members.list_entries();
         let members = members.map(|(entry, time)| build_party(entry.id, entry.route.into(), &entry.name, time));
@@ -167,6 +182,8 @@ impl Participation {
             (self.rank, self.membership_id, self.settings) = (rank, update.membership_id, update.settings);
         }
         let answered_time = self.members.merge_entries(rank, update.scope, update.members, now);
+        self.starts.extend(update.starts);
+        self.starts.retain(|id, _| *id == self.membership_id || self.members.get_entry(*id).is_some());
         self.requested_at.take_if(|time| rank.era == self.rank.era && Some(*time) <= answered_time);
     }
 

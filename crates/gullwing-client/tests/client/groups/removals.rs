@@ -27,7 +27,6 @@ async fn a_message_that_follows_and_overtakes_the_removal_of_its_sender_is_not_s
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a message from after the removal is shown")]
 async fn a_message_between_two_memberships_of_its_sender_is_not_shown() {
     let network = TestNetwork::new();
     let [gusta, bob, carol] = create_team(&network).await;
@@ -43,6 +42,13 @@ async fn a_message_between_two_memberships_of_its_sender_is_not_shown() {
     poll_users(&[&gusta, &bob]).await;
     assert_eq!(list_members(&bob), ["carol", "gusta"]);
     assert!(list_team_texts(&bob).is_empty(), "a message from after the removal is shown");
+    poll_users(&[&carol]).await;
+    // She writes offline with a slow clock, which is set right before the message leaves.
+    network.lock().faults.is_device_offline = true;
+    carol.restart_with_clock_delay(HOUR).send_message("team", b"again", &Default::default(), TIMEOUT).await.unwrap();
+    network.lock().faults.is_device_offline = false;
+    poll_users(&[&carol, &gusta, &bob]).await;
+    assert_eq!([list_team_texts(&gusta), list_team_texts(&bob)], [["again"], ["again"]]);
 }
 
 #[tokio::test(start_paused = true)]
