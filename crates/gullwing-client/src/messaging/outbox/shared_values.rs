@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{Instruction, MessageId, MessageKind, MessagePart, StreamId, TimerSetting};
 
-use super::{OutboxRecord, get_oldest_retained_epoch, sample_reaction_delay};
+use super::{OutboxRecord, Payload, get_oldest_retained_epoch, sample_reaction_delay};
 use crate::contacts::ContactRecord;
 use crate::conversations::SentMessage;
 use crate::history::{HistoryRecord, Origin};
@@ -170,8 +170,10 @@ pub(crate) fn record_peer_part(
             agreement.has_several_restores = agreement.restored_stream_id.replace(header.stream_id).is_some();
         }
         if is_restored || has_other_value || precedes_restore {
-            // A block or the peer's former device may have consumed a saved instruction without confirming it.
-            if agreement.message_id.map_or(Ok(None), |id| OutboxRecord::load(transaction, id))?.is_none() {
+            // A block or the peer's former device may have consumed a saved instruction without confirming it. Its queued
+            // repeat does not count, because a late confirmation of the former device would cancel that.
+            let record = agreement.message_id.map_or(Ok(None), |id| OutboxRecord::load(transaction, id))?;
+            if !record.is_some_and(|record| matches!(record.payload, Payload::Content { .. })) {
                 agreement.hash = None;
             }
             AGREEMENTS.put(transaction, &(id, value), &agreement)?;

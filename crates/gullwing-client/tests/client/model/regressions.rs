@@ -1,5 +1,8 @@
 //! Directed tests of the bugs that the model has found.
 
+use std::time::Duration;
+
+use gullwing_client::PollMode::Immediate;
 use gullwing_client::{Event, Notice};
 use itertools::Itertools as _;
 
@@ -91,4 +94,23 @@ async fn a_contact_that_recovers_during_a_block_causes_no_missing_report() {
     let events = bob.record_events();
     exchange_automatic_messages(&network, &[&bob, &gusta]).await;
     assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))), "a false report of a missing message");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_confirmation_of_the_former_device_does_not_cancel_the_timer_of_a_restored_contact() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device] = create_users(&network);
+    let backup = lost_device.copy_identity(20);
+    gusta.set_timer("bob", Some(3600), TIMEOUT).await.unwrap();
+    poll_users(&[&lost_device]).await;
+    lost_device.save_text("gusta", "confirms the timer").await;
+    let confirmation = take_envelopes(&network);
+    gusta.save_text("bob", "states that the timer is saved").await;
+    let bob = restore_backup(&backup, 21);
+    poll_users(&[&bob]).await;
+    send_delayed_messages(&bob).await;
+    gusta.poll(Immediate, Duration::from_secs(20)).await.unwrap();
+    restore_envelopes(&network, confirmation);
+    exchange_automatic_messages(&network, &[&gusta, &bob]).await;
+    assert_eq!(get_contact(&bob, "gusta").timer_seconds, Some(3600));
 }
