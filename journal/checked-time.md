@@ -23,7 +23,6 @@ had used `Router::now`, which is the device's clock plus the last measured offse
 | Check the clock before `group remove` commits | Offline, the removal would wait for a timeout. |
 | Rank offline choices by the certified time | With a right clock, a peer's earlier choice would win. |
 | Repeat a poll after any sleep | A phone sleeps many times in a wait of 10 minutes, and would never complete one. |
-| `CLOCK_BOOTTIME` | It tells a step from a sleep within one boot of Linux only. It is the remaining way to narrow the limit below. |
 
 ## A wrong guess
 
@@ -31,8 +30,14 @@ The first version took a round's start to be known unless the calendar had jumpe
 sleep and a step that cancel, as in a paused virtual machine, and got a complete poll that lacked a message. So a guard's dispute now
 voids a running round too.
 
+## The boot clock
+
+At first a new process could not tell a step of the clock from time that had passed. `Clock::read_boot_time` now gives the boot's id and `CLOCK_BOOTTIME`, which nobody can set
+and which runs during a sleep. It gives a provisional time its true age, and one stored check limits each erasure by the device's clock. It stops in a paused virtual machine, so it
+can make an erasure late, but not early. The property tests run with and without it.
+
 ## What remains
 
-A clock that is set forward looks like time that has passed, and a disappearing message must be erased without a network. So a call
-that asks no guard erases by it. That includes a pending message that was written offline with a slow clock, which is then set right.
-Revisions from a fast clock stay in the future, because a link that is printed before the check must outrank the lost device's.
+After a reboot, and on systems other than Linux and Android, a clock that is set forward looks like time that has passed, and a disappearing message must be erased without a
+network. So a call that asks no guard erases by it. That includes a pending message that was written offline with a slow clock, which is then set right.
+[Revisions](revision-times.md) have their own entry.

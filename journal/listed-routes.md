@@ -19,3 +19,13 @@ My first version counted a blocked member as knowing the mailbox once its conver
 
 **Cost.** A report is one route longer. The administrator can infer that the member blocks someone. Until the block or the membership ends, the other members get the route
 only from its owner. An upgrade from 0.4.0 sends one report if the administrator has not acknowledged a move.
+
+## A blocked contact that joins later (open)
+
+A report permits a route for all later members. Three repairs were considered, and none was built:
+
+| Option | Result |
+| --- | --- |
+| Withhold the route while any contact is blocked | Each later member gets a retired mailbox, and its first messages are lost |
+| Report hashes of the blocked identities | The administrator can test every identity that she knows |
+| Permit the route only for the members that its owner has seen, and list it without a route to the others until its next report | Loses and discloses nothing. It needs entries without a route, a report per join, and pending copies for a newcomer while the owner is offline |

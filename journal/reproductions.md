@@ -49,3 +49,12 @@ would give a thief its moves back. A contact whose notice expired unread would n
 Since version 0.5.0, a message that is queued with `--socks5` waits for a process with that option. Four scripts of `client` use a dead `--socks5` to leave a message
 pending: `concurrent-retries-spend-extra-tokens`, `naming-stranger-cancels-pending-reply`, `outbox-flush-causes-false-missing` and `pending-message-goes-to-replaced-link`.
 Unchanged, the second fails and the last passes without a check. A model tester replaced the option by `proxy set` before the sends and `proxy clear` directly after them. All four then hold.
+
+## A script that the choice of an identity changes
+
+`privacy/timer-links-two-mailboxes` ends in a harness error. Its owner sets a timer for a stranger as the default identity, the stranger writes to the tip line, and the reply is
+refused. The check is right: the owner has written to that name as one identity, and the reply would show that the tip line is the same person. An unnamed member of a group
+[has done that](bugs/contact-switches-reply-identity.md). A source that writes only to the tip line is never refused.
+
+A model developer adapted the script. It requires the refusal, runs `contact add NAME LINK --mailbox tips` as the error says, and then checks that the stranger gets only the
+reply, from `tips` and without a timer. It holds, also with `--control`. Nobody else has checked the adaptation. That choice also names the stranger, which then gets confirmations.

@@ -1,6 +1,6 @@
 # corrected-clock-withdraws-new-message
 
-Found by a model tester at 9c5ab75e. Promises: T1, and G3 and B13 for a removal. **Open.**
+Found by a model tester at 9c5ab75e. Promises: T1, and G3 and B13 for a removal.
 
 - Trigger: a conversation has a timer of 1 hour. Alice's device was off for 2 days, and starts with the time of its shutdown. She runs
   `send` without a network. The network returns, NTP sets the clock, and she runs `receive`.
@@ -10,9 +10,9 @@ Found by a model tester at 9c5ab75e. Promises: T1, and G3 and B13 for a removal.
   wrote in that hour from the administrator and from other members.
 - Cause: `Corrections::take` counts the clock's step as elapsed time.
 
-No fix was tried. The stored readings are the same as those of a right clock that was offline for 2 days, whose message must be withdrawn
-(`an_expired_pending_message_is_withdrawn_before_its_attempt`). A reading would need a clock that spans processes and cannot be set, such as
-the boot's id with the time since boot. That would settle the cases without a reboot in between.
+Fix: a reading has the [time since boot](../checked-time.md#the-boot-clock), which gives its true age. Cost: 25 bytes per reading.
 
-Tests, expected to fail: `a_slow_clock_that_is_set_right_withdraws_no_new_message` and
-`an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right`.
+Tests: `a_slow_clock_that_is_set_right_withdraws_no_new_message` and `an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right`.
+
+Open after a reboot, and on systems other than Linux and Android: the stored readings are then those of a right clock that was offline for 2 days, whose
+message must be withdrawn. Both tests have a variant `at_a_reboot` that is expected to fail.

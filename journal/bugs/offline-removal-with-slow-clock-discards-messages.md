@@ -13,5 +13,4 @@ would not do, because a routine poll fetches before the check. Cost: one synchro
 
 Test: `an_offline_removal_by_a_slow_clock_hides_no_earlier_message`.
 
-Open: if the clock is also set right between the removal and the check, the removal keeps its early time, and the other members can lack
-the messages too. That has the cause of [corrected-clock-withdraws-new-message](corrected-clock-withdraws-new-message.md).
+A clock that is also set right between the removal and the check is the case of [corrected-clock-withdraws-new-message](corrected-clock-withdraws-new-message.md).

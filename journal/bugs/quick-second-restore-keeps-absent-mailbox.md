@@ -1,7 +1,8 @@
 # quick-second-restore-keeps-absent-mailbox
 
 - Found by: a model tester.
-- Symptom: Bob makes a backup, moves Alice through eight new mailboxes, and makes another. He restores the second and writes, and within seconds restores the first and writes. Alice keeps the last mailbox, which his store lacks, so her saved replies are lost, even after she has added his current link. With 20 s between the restores they arrive.
-- Cause: A revision counts seconds, and `renew_issued_routes` needs one per mailbox. The first restore thus issues revisions that the clock reaches only several seconds later.
-- Fix: None yet. Ending the renewed revisions at the present one would let a restore lose to the moves of the preceding seconds instead. A finer revision needs more than 32 bits, and so a new format of links. A restore could also wait until the clock has reached its last revision; that is untried.
-- Test: `a_restore_outranks_another_that_precedes_it_by_seconds`, which is expected to fail.
+- Symptom: Bob makes a backup, moves Alice through eight new mailboxes, and makes another. He restores the second and writes, and within seconds restores the first and writes. Alice kept the last mailbox, which his store lacks, so her saved replies were lost, even after she had added his current link.
+- Cause: A revision counts seconds, and `renew_issued_routes` needs one per mailbox. The first restore thus issued revisions that the clock reached only several seconds later. Several moves in one second did the same.
+- Fix: An envelope waits until the checked time has reached the revision of its route, and a renewal starts with the next second. [The decision](../revision-times.md) has the alternatives.
+- Cost: The first message after a restore, a recovery or a retirement waits up to one second per mailbox of its identity, and one second more.
+- Tests: `a_restore_outranks_another_that_precedes_it_by_seconds`, `a_restore_outranks_the_moves_that_precede_it_within_a_second`.

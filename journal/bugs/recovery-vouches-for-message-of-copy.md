@@ -6,4 +6,6 @@
 - Fix: A message that arrives in the vouched part of a forked stream applies the stored statement again.
 - Test: `the_message_of_a_copy_is_flagged_even_if_the_announcement_precedes_the_genuine_messages`, in all six orders.
 - Cost: Each such message reads the predecessors of its whole stream. Not measured.
-- Open: Until one of Bob's two messages arrives, nothing shows the fork, and the copy's message has no flag.
+- Second fix: Until one of Bob's two messages had arrived, nothing showed the fork. The statement now has a fingerprint of each of the 64 messages before its last one, so the
+  test checks the flags after every arrival. That takes up to 256 bytes of a recovered identity's control messages, and no token.
+- Open: If Alice has none of Bob's messages since the copy, and he has written over 64, or has also been restored since, the copy's message has no flag until one arrives.
