@@ -13,3 +13,4 @@ mod late_polls;
 mod outages;
 mod relay_failures;
 mod revocations;
+mod send_tail;
