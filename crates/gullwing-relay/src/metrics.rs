@@ -35,6 +35,7 @@ define_metrics! {
         invalid_cells: Counter = "Cells that were malformed, unauthentic or replayed",
         key_agreements: Counter = "Requests whose channel was not cached",
         late_chains: Counter = "Chains of polls that this middle started, and that did not return in time",
+        sent_spares: Counter = "Puts that this middle sent to their spare, because their own relay was late or refused them",
         refusals: Family<[(&'static str, String); 1], Counter> = "Refused requests, by reason",
         puts: Counter = "Accepted puts",
         fetches: Counter = "Served pages",

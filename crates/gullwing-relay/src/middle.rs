@@ -2,6 +2,7 @@
 
 mod aggregation;
 mod pending_chains;
+mod spare_puts;
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 
 use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
 use self::pending_chains::PendingChains;
+use self::spare_puts::{DueSpare, SparePuts};
 use crate::chain::forward_chain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
@@ -30,6 +32,7 @@ pub(crate) struct Middle {
     prefixes: PrefixTable<ChannelHandle>,
     responses: ResponseBuffer,
     chains: PendingChains,
+    spares: SparePuts,
 }
 
 impl Middle {
@@ -39,6 +42,7 @@ impl Middle {
             prefixes: PrefixTable::default(),
             responses: ResponseBuffer::new(coding.fragment_count.into()),
             chains: PendingChains::default(),
+            spares: SparePuts::new(),
         }
     }
 
@@ -53,6 +57,12 @@ impl Middle {
         self.responses.hold_time =
             if guard.class.direction == Direction::Send { SEND_HOLD_TIME } else { RECEIVE_HOLD_TIME };
         let mut forwards = self.prefixes.restore_followers(handle, forwards);
+        for forward in forwards.iter().filter(|_| guard.class.direction == Direction::Send) {
+            let Destination::Relay(index) = forward.destination else { continue };
+            let get_round_trip_time =
+                || context.links.get_expected_round_trip_time(context.directory.get_relay(index)?);
+            self.spares.add_forward(handle, forward, get_round_trip_time, context.now);
+        }
         // The minimum length also bounds the fan-out of one cell.
         forwards.retain(|forward| DestinationLayer::REQUEST_LENGTHS.contains(&forward.layer.len()));
         let conditional_forwards = forwards.extract_if(.., |forward| forward.is_conditional).collect();
@@ -64,19 +74,32 @@ impl Middle {
         if let Some(channel) = self.channels.get_mut(handle) {
             channel.state.add_requests(request_count, conditional_count);
         }
-        for Forward { destination, layer, .. } in forwards {
-            let cell = Cell::ToDestination { tag: CircuitTag(handle.0), layer };
-            let result = find_destination(&context.directory, destination, class.phase)
-                .ok_or(ForwardFailure::Unreachable)
-                .and_then(|node| context.links.send_request(node, cell));
-            if let Err(failure) = result {
-                context.metrics.count_refusal(failure);
-                self.queue_response(
-                    CircuitTag(handle.0),
-                    ResponseEntry { destination, layer: Err(failure) },
-                    context.now,
-                );
+        forwards.into_iter().for_each(|forward| self.send_forward(context, handle, forward, class.phase));
+    }
+
+    /// Sends `forward` to its destination, or queues its failure. `phase` is this relay's.
+    fn send_forward(&mut self, context: &mut RelayContext, handle: ChannelHandle, forward: Forward, phase: Phase) {
+        let (Forward { destination, layer, .. }, tag) = (forward, CircuitTag(handle.0));
+        let result = find_destination(&context.directory, destination, phase)
+            .ok_or(ForwardFailure::Unreachable)
+            .and_then(|node| context.links.send_request(node, Cell::ToDestination { tag, layer }));
+        if let Err(failure) = result {
+            context.metrics.count_refusal(failure);
+            self.queue_response(tag, ResponseEntry { destination, layer: Err(failure) }, context.now);
+        }
+    }
+
+    /// Sends the spares that are due, and tells each client which relay was late.
+    fn send_due_spares(&mut self, context: &mut RelayContext) {
+        while let Some(DueSpare { handle, forward, late_destination }) = self.spares.pop_due_spare(context.now) {
+            let Some((channel, own)) = self.channels.get_mut(handle).zip(context.get_own_entry()) else { continue };
+            channel.state.add_requests(1, 0);
+            context.metrics.sent_spares.inc();
+            if let Some(destination) = late_destination {
+                let notice = ResponseEntry { destination, layer: Err(ForwardFailure::Late { allowance_ms: 0 }) };
+                self.responses.add_response(handle, &mut channel.state, notice, context.now);
             }
+            self.send_forward(context, handle, forward, own.class.phase);
         }
     }
 
@@ -119,6 +142,7 @@ impl Middle {
     /// Queues a destination's `response` for a later [`Self::flush_responses`].
     pub(crate) fn queue_response(&mut self, tag: CircuitTag, response: ResponseEntry, now: Instant) {
         let handle = ChannelHandle(tag.0);
+        self.spares.record_response(handle, &response, now);
         if let Some(channel) = self.channels.get_mut(handle) {
             self.responses.add_response(handle, &mut channel.state, response, now);
         }
@@ -144,11 +168,17 @@ impl Middle {
 
     /// Returns when [`Self::flush_responses`] must next be called if no response arrives.
     pub(crate) fn get_flush_deadline(&self) -> Option<Instant> {
-        self.responses.get_deadline().into_iter().chain(self.chains.get_deadline()).min()
+        self.responses
+            .get_deadline()
+            .into_iter()
+            .chain(self.chains.get_deadline())
+            .chain(self.spares.get_deadline())
+            .min()
     }
 
     /// Sends the responses that are due, each channel's in as few cells as they fit. Also handles overdue chains.
     pub(crate) fn flush_responses(&mut self, context: &mut RelayContext) {
+        self.send_due_spares(context);
         while let Some(handle) = self.chains.pop_late_chain(context.now) {
             if !self.responses.release_channel(handle) {
                 context.metrics.late_chains.inc();

@@ -98,6 +98,18 @@ impl Exchange {
         self.update_requests(|requests, _| requests.claim_conditional_response(destination, min_proof_count))
     }
 
+    /// Lets the middle send the first attempt of the unsent put `request_id` to `relay` too, if its destination is late or
+    /// refuses it. The middle learns `relay`, which must have no [`Overlap`]. Either relay's `Saved` completes the put.
+    pub fn set_spare(&mut self, request_id: RequestId, relay: RelayIndex) {
+        self.update_requests(|requests, _| requests.set_spare(request_id, relay));
+    }
+
+    /// Returns the spares of the puts that were completed since the last call, and that by their middle's account have
+    /// not been sent to them.
+    pub fn take_unused_spares(&mut self) -> Vec<RelayIndex> {
+        self.update_requests(|requests, _| requests.take_unused_spares())
+    }
+
     /// Stops a request or subscription. No further event names it.
     pub fn cancel(&mut self, request_id: RequestId) {
         self.update_requests(|requests, context| requests.cancel_request(request_id, context.now));

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gullwing_protocol::compact::TokenPrefix;
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::{ChannelBinding, FIRST_PAGE_LENGTH, FragmentForm, Request, Response, ServedFragment};
 use gullwing_transport::cell::{Destination, MAX_CELL_LENGTH};
+use gullwing_transport::onion::SequenceNumber;
 use tokio::time::Instant;
 
 use crate::error::RoutingError;
@@ -32,7 +34,7 @@ pub struct RequestId(pub(crate) u64);
 pub struct Event {
     /// The value that [`crate::Exchange::submit`] returned.
     pub request_id: RequestId,
-    /// The request's destination.
+    /// The request's destination, or the [spare](crate::Exchange::set_spare) that has completed it.
     pub destination: Destination,
     /// What happened.
     pub kind: EventKind,
@@ -155,6 +157,8 @@ pub(crate) struct Attempt {
     pub unconfirmed_leader: Option<RequestId>,
     /// Whether it was sent although the guard's report was known, so that the report must not end it.
     pub ignores_report: bool,
+    /// Whether the middle has reported that the destination did not take it, and has sent it to its spare.
+    pub is_refused: bool,
     pub page: Page,
 }
 
@@ -197,6 +201,25 @@ impl Page {
     }
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SpareState {
+    /// The put has had no attempt with it.
+    Unsealed,
+    /// The middle has not reported the put's own relay.
+    Withheld,
+    Sent,
+    Failed,
+}
+
+/// The relay to which the middle may send the first attempt of a put as well.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Spare {
+    pub relay: RelayIndex,
+    /// That of the spare's channel, once it is sealed.
+    pub sequence_number: Option<SequenceNumber>,
+    pub state: SpareState,
+}
+
 pub(crate) struct RequestState {
     pub id: RequestId,
     pub destination: Destination,
@@ -205,6 +228,7 @@ pub(crate) struct RequestState {
     /// That of the next attempt.
     pub chain_length: u8,
     pub attempts: Vec<Attempt>,
+    pub spare: Option<Spare>,
     /// When the next attempt is due, or `None` while the last attempt's timer runs.
     pub transmit_time: Option<Instant>,
     /// When the request fails. Set by its first timeout, and cleared by each new fragment.
@@ -222,6 +246,7 @@ impl RequestState {
             kind,
             chain_length: 1,
             attempts,
+            spare: None,
             transmit_time: Some(start_time),
             deadline,
             is_late,
@@ -230,6 +255,15 @@ impl RequestState {
 
     pub fn build_event(&self, kind: EventKind) -> Event {
         Event { request_id: self.id, destination: self.destination, kind }
+    }
+
+    /// Returns the index of the attempt that a response with `id` answers, from the destination or its spare.
+    pub fn find_attempt(&self, id: AttemptId) -> Option<usize> {
+        let is_from_spare = self.spare.is_some_and(|Spare { relay, sequence_number, .. }| {
+            (Destination::Relay(relay), sequence_number) == (id.destination, Some(id.sequence_number))
+                && self.attempts.first().is_some_and(|attempt| attempt.id.path_id == id.path_id)
+        });
+        if is_from_spare { Some(0) } else { self.attempts.iter().position(|attempt| attempt.id == id) }
     }
 
     /// Returns the `Late` event, unless it was already returned.

@@ -2,6 +2,7 @@
 
 mod conditional;
 mod outcomes;
+mod spares;
 mod timeouts;
 mod transmission;
 
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
+use gullwing_protocol::directory::RelayIndex;
 use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 use tokio::time::Instant;
@@ -56,6 +58,8 @@ pub(crate) struct RequestTable {
     /// Completed fetches with a lease, at most one per destination.
     subscriptions: BTreeMap<RequestId, RequestState>,
     conditional_requests: Vec<(Destination, ConditionalRequest)>,
+    /// The spares to which a middle has not sent a completed put, until the caller takes them.
+    unused_spares: Vec<RelayIndex>,
     /// The requests whose next attempt is due, by rank and age. Some may have ended since the last scan.
     due_requests: VecDeque<RequestId>,
     events: VecDeque<Event>,
@@ -84,6 +88,7 @@ impl RequestTable {
             requests: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             conditional_requests: Vec::new(),
+            unused_spares: Vec::new(),
             due_requests: VecDeque::new(),
             events: VecDeque::new(),
             reserved_length: ReservedLength::default(),

@@ -25,7 +25,7 @@ use crate::circuit::{Circuit, Hop};
 use crate::guard_link::GuardLink;
 use crate::link_table::LinkTable;
 use crate::path::{AttemptId, PathId};
-use crate::request::{Attempt, AttemptState, DIRECT_HOP_COUNT, RequestKind, RequestState};
+use crate::request::{Attempt, AttemptState, DIRECT_HOP_COUNT, RequestKind, RequestState, Spare, SpareState};
 use crate::sample::SAMPLE_LENGTH;
 use crate::timers::Timers;
 
@@ -42,6 +42,8 @@ const MAX_PATH_FAILURE_COUNT: usize = 3;
 /// The multiple of its timeout up to which a loss extends an attempt, and after which a probe checks that arriving
 /// responses are really queued on the link. It bounds what a relay gains by simulating either.
 const MAX_UNCHECKED_TIMEOUT_FACTOR: u32 = 3;
+/// How much longer a put with a spare waits on a path that has responded, so that the middle's own timer ends first.
+const SPARE_NOTICE_MARGIN: Duration = Duration::from_millis(120);
 
 /// The hop to which a timeout is attributed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,13 +83,25 @@ impl Attempt {
     fn has_path_responded(&self, circuit: &Circuit) -> bool {
         circuit.get_last_response_time(self.id.path_id) > Some(self.position.sent_at)
     }
-
-    fn get_new_report(&self, link: &GuardLink) -> SuspectedHop {
-        if self.ignores_report { SuspectedHop::None } else { get_reported_hop(link, self.id) }
-    }
 }
 
 impl RequestState {
+    /// Returns the spare of the last attempt, while its response is possible.
+    fn get_last_spare(&self) -> Option<Spare> {
+        self.get_active_spare(self.attempts.len().checked_sub(1)?)
+    }
+
+    /// Returns the hop of the last `attempt` that the guard has reported since it was sent. The middle replaces a
+    /// reported destination by its spare.
+    fn get_new_report(&self, attempt: &Attempt, link: &GuardLink) -> SuspectedHop {
+        let has_spare = self.get_last_spare().is_some_and(|spare| !link.silent_relays.contains(&spare.relay));
+        match get_reported_hop(link, attempt.id) {
+            SuspectedHop::Destination if has_spare => SuspectedHop::None,
+            _ if attempt.ignores_report => SuspectedHop::None,
+            hop => hop,
+        }
+    }
+
     /// Returns the time that the relays beyond the guard are allowed for the last attempt.
     pub fn get_relay_timeout(&self, circuit: &Circuit) -> Duration {
         let further_count = self.attempts.last().map_or(0, |attempt| attempt.count_hops() - DIRECT_HOP_COUNT);
@@ -129,7 +143,7 @@ impl RequestState {
 
     /// Returns when `attempt` times out.
     fn get_timeout_time(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink) -> Instant {
-        if attempt.state == AttemptState::Sent && attempt.get_new_report(link) != SuspectedHop::None {
+        if attempt.state == AttemptState::Sent && self.get_new_report(attempt, link) != SuspectedHop::None {
             return attempt.timer_started_at;
         }
         let timeout_time = self.get_guard_time(attempt, circuit) + link.get_request_timeout();
@@ -138,7 +152,10 @@ impl RequestState {
 
     /// Returns when the response to `attempt` should have reached the guard.
     fn get_guard_time(&self, attempt: &Attempt, circuit: &Circuit) -> Instant {
-        attempt.timer_started_at + self.get_relay_timeout(circuit) + attempt.backoff
+        let awaits_notice = self.get_last_spare().is_some_and(|spare| spare.state == SpareState::Withheld)
+            && attempt.has_path_responded(circuit);
+        let allowance = SPARE_NOTICE_MARGIN * awaits_notice.into();
+        attempt.timer_started_at + self.get_relay_timeout(circuit) + attempt.backoff + allowance
     }
 
     /// Returns until when the response to `attempt` may be queued behind those that are arriving on `link`.
@@ -194,11 +211,11 @@ impl RequestState {
     fn diagnose_timeout(&self, attempt: &Attempt, circuit: &Circuit, link: &GuardLink, now: Instant) -> SuspectedHop {
         let has_path_responded = attempt.has_path_responded(circuit);
         let is_path_kept = self.attempts.len() < self.kind.get_attempts_per_path()
-            && attempt.get_new_report(link) == SuspectedHop::None
+            && self.get_new_report(attempt, link) == SuspectedHop::None
             && circuit.get_last_response_time(attempt.id.path_id).is_some();
         if attempt.state == AttemptState::Shed || is_path_kept {
             SuspectedHop::None
-        } else if attempt.get_new_report(link) == SuspectedHop::Destination {
+        } else if self.get_new_report(attempt, link) == SuspectedHop::Destination {
             SuspectedHop::Destination
         } else if has_path_responded && attempt.is_chained() {
             SuspectedHop::Chain
@@ -234,7 +251,7 @@ impl RequestState {
         let attempt_index = self.attempts.len() - 1;
         let attempt = &self.attempts[attempt_index];
         let suspect = self.diagnose_timeout(attempt, circuit, link, now);
-        let is_reported = attempt.get_new_report(link) == suspect;
+        let is_reported = self.get_new_report(attempt, link) == suspect;
         if attempt.is_chained() && suspect != SuspectedHop::None && !is_reported {
             circuit.failure_times.insert(Hop::Chain, now);
         }
@@ -254,6 +271,9 @@ impl RequestState {
                     self.transmit_time = Some(now + link.get_request_timeout() + circuit.get_relay_timeout());
                 }
                 circuit.failure_times.insert(Hop::Destination(self.destination), now);
+                if let Some(spare) = self.get_last_spare().filter(|spare| spare.state == SpareState::Sent) {
+                    circuit.failure_times.insert(Hop::Destination(Destination::Relay(spare.relay)), now);
+                }
                 if !is_reported && circuit.get_last_response_time(attempt.id.path_id).is_none() {
                     circuit.failure_times.insert(Hop::Middle(attempt.id.path_id.middle), now);
                 }

@@ -91,7 +91,9 @@ impl State {
                 if let Some((key, exchange)) =
                     exchanges.find_map(|exchange| Some((exchange.find_attempt(id)?, exchange)))
                 {
-                    response.split_page().for_each(|part| exchange.handle_response(key, part, &mut self.context));
+                    response
+                        .split_page()
+                        .for_each(|part| exchange.handle_response(key, id.destination, part, &mut self.context));
                 } else if let Some(request) = (self.exchanges.iter_mut())
                     .filter(|exchange| exchange.circuit_id == circuit_id)
                     .find_map(|exchange| exchange.find_conditional_request(id))

@@ -15,6 +15,7 @@
 mod common_part;
 pub(crate) mod replay;
 mod shared_prefix;
+mod spare_put;
 
 use std::marker::PhantomData;
 
@@ -37,6 +38,8 @@ use self::common_part::{ACKNOWLEDGEMENT_LENGTH, FETCH_LENGTH, PART_KEY_LENGTH, g
 use self::replay::ReplayWindow;
 use self::shared_prefix::{FOLLOWER_LENGTH, LEADER_LENGTH};
 pub use self::shared_prefix::{PrefixTable, RequestBatch};
+pub use self::spare_put::PutId;
+use self::spare_put::{SPARE_FOLLOWER_LENGTH, SPARE_LEADER_LENGTH};
 use crate::cell::{Forward, ResponseEntry};
 
 const CHANNEL_ID_LENGTH: usize = 32;
@@ -103,8 +106,18 @@ pub struct DestinationLayer;
 
 impl Layer for DestinationLayer {
     const LABEL: &'static str = "gullwing/v1/destination-channel";
-    const REQUEST_LENGTHS: &'static [usize] =
-        &[88, FETCH_LENGTH, 184, ACKNOWLEDGEMENT_LENGTH, 416, 1178, LEADER_LENGTH, FOLLOWER_LENGTH];
+    const REQUEST_LENGTHS: &'static [usize] = &[
+        88,
+        FETCH_LENGTH,
+        184,
+        ACKNOWLEDGEMENT_LENGTH,
+        416,
+        1178,
+        LEADER_LENGTH,
+        SPARE_LEADER_LENGTH,
+        FOLLOWER_LENGTH,
+        SPARE_FOLLOWER_LENGTH,
+    ];
     const RESPONSE_LENGTHS: &'static [usize] = &[
         40,
         56,
@@ -304,8 +317,7 @@ impl<L: Layer> ClientChannel<L> {
         request: &L::Request,
         batch: &mut RequestBatch,
     ) -> Result<(SequenceNumber, Bytes), OnionError> {
-        let number = self.next_sequence_number;
-        self.next_sequence_number = number.checked_add(1).ok_or(OnionError::Exhausted)?;
+        let number = self.take_sequence_number()?;
         let header: [&[u8]; 2] = [&self.id.0, &number.to_le_bytes()];
         let key = self.keys.request_key();
         let length = select_length(REQUEST_HEADER_LENGTH, request, L::REQUEST_LENGTHS)?;
@@ -317,6 +329,12 @@ impl<L: Layer> ClientChannel<L> {
             None => seal_layer(key, build_nonce(number), &header, request, &[], length),
         };
         Ok((SequenceNumber(number), layer))
+    }
+
+    fn take_sequence_number(&mut self) -> Result<u32, OnionError> {
+        let number = self.next_sequence_number;
+        self.next_sequence_number = number.checked_add(1).ok_or(OnionError::Exhausted)?;
+        Ok(number)
     }
 
     /// Opens a response. The caller must tolerate repeated responses.
@@ -362,9 +380,8 @@ impl<L: Layer> ServerChannel<L> {
         let key = self.keys.request_key();
         let mut request = match (layer.len(), get_part_length(layer.len())) {
             (_, Some(part_length)) => common_part::open_request(key, number, ciphertext, part_length)?,
-            (length @ (LEADER_LENGTH | FOLLOWER_LENGTH), None) => {
-                shared_prefix::open_request(key, number, ciphertext, length == LEADER_LENGTH)?
-            }
+            (LEADER_LENGTH | FOLLOWER_LENGTH, None) => shared_prefix::open_request(key, number, ciphertext)?,
+            (SPARE_LEADER_LENGTH | SPARE_FOLLOWER_LENGTH, None) => spare_put::open_request(key, number, ciphertext)?,
             _ => open_layer(key, build_nonce(number), ciphertext, &[])?,
         };
         if !self.replay_window.insert(number) {

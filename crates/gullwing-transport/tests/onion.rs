@@ -200,6 +200,39 @@ fn rejects_a_leader_or_follower_with_any_modified_byte() {
     }
 }
 
+/// Returns a leader and a restored follower, each with its request, its spare and that relay's secret.
+fn seal_puts_with_spares() -> [(LongRequest, Forward, Forward, OnionSecret); 2] {
+    let (key, mut batch, mut table) =
+        (EphemeralKey::generate(&mut rand::rng()), RequestBatch::default(), PrefixTable::default());
+    let open_channel =
+        |secret: &OnionSecret| ClientChannel::<LongLayer>::with_key(&secret.build_descriptor(""), &key).unwrap();
+    [0, 1].map(|index| {
+        let (request, secret) = (build_long_request(0, index), generate_secret());
+        let (_, layer) = open_channel(&generate_secret()).seal_batched_request(&request, &mut batch).unwrap();
+        let put = table.restore_followers(1, vec![Forward::new(DESTINATION, layer)]).remove(0);
+        let (_, layer) = open_channel(&secret).seal_spare(&batch).unwrap().unwrap();
+        (request, put, Forward::new(DESTINATION, layer), secret)
+    })
+}
+
+#[test]
+fn a_spare_opens_its_own_put_and_no_other_or_modified_one() {
+    let puts = seal_puts_with_spares();
+    for (index, (request, put, spare, secret)) in puts.iter().enumerate() {
+        assert!(spare.is_spare() && !put.is_spare() && spare.get_put_id() == put.get_put_id());
+        let layer = put.restore_spare(spare).layer;
+        assert!(Cell::ToDestination { tag: CircuitTag(0), layer: layer.clone() }.encode().len() <= MAX_CELL_LENGTH);
+        assert_eq!(open_destination_layer(secret, &layer), Ok(*request));
+        let other_layer = puts[1 - index].1.restore_spare(spare).layer;
+        assert_eq!(open_destination_layer(secret, &other_layer), Err(OnionError::Unauthentic));
+        for offset in 0..layer.len() {
+            let mut changed = layer.to_vec();
+            changed[offset] ^= 1;
+            assert!(open_destination_layer(secret, &changed).is_err(), "index={index}, offset={offset}");
+        }
+    }
+}
+
 #[test]
 fn encrypts_the_prefix_of_a_retry_under_a_new_key() {
     let mut channel =

@@ -14,3 +14,4 @@ mod outages;
 mod relay_failures;
 mod revocations;
 mod send_tail;
+mod spare_puts;

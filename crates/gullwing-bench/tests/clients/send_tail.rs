@@ -1,6 +1,6 @@
 //! The slowest sends on a network whose relays are late at random, for shorter than their detection takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{DAY_MS, TIMEOUT};
+use crate::spare_puts::MIN_PUT_LENGTH;
 
 /// The time in which the relays open their sessions, and the clients make a first send.
 const WARM_UP_DURATION: Duration = Duration::from_secs(90);
@@ -58,7 +59,8 @@ struct Measurements {
     sends: Vec<(u128, Cause, bool)>,
     /// The first guard and middle that each client has addressed in its current send, and when it first put a fragment.
     paths: BTreeMap<u32, (u32, Option<(u32, Instant)>)>,
-    put_count: usize,
+    /// The last bytes of the tag of each put between relays, so that its copies count once.
+    put_ids: BTreeSet<[u8; 8]>,
     relay_datagram_count: usize,
     device_datagram_count: usize,
     device_byte_count: usize,
@@ -132,7 +134,12 @@ async fn measure_sends(seed: u64, scenario: Scenario) -> Measurements {
                 counts.device_byte_count += length;
             } else {
                 counts.relay_datagram_count += 1;
-                counts.put_count += cells().filter(|cell| matches!(cell, Cell::ToDestination { .. })).count();
+                counts.put_ids.extend(cells().filter_map(|cell| match cell {
+                    Cell::ToDestination { layer, .. } if layer.len() >= MIN_PUT_LENGTH => {
+                        layer[44..].first_chunk().copied()
+                    }
+                    _ => None,
+                }));
             }
         }
     });
@@ -164,7 +171,8 @@ async fn measure_sends(seed: u64, scenario: Scenario) -> Measurements {
                 let (guard, middle) = measurements.lock().paths[&index];
                 let (middle, put_time) = middle.unwrap();
                 let address = links[contact_index].mailbox().derive_address(directory.network_id(), Epoch(0));
-                let placement = directory.get_placement(Epoch(0), compute_placement_group(Epoch(0), &address, relay_count));
+                let placement =
+                    directory.get_placement(Epoch(0), compute_placement_group(Epoch(0), &address, relay_count));
                 let is_late =
                     |relay| find_delay(&episodes, relay, start..put_time + Duration::from_millis(250)).is_some();
                 let cause = match () {
@@ -193,10 +201,11 @@ fn format_percentiles(durations_ms: impl Iterator<Item = u128>) -> String {
 }
 
 fn print_measurements(name: &str, measurements: &Measurements) {
-    let Measurements { sends, put_count, relay_datagram_count, device_datagram_count, device_byte_count, .. } =
+    let Measurements { sends, put_ids, relay_datagram_count, device_datagram_count, device_byte_count, .. } =
         measurements;
-    let counts = [put_count, relay_datagram_count, device_datagram_count, device_byte_count];
-    let [puts, relay_datagrams, device_datagrams, device_bytes] = counts.map(|&count| count as f64 / sends.len() as f64);
+    let counts = [&put_ids.len(), relay_datagram_count, device_datagram_count, device_byte_count];
+    let [puts, relay_datagrams, device_datagrams, device_bytes] =
+        counts.map(|&count| count as f64 / sends.len() as f64);
     let mut lines = vec![format!("{name}: {}", format_percentiles(sends.iter().map(|send| send.0)))];
     lines.push(format!(
         "  per send: puts={puts:.2} relay_datagrams={relay_datagrams:.1} device_datagrams={device_datagrams:.1} \

@@ -205,6 +205,8 @@ impl Nodes {
                 self.cells_until_loss = self.cells_until_loss.map(|count| count - 1);
                 let mut channel = accept_channel::<MiddleLayer>(&self.relay_secrets[middle.0 as usize], &layer);
                 let (_, mut forwards) = channel.open_request(&layer).unwrap();
+                // Without spares, every late put needs the client's own hedge.
+                forwards.retain(|forward| !forward.is_spare());
                 let conditional_forwards: Vec<_> = forwards.extract_if(.., |forward| forward.is_conditional).collect();
                 let destinations = forwards.iter().map(|forward| forward.destination).collect();
                 let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);

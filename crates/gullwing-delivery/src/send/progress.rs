@@ -11,6 +11,8 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Table, Transaction};
 
 pub(super) const PROGRESS: Table<MessageId, UploadState> = Table::local("send_progress");
+/// Marks the assignment of a spare, which only a middle can have sent the fragment.
+const SPARE_FLAG: u8 = 0x80;
 
 /// The acknowledgements of a message.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -51,7 +53,7 @@ fn deserialize_first_put_time(reader: &mut impl io::Read) -> io::Result<Option<T
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct EnvelopeProgress {
     pub fragments: Vec<Fragment>,
-    /// The fragment index that each relay was last assigned. It is stored before the put.
+    /// The fragment index that each relay was last assigned, with [`SPARE_FLAG`] for a spare. It is stored before the put.
     pub assignments: Vec<(RelayIndex, u8)>,
     /// By fragment index, the relay that counts for it. No relay appears twice.
     pub holders: Vec<Option<NodeId>>,
@@ -73,7 +75,16 @@ impl EnvelopeProgress {
     }
 
     pub(crate) fn get_assignment(&self, relay: RelayIndex) -> Option<u8> {
-        self.assignments.iter().find(|&&(other_relay, _)| other_relay == relay).map(|&(_, index)| index)
+        self.assignments.iter().find(|&&(other_relay, _)| other_relay == relay).map(|&(_, index)| index & !SPARE_FLAG)
+    }
+
+    pub(crate) fn assign_spare(&mut self, fragment_index: u8, relay: RelayIndex) {
+        self.assign_fragment(fragment_index | SPARE_FLAG, relay);
+    }
+
+    /// Removes the assignments of `relays` as spares, unless an attempt has since assigned them a put of their own.
+    pub(crate) fn remove_spares(&mut self, relays: &[RelayIndex]) {
+        self.assignments.retain(|(relay, index)| index & SPARE_FLAG == 0 || !relays.contains(relay));
     }
 
     pub(crate) fn assign_fragment(&mut self, fragment_index: u8, relay: RelayIndex) {

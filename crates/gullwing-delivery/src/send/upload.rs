@@ -45,6 +45,8 @@ struct Put {
     is_late: bool,
     /// Whether no earlier put of the envelope, in any attempt, went to `relay`.
     is_first: bool,
+    /// The relay to which the middle sends it if `relay` is late.
+    spare: Option<Candidate>,
 }
 
 pub(super) enum UploadOutcome {
@@ -79,6 +81,8 @@ pub(super) struct Upload<'a> {
     /// The envelope indexes and relays of the puts that have left no fragment: the relay refused, or the guard had
     /// reported it as silent before its first put.
     unstored_puts: BTreeSet<(usize, RelayIndex)>,
+    /// The spares that have not been sent their fragment.
+    unused_spares: Vec<RelayIndex>,
     /// When each relay that is still reserved for repairs is released, the latest first.
     release_times: Vec<Instant>,
     relays_refusing_token: BTreeSet<RelayIndex>,
@@ -136,6 +140,7 @@ impl<'a> Upload<'a> {
             puts: BTreeMap::new(),
             failures: BTreeSet::new(),
             unstored_puts: BTreeSet::new(),
+            unused_spares: Vec::new(),
             release_times,
             resumed_hedge_time,
             relays_refusing_token: BTreeSet::new(),
@@ -151,7 +156,8 @@ impl<'a> Upload<'a> {
         accept_seal: impl FnOnce(&mut dyn Transaction) -> Result<bool, SendError> + Send,
     ) -> Result<Option<Self>, SendError> {
         let (positions, candidates) = (self.take_due_positions(), self.rank_candidates());
-        let new_puts = self.assign_fragments(positions, &candidates);
+        let mut new_puts = self.assign_fragments(positions, &candidates);
+        self.assign_spares(&mut new_puts, &candidates);
         self.is_stored = false;
         self.is_stored = self.store.write(|transaction| {
             let is_accepted = accept_seal(transaction)?;
@@ -274,9 +280,12 @@ impl<'a> Upload<'a> {
         self.progress.get_acknowledged_count() == usize::from(self.coding.fragment_count)
     }
 
-    fn handle_event(&mut self, Event { request_id, kind, .. }: Event) {
+    fn handle_event(&mut self, Event { request_id, destination, kind }: Event) {
+        self.unused_spares.extend(self.exchange.take_unused_spares());
+        self.progress.envelopes[0].remove_spares(&self.unused_spares);
         let Some(put) = self.puts.get_mut(&request_id) else { return };
-        let Put { position, relay, .. } = *put;
+        let position = put.position;
+        let relay = put.spare.filter(|spare| Destination::Relay(spare.index) == destination).unwrap_or(put.relay);
         match kind {
             EventKind::Fragment(_) => return,
             EventKind::Late => put.is_late = true,
@@ -357,6 +366,7 @@ impl<'a> Upload<'a> {
                 .filter(|stored| stored.get_first_manifest() == self.progress.get_first_manifest())
                 .ok_or(SendError::NotQueued)?;
             self.progress.copy_assignments(&stored);
+            self.progress.envelopes[0].remove_spares(&self.unused_spares);
             let new_puts = self.assign_fragments(positions, &candidates);
             if stored.copy_assignments(&self.progress) {
                 PROGRESS.put(transaction, &self.message.id, &stored)?;
@@ -372,7 +382,9 @@ impl<'a> Upload<'a> {
         for put @ Put { position, relay, .. } in new_puts {
             let fragments = &self.progress.envelopes[position.envelope_index].fragments;
             let request = Request::Put(Box::new(fragments[usize::from(position.fragment_index)].clone()));
-            self.puts.insert(self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone()), put);
+            let request_id = self.exchange.submit(Destination::Relay(relay.index), move |_| request.clone());
+            put.spare.into_iter().for_each(|spare| self.exchange.set_spare(request_id, spare.index));
+            self.puts.insert(request_id, put);
         }
     }
 
@@ -400,12 +412,34 @@ impl<'a> Upload<'a> {
                     self.unstored_puts.insert((position.envelope_index, relay.index));
                 }
                 envelope.assign_fragment(position.fragment_index, relay.index);
-                new_puts.push(Put { position, relay, is_late: false, is_first });
+                new_puts.push(Put { position, relay, is_late: false, is_first, spare: None });
                 false
             });
         }
         new_puts.sort_by_key(|put| (put.position.envelope_index, put.position.fragment_index));
         new_puts
+    }
+
+    /// Gives each of the first `puts` of a message of one envelope a spare of its own, so that no relay can get a second
+    /// index from the middle. The reserved relays stay unused.
+    fn assign_spares(&mut self, puts: &mut [Put], candidates: &[Candidate]) {
+        let [envelope] = &mut self.progress.envelopes[..] else { return };
+        let unused_relays =
+            candidates.iter().filter(|relay| envelope.get_assignment(relay.index).is_none()).collect_vec();
+        if unused_relays.len() < puts.len() + self.release_times.len() {
+            return;
+        }
+        let indexes = unused_relays.iter().map(|relay| relay.index).collect_vec();
+        let reported_relays = self.exchange.list_reported_relays(&indexes);
+        let is_usable = |&&Candidate { index, .. }: &&Candidate| {
+            !(reported_relays.contains(&index) || self.unknown_relays.contains_key(&index))
+                && !self.exchange.is_silent(index)
+                && self.exchange.get_overlap(index).is_none()
+        };
+        for (put, &spare) in puts.iter_mut().zip(unused_relays.into_iter().filter(is_usable)) {
+            envelope.assign_spare(put.position.fragment_index, spare.index);
+            put.spare = Some(spare);
+        }
     }
 
     /// Returns the request of a put for `position` that no middle has forwarded. First puts take precedence.
@@ -484,6 +518,7 @@ impl<'a> Upload<'a> {
             }
             Some(stored) => {
                 self.progress.merge_progress(stored);
+                self.progress.envelopes[0].remove_spares(&self.unused_spares);
                 PROGRESS.put(transaction, &self.message.id, &self.progress)
             }
             None => Ok(()),

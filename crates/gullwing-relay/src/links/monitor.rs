@@ -111,6 +111,17 @@ impl Links {
         self.monitor.is_active()
     }
 
+    /// Returns the time in which `relay` should answer a request that needs no work, or `None` if it is slow or may be down.
+    pub(crate) fn get_expected_round_trip_time(&self, relay: &RelayEntry) -> Option<Duration> {
+        if self.monitor.slow_relays.is_listed(relay.index) || self.is_suspected(&relay.node.id) {
+            return None;
+        }
+        // Without a session, a handshake precedes the request.
+        let session_time =
+            self.datagrams.as_ref().and_then(|endpoint| endpoint.get_session_round_trip_time(&relay.node.id));
+        Some(session_time.unwrap_or_else(|| 2 * self.get_round_trip_time()))
+    }
+
     /// Sends the scheduled probes of `relay` and the hints that follow from them. Called after each tick.
     pub(crate) fn monitor_next_hops(&mut self, relay: &RelayEntry, directory: &DirectoryView, time: Timestamp) {
         let calendar = &directory.parameters().calendar;

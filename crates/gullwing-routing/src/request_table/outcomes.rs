@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::request::{Refusal, Response};
 use gullwing_transport::cell::{Destination, ForwardFailure, MAX_CHAIN_ALLOWANCE};
@@ -10,20 +11,21 @@ use super::RequestTable;
 use crate::context::Context;
 use crate::path::{AttemptId, PathId};
 use crate::request::{
-    Attempt, AttemptState, DIRECT_HOP_COUNT, EventKind, RequestId, RequestKind, RequestState, SHORT_RESPONSE_LENGTH,
+    Attempt, AttemptState, DIRECT_HOP_COUNT, Event, EventKind, RequestId, RequestKind, RequestState,
+    SHORT_RESPONSE_LENGTH,
 };
 
 /// The number of queued events, about 8 MB, from which pushes are dropped. The next fetch returns their fragments.
 const MAX_EVENT_COUNT: usize = 8192;
 
 /// A request, and the index of one of its attempts.
-type AttemptKey = (RequestId, usize);
+pub(super) type AttemptKey = (RequestId, usize);
 
 impl RequestTable {
     /// Responses arrive roughly in the order of the requests, so the search is short.
     pub fn find_attempt(&self, id: AttemptId) -> Option<AttemptKey> {
         let mut requests = self.requests.values().chain(self.subscriptions.values());
-        requests.find_map(|request| Some((request.id, request.attempts.iter().position(|attempt| attempt.id == id)?)))
+        requests.find_map(|request| Some((request.id, request.find_attempt(id)?)))
     }
 
     /// Applies `failure` to the unanswered attempts on a path, or only to those for `destination`. A middle's notice
@@ -45,6 +47,13 @@ impl RequestTable {
             }
             return;
         }
+        let replaced_puts = match destination.filter(|_| self.circuit_id.direction() == Direction::Send) {
+            Some(destination) => self.handle_spare_report(path_id, destination, failure, context),
+            None => Vec::new(),
+        };
+        if self.circuit_id.direction() == Direction::Send && matches!(failure, ForwardFailure::Late { .. }) {
+            return;
+        }
         let is_affected = |&&Attempt { id, state, .. }: &&Attempt| {
             state == AttemptState::Sent
                 && id.path_id == path_id
@@ -52,13 +61,19 @@ impl RequestTable {
         };
         let attempts = self.requests.values().flat_map(|request| &request.attempts);
         for id in attempts.filter(is_affected).map(|attempt| attempt.id).collect::<Vec<_>>() {
-            if let Some(key) = self.find_attempt(id) {
+            if let Some(key) = self.find_attempt(id).filter(|key| !replaced_puts.contains(key)) {
                 self.fail_attempt(key, destination.is_some(), failure, context);
             }
         }
     }
 
-    fn fail_attempt(&mut self, key: AttemptKey, is_from_middle: bool, failure: ForwardFailure, context: &mut Context) {
+    pub(super) fn fail_attempt(
+        &mut self,
+        key: AttemptKey,
+        is_from_middle: bool,
+        failure: ForwardFailure,
+        context: &mut Context,
+    ) {
         let ((request_id, attempt_index), now) = (key, context.now);
         self.handle_change(now);
         if is_from_middle {
@@ -107,7 +122,7 @@ impl RequestTable {
     }
 
     /// Records that the middle has the prefix of a put to which it has responded, for all the puts that share it.
-    fn confirm_leader(&mut self, (request_id, attempt_index): AttemptKey, context: &Context) {
+    pub(super) fn confirm_leader(&mut self, (request_id, attempt_index): AttemptKey, context: &Context) {
         let Some(request) = self.requests.get(&request_id).filter(|request| request.kind == RequestKind::Send) else {
             return;
         };
@@ -121,7 +136,8 @@ impl RequestTable {
         }
     }
 
-    pub fn handle_response(&mut self, key: AttemptKey, response: Response, context: &mut Context) {
+    /// Handles the `response` of `source`, which is the attempt's destination or its spare.
+    pub fn handle_response(&mut self, key: AttemptKey, source: Destination, response: Response, context: &mut Context) {
         let (request_id, attempt_index) = key;
         self.handle_change(context.now);
         if response.is_push() {
@@ -140,6 +156,10 @@ impl RequestTable {
             self.requests.values_mut().for_each(RequestState::restart_after_silence);
         }
         let Some(request) = self.requests.get_mut(&request_id) else { return };
+        let is_from_spare = source != request.destination;
+        if is_from_spare && response != Response::Saved {
+            return self.fail_spare(request_id, context);
+        }
         // An earlier relay of a chain gets this refusal by sending the request in a role that it does not have.
         if response == Response::Refused(Refusal::NotCandidate) && request.attempts[attempt_index].is_chained() {
             return;
@@ -156,7 +176,7 @@ impl RequestTable {
                 (now, link.confirmed_position.max(Some(attempt.position)));
             if is_first {
                 let relay_time = (now - attempt.position.sent_at).saturating_sub(link.round_trip.smoothed());
-                if request.kind != RequestKind::Acknowledgement {
+                if request.kind != RequestKind::Acknowledgement && !is_from_spare {
                     context.circuits[self.circuit_id]
                         .relay_round_trip
                         .add_sample(relay_time * DIRECT_HOP_COUNT / attempt.count_hops());
@@ -173,15 +193,18 @@ impl RequestTable {
             request.transmit_time.take_if(|_| is_last_attempt);
         }
         if let Some(response) = final_response {
-            self.complete_request(request_id, response);
+            self.complete_request(key, source, response);
         }
     }
 
-    fn complete_request(&mut self, request_id: RequestId, response: Response) {
+    fn complete_request(&mut self, (request_id, attempt_index): AttemptKey, source: Destination, response: Response) {
         let Some(mut request) = self.requests.remove(&request_id) else { return };
+        if source == request.destination {
+            self.record_unused_spare(&request, attempt_index);
+        }
         let is_subscribed = matches!(request.kind, RequestKind::Fetch { is_subscription: true, .. })
             && matches!(response, Response::FetchEnd { .. });
-        self.events.push_back(request.build_event(EventKind::Completed(response)));
+        self.events.push_back(Event { request_id, destination: source, kind: EventKind::Completed(response) });
         if is_subscribed {
             request.attempts.iter_mut().for_each(|attempt| attempt.reservation.release_all());
             self.subscriptions.retain(|_, other| other.destination != request.destination);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
-use gullwing_transport::cell::{Forward, MAX_CELL_LENGTH, STATUS_LIFETIME};
+use gullwing_transport::cell::{Destination, Forward, MAX_CELL_LENGTH, STATUS_LIFETIME};
 use gullwing_transport::onion::{RequestBatch, pack_entries};
 use tokio::time::Instant;
 
@@ -15,18 +15,37 @@ use crate::guard_link::{CellPosition, GuardStatus, LinkId, Transport};
 use crate::guard_selection::{LinkQuery, LinkSelection};
 use crate::overlap::RelayContact;
 use crate::path::{AttemptId, PathId};
-use crate::request::{Attempt, AttemptState, Page, RequestId, RequestKind, SHORT_RESPONSE_LENGTH};
+use crate::request::{Attempt, AttemptState, Page, RequestId, RequestKind, SHORT_RESPONSE_LENGTH, SpareState};
 use crate::timers::Timers;
 
 /// The attempts that a silent middle counts as. The retries to a dead destination would otherwise try every dead middle,
 /// and three such failures replace a working guard.
 const SILENT_MIDDLE_USE_COUNT: usize = 2;
+/// The spares that fit a cell beside two followers.
+const SPARES_PER_CELL: usize = 3;
 
 /// The attempts that leave together on one path.
 struct Batch {
     path_id: PathId,
     forwards: Vec<(RequestId, Forward)>,
+    /// The spares of those.
+    spares: Vec<Forward>,
     prefix: RequestBatch,
+}
+
+/// Returns `forwards` with `spares` in the room that each pair of followers leaves in its cell.
+fn insert_spares(forwards: Vec<Forward>, spares: Vec<Forward>) -> Vec<Forward> {
+    let (mut entries, mut spares, mut follower_count) = (Vec::new(), spares.into_iter(), 0);
+    for forward in forwards {
+        follower_count = if forward.is_abbreviated() { follower_count + 1 } else { 0 };
+        entries.push(forward);
+        if follower_count == 2 {
+            entries.extend(spares.by_ref().take(SPARES_PER_CELL));
+            follower_count = 0;
+        }
+    }
+    entries.extend(spares);
+    entries
 }
 
 impl RequestTable {
@@ -93,7 +112,12 @@ impl RequestTable {
                     (0, self.reserved_length.get() + usize::from(fragment_count) * MAX_CELL_LENGTH);
             }
             if batches.is_empty() {
-                let create_batch = |path_id| Batch { path_id, forwards: Vec::new(), prefix: RequestBatch::default() };
+                let create_batch = |path_id| Batch {
+                    path_id,
+                    forwards: Vec::new(),
+                    spares: Vec::new(),
+                    prefix: RequestBatch::default(),
+                };
                 batches.extend(context.rank_paths(self.circuit_id, link_id).into_iter().map(create_batch));
                 self.check_guard_status(link_id, context);
                 self.schedule_scan(context.now);
@@ -133,8 +157,8 @@ impl RequestTable {
         let (request_ids, mut forwards): (Vec<_>, Vec<_>) = batch.forwards.into_iter().unzip();
         forwards.extend(conditional_forwards);
         let mut request_ids = request_ids.iter();
-        for entries in pack_entries(forwards) {
-            let entry_ids = request_ids.by_ref().take(entries.len());
+        for entries in pack_entries(insert_spares(forwards, batch.spares)) {
+            let entry_ids = request_ids.by_ref().take(entries.iter().filter(|entry| !entry.is_spare()).count());
             let position = link.send_cell(path.seal_cell(entries, link_id, &mut context.rng)?, context.now);
             for id in entry_ids {
                 let attempt = self.requests.get_mut(id).and_then(|request| request.attempts.last_mut());
@@ -216,6 +240,14 @@ impl RequestTable {
         let content = (request.build_request)(channel.binding());
         request.kind = RequestKind::new(&content);
         let (sequence_number, layer) = channel.seal_batched_request(&content.abbreviate(), &mut batch.prefix)?;
+        if let Some(spare) = request.spare.as_mut().filter(|_| request.attempts.is_empty()) {
+            let destination = Destination::Relay(spare.relay);
+            let channel = path.get_or_create_channel(destination, directory).ok();
+            if let Some((number, layer)) = channel.and_then(|channel| channel.seal_spare(&batch.prefix).ok()?) {
+                (spare.sequence_number, spare.state) = (Some(number), SpareState::Withheld);
+                batch.spares.push(Forward::new(destination, layer));
+            }
+        }
         let chain_length = std::mem::replace(&mut request.chain_length, 1);
         let id = AttemptId { sequence_number, destination, path_id };
         let forward = Forward { is_chained: chain_length > 1, ..Forward::new(destination, layer) };
@@ -240,6 +272,7 @@ impl RequestTable {
             reservation: link.window.reserve(reserved_length, &self.reserved_length, now),
             unconfirmed_leader: leader.map(|&(id, _)| id).filter(|_| forward.is_abbreviated()),
             ignores_report,
+            is_refused: false,
             page: Page::default(),
         });
         link.expect_response(request.get_relay_timeout(circuit), now);

@@ -1,11 +1,11 @@
 //! Lets the puts of one envelope send their common manifest to the middle once (`journal/compact-fragments.md`).
 //!
-//! The start of a longest request, its *prefix*, is encrypted under a key of its own and moved to the end of the layer,
-//! where it is the associated data of the remainder.
+//! The start of a longest request, its *prefix*, is encrypted under a key of its own and moved to the end of the layer.
+//! The remainder is encrypted under the request's *body key*. Together they are the *body*, which the tag authenticates.
 //!
 //! ```text
-//! leader:      header | AES-256-GCM(remainder)              | tag | AES-256-CTR(prefix)
-//! follower:    header | AES-256-GCM(remainder | prefix key) | tag | the leader's encrypted prefix
+//! leader:      header | tag | AES-256-CTR(remainder)              | AES-256-CTR(prefix)
+//! follower:    header | tag | AES-256-CTR(remainder | prefix key) | the leader's encrypted prefix
 //! abbreviated: a follower with only the first bytes of that prefix, from which the middle restores it
 //! ```
 
@@ -21,7 +21,9 @@ use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::Entry;
 use zeroize::Zeroizing;
 
-use super::{MAX_DESTINATION_LAYER_LENGTH, OnionError, build_nonce, open_layer, seal_layer};
+use super::{
+    MAX_DESTINATION_LAYER_LENGTH, OnionError, REQUEST_HEADER_LENGTH, TAG_LENGTH, build_nonce, open_layer, seal_layer,
+};
 use crate::cell::Forward;
 
 /// A put's variant number and its manifest for n = 5. With a smaller n the prefixes differ, so every put is a leader.
@@ -29,6 +31,7 @@ const PREFIX_LENGTH: usize = 765;
 const REMAINDER_LENGTH: usize = MAX_PAYLOAD_LENGTH - PREFIX_LENGTH;
 pub(super) const LEADER_LENGTH: usize = MAX_DESTINATION_LAYER_LENGTH;
 pub(super) const FOLLOWER_LENGTH: usize = LEADER_LENGTH + size_of::<PrefixKey>();
+pub(super) const BODY_OFFSET: usize = REQUEST_HEADER_LENGTH + TAG_LENGTH;
 const ABBREVIATED_LENGTH: usize = FOLLOWER_LENGTH - PREFIX_LENGTH + size_of::<PrefixId>();
 
 /// About 4 MB, and at most 40 MB. A middle serves its guards in turn, so this must exceed their number several times.
@@ -38,6 +41,7 @@ type Prefix = [u8; PREFIX_LENGTH];
 /// The start of an encrypted prefix.
 type PrefixId = [u8; 8];
 type PrefixKey = Zeroizing<[u8; 32]>;
+pub(super) type BodyKey = Zeroizing<[u8; 16]>;
 
 struct SealedPrefix {
     key: PrefixKey,
@@ -47,7 +51,17 @@ struct SealedPrefix {
 
 /// Requests that are sent together on one channel to a middle. It holds the prefix of their last leader.
 #[derive(Default)]
-pub struct RequestBatch(Option<Box<SealedPrefix>>);
+pub struct RequestBatch {
+    prefix: Option<Box<SealedPrefix>>,
+    /// The last leader or follower, without abbreviation.
+    last_put: Option<(BodyKey, Bytes)>,
+}
+
+impl RequestBatch {
+    pub(super) fn get_last_put(&self) -> Option<&(BodyKey, Bytes)> {
+        self.last_put.as_ref()
+    }
+}
 
 impl Forward {
     /// Returns whether the middle forwards this only if it also receives its leader.
@@ -56,17 +70,25 @@ impl Forward {
     }
 }
 
-fn derive_prefix_key(request_key: &[u8; 32], sequence_number: u32) -> PrefixKey {
-    Zeroizing::new(compute_hash("gullwing/v1/prefix-key", &(request_key, sequence_number)))
+fn derive_body_key(request_key: &[u8; 32], sequence_number: u32) -> BodyKey {
+    let hash = Zeroizing::new(compute_hash("gullwing/v5/body-key", &(request_key, sequence_number)));
+    Zeroizing::new(*hash.first_chunk().expect("a hash has 32 bytes"))
 }
 
-/// Encrypts or decrypts `prefix`. The counter starts at zero, because `key` encrypts only one plaintext.
-fn apply_keystream(key: &PrefixKey, mut prefix: Prefix) -> Prefix {
-    UnboundCipherKey::new(&AES_256, key.as_ref())
+fn derive_remainder_key(body_key: &BodyKey) -> Zeroizing<[u8; 32]> {
+    Zeroizing::new(compute_hash("gullwing/v5/remainder-key", &**body_key))
+}
+
+fn derive_prefix_key(leader_key: &BodyKey) -> PrefixKey {
+    Zeroizing::new(compute_hash("gullwing/v5/prefix-key", &**leader_key))
+}
+
+/// Encrypts or decrypts `bytes`. The counter starts at zero, because `key` encrypts only one plaintext.
+fn apply_keystream(key: &[u8; 32], bytes: &mut [u8]) {
+    UnboundCipherKey::new(&AES_256, key)
         .and_then(EncryptingKey::ctr)
-        .and_then(|key| key.less_safe_encrypt(&mut prefix, EncryptionContext::Iv128([0; 16].into())))
+        .and_then(|key| key.less_safe_encrypt(bytes, EncryptionContext::Iv128([0; 16].into())))
         .expect("AES-256-CTR accepts a 32-byte key and any input length");
-    prefix
 }
 
 /// Returns an abbreviated follower if the last leader of `batch` has the prefix of `request`, and otherwise a leader.
@@ -79,38 +101,52 @@ pub(super) fn seal_request(
 ) -> Bytes {
     let mut content = [0; MAX_PAYLOAD_LENGTH];
     request.serialize(&mut content.as_mut_slice()).expect("the caller has checked the length");
-    let (&plaintext, _) = content.split_first_chunk().expect("the prefix is part of the content");
-    let remainder: &[u8; REMAINDER_LENGTH] = content.last_chunk().expect("the remainder is part of the content");
-    let nonce = build_nonce(number);
-    if let Some(prefix) = batch.0.as_ref().filter(|prefix| prefix.plaintext == plaintext) {
-        let content = (remainder, &*prefix.key);
-        let layer = seal_layer(request_key, nonce, header, &content, &prefix.ciphertext, FOLLOWER_LENGTH);
-        return layer.slice(..ABBREVIATED_LENGTH);
-    }
-    let key = derive_prefix_key(request_key, number);
-    let prefix =
-        batch.0.insert(Box::new(SealedPrefix { ciphertext: apply_keystream(&key, plaintext), key, plaintext }));
-    seal_layer(request_key, nonce, header, remainder, &prefix.ciphertext, LEADER_LENGTH)
+    let (&plaintext, remainder) = content.split_first_chunk().expect("the prefix is part of the content");
+    let (body_key, mut body) = (derive_body_key(request_key, number), Vec::with_capacity(FOLLOWER_LENGTH));
+    body.extend_from_slice(remainder);
+    let (prefix, sent_length) = match batch.prefix.take().filter(|prefix| prefix.plaintext == plaintext) {
+        Some(prefix) => {
+            body.extend_from_slice(&*prefix.key);
+            (prefix, ABBREVIATED_LENGTH)
+        }
+        None => {
+            let mut prefix = SealedPrefix { key: derive_prefix_key(&body_key), plaintext, ciphertext: plaintext };
+            apply_keystream(&prefix.key, &mut prefix.ciphertext);
+            (Box::new(prefix), LEADER_LENGTH)
+        }
+    };
+    apply_keystream(&derive_remainder_key(&body_key), &mut body);
+    body.extend_from_slice(&prefix.ciphertext);
+    let layer = seal_layer(request_key, build_nonce(number), header, &(), &body, BODY_OFFSET + body.len());
+    *batch = RequestBatch { prefix: Some(prefix), last_put: Some((body_key, layer.clone())) };
+    layer.slice(..sent_length)
 }
 
-/// Opens `body`, which is a leader or a follower without its header.
+/// Opens `ciphertext`, which is a leader or a follower without its header.
 pub(super) fn open_request<T: BorshDeserialize>(
     request_key: &[u8; 32],
     number: u32,
-    body: &[u8],
-    is_leader: bool,
+    ciphertext: &[u8],
 ) -> Result<T, OnionError> {
-    let ((ciphertext, prefix), nonce) =
-        (body.split_last_chunk().expect("both forms have a prefix"), build_nonce(number));
-    let (remainder, key): ([u8; REMAINDER_LENGTH], _) = if is_leader {
-        (open_layer(request_key, nonce, ciphertext, prefix)?, derive_prefix_key(request_key, number))
-    } else {
-        open_layer(request_key, nonce, ciphertext, prefix).map(|(remainder, key)| (remainder, PrefixKey::new(key)))?
+    let (tag, body) = ciphertext.split_at(TAG_LENGTH);
+    open_layer::<()>(request_key, build_nonce(number), tag, body)?;
+    decrypt_body(&derive_body_key(request_key, number), body)
+}
+
+/// Decrypts the authenticated `body` of a leader or a follower.
+pub(super) fn decrypt_body<T: BorshDeserialize>(body_key: &BodyKey, body: &[u8]) -> Result<T, OnionError> {
+    let mut content = [0; MAX_PAYLOAD_LENGTH + size_of::<PrefixKey>()];
+    let (prefix, remainder) = content[..body.len()].split_at_mut(PREFIX_LENGTH);
+    let (sealed_remainder, sealed_prefix) = body.split_at(remainder.len());
+    remainder.copy_from_slice(sealed_remainder);
+    apply_keystream(&derive_remainder_key(body_key), remainder);
+    let prefix_key = match remainder[REMAINDER_LENGTH..].first_chunk() {
+        Some(&key) => PrefixKey::new(key),
+        None => derive_prefix_key(body_key),
     };
-    let mut content = [0; MAX_PAYLOAD_LENGTH];
-    content[..PREFIX_LENGTH].copy_from_slice(&apply_keystream(&key, *prefix));
-    content[PREFIX_LENGTH..].copy_from_slice(&remainder);
-    T::deserialize(&mut content.as_slice()).map_err(|_| OnionError::Malformed)
+    prefix.copy_from_slice(sealed_prefix);
+    apply_keystream(&prefix_key, prefix);
+    T::deserialize(&mut &content[..MAX_PAYLOAD_LENGTH]).map_err(|_| OnionError::Malformed)
 }
 
 #[derive(Default)]

@@ -1,0 +1,92 @@
+//! Holders become late or silent just before a send, so that no relay has detected it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gullwing_testnet::network::{Machine, Packet, Route, Transit};
+use gullwing_transport::cell::Cell;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::fixture::{Fixture, TIMEOUT, run_all_seeds};
+
+/// Longer than any other request of these tests, such as a validator's probe.
+pub const MIN_PUT_LENGTH: usize = 1292;
+
+/// Saves a first message, and then delays the packets of `late_count` of its holders. Returns the distinct puts that each
+/// relay is sent afterwards, and those holders.
+async fn delay_holders(
+    fixture: &mut Fixture,
+    late_count: usize,
+    delay: Duration,
+) -> (Arc<Mutex<BTreeMap<Machine, BTreeSet<Bytes>>>>, Vec<Machine>) {
+    // The relays open their sessions.
+    sleep(Duration::from_secs(90)).await;
+    let holders = fixture.save_text("first", TIMEOUT).await.relays;
+    sleep(Duration::from_secs(2)).await;
+    let indexes = rand::seq::index::sample(&mut fixture.world.fork_rng(), holders.len(), late_count);
+    let machines = Vec::from_iter(indexes.iter().map(|index| fixture.find_machine(holders[index])));
+    let puts = Arc::new(Mutex::new(BTreeMap::<_, BTreeSet<_>>::new()));
+    let (tap_puts, late_machines) = (Arc::clone(&puts), machines.clone());
+    fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+        transit.delay += delay * late_machines.contains(&route.source).into();
+        for cell in packet.list_frames().iter().flat_map(|frame| Cell::decode(frame)) {
+            if let Cell::ToDestination { layer, .. } = cell
+                && layer.len() >= MIN_PUT_LENGTH
+            {
+                tap_puts.lock().entry(route.destination).or_default().insert(layer);
+            }
+        }
+    });
+    (puts, machines)
+}
+
+/// A send without a fault takes 255 ms, and one with a hedge of the client 585.
+#[test]
+fn each_late_holder_costs_one_put_and_no_round_trip_of_the_client() {
+    for (late_count, delay_ms) in [(0, 0), (1, 300), (2, 2000), (3, 60_000)] {
+        run_all_seeds(async |mut fixture| {
+            let (puts, late_machines) = delay_holders(&mut fixture, late_count, Duration::from_millis(delay_ms)).await;
+            let holders = fixture.save_text("second", Duration::from_millis(450)).await.relays;
+            let holders = BTreeSet::from_iter(holders.into_iter().map(|id| fixture.find_machine(id)));
+            assert!(holders.len() == 5 && late_machines.iter().all(|machine| !holders.contains(machine)));
+            sleep(Duration::from_secs(1)).await;
+            let put_counts = Vec::from_iter(puts.lock().values().map(BTreeSet::len));
+            assert_eq!(put_counts, vec![1; 5 + late_count], "late_count={late_count}");
+        });
+    }
+}
+
+#[test]
+fn a_message_that_spares_have_saved_survives_the_loss_of_the_late_holders_and_of_two_others() {
+    run_all_seeds(async |mut fixture| {
+        let (_, late_machines) = delay_holders(&mut fixture, 2, Duration::from_secs(2)).await;
+        fixture.assert_delivered_once(&["first"]).await;
+        let holders = fixture.save_text("second", Duration::from_secs(1)).await.relays;
+        let indexes = rand::seq::index::sample(&mut fixture.world.fork_rng(), holders.len(), 2);
+        let lost_machines = Vec::from_iter(indexes.iter().map(|index| fixture.find_machine(holders[index])));
+        late_machines.into_iter().chain(lost_machines).for_each(|machine| fixture.world.crash_machine(machine));
+        fixture.assert_delivered_once(&["second"]).await;
+    });
+}
+
+/// Beside the five spares and the two reserved relays, a list of 14 has only two for such hedges.
+#[test]
+fn unused_spares_serve_the_hedges_of_other_fragments() {
+    run_all_seeds(async |mut fixture| {
+        let (puts, _) = delay_holders(&mut fixture, 1, TIMEOUT).await;
+        let (tap_puts, mut silent_machines) = (Arc::clone(&puts), BTreeSet::new());
+        fixture.world.network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+            // Each of the next five relays falls silent at its first put.
+            let puts = tap_puts.lock();
+            if (6..=10).contains(&puts.len()) && puts.len() - 5 > silent_machines.len() {
+                silent_machines.insert(route.destination);
+            }
+            transit.copy_count *= usize::from(!silent_machines.contains(&route.source));
+        });
+        fixture.save_text("second", Duration::from_secs(4)).await;
+        assert_eq!(puts.lock().len(), 11);
+    });
+}
