@@ -42,7 +42,7 @@ impl Middle {
             prefixes: PrefixTable::default(),
             responses: ResponseBuffer::new(coding.fragment_count.into()),
             chains: PendingChains::default(),
-            spares: SparePuts::new(),
+            spares: SparePuts::default(),
         }
     }
 
@@ -92,6 +92,10 @@ impl Middle {
     /// Sends the spares that are due, and tells each client which relay was late.
     fn send_due_spares(&mut self, context: &mut RelayContext) {
         while let Some(DueSpare { handle, forward, late_destination }) = self.spares.pop_due_spare(context.now) {
+            // Congestion must not increase the traffic. A refused put has added none.
+            if late_destination.is_some() && !context.links.get_network_delay().is_zero() {
+                continue;
+            }
             let Some((channel, own)) = self.channels.get_mut(handle).zip(context.get_own_entry()) else { continue };
             channel.state.add_requests(1, 0);
             context.metrics.sent_spares.inc();

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::fixture::{Fixture, TIMEOUT, run_all_seeds};
 
-/// Longer than any other request of these tests, such as a validator's probe.
+/// Longer than any other request.
 pub const MIN_PUT_LENGTH: usize = 1292;
 
 /// Saves a first message, and then delays the packets of `late_count` of its holders. Returns the distinct puts that each
@@ -22,21 +22,26 @@ async fn delay_holders(
     late_count: usize,
     delay: Duration,
 ) -> (Arc<Mutex<BTreeMap<Machine, BTreeSet<Bytes>>>>, Vec<Machine>) {
-    // The relays open their sessions.
-    sleep(Duration::from_secs(90)).await;
     let holders = fixture.save_text("first", TIMEOUT).await.relays;
     sleep(Duration::from_secs(2)).await;
     let indexes = rand::seq::index::sample(&mut fixture.world.fork_rng(), holders.len(), late_count);
     let machines = Vec::from_iter(indexes.iter().map(|index| fixture.find_machine(holders[index])));
     let puts = Arc::new(Mutex::new(BTreeMap::<_, BTreeSet<_>>::new()));
-    let (tap_puts, late_machines) = (Arc::clone(&puts), machines.clone());
+    // The validator's probes have puts too, through other middles.
+    let (tap_puts, late_machines, mut middles) = (Arc::clone(&puts), machines.clone(), BTreeSet::new());
     fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
         transit.delay += delay * late_machines.contains(&route.source).into();
         for cell in packet.list_frames().iter().flat_map(|frame| Cell::decode(frame)) {
-            if let Cell::ToDestination { layer, .. } = cell
-                && layer.len() >= MIN_PUT_LENGTH
-            {
-                tap_puts.lock().entry(route.destination).or_default().insert(layer);
+            match cell {
+                Cell::ToGuard { middle, .. } if route.source == Machine::Client(0) => {
+                    middles.insert(Machine::Relay(middle.0));
+                }
+                Cell::ToDestination { layer, .. }
+                    if middles.contains(&route.source) && layer.len() >= MIN_PUT_LENGTH =>
+                {
+                    tap_puts.lock().entry(route.destination).or_default().insert(layer);
+                }
+                _ => {}
             }
         }
     });
@@ -84,7 +89,7 @@ fn unused_spares_serve_the_hedges_of_other_fragments() {
             if (6..=10).contains(&puts.len()) && puts.len() - 5 > silent_machines.len() {
                 silent_machines.insert(route.destination);
             }
-            transit.copy_count *= usize::from(!silent_machines.contains(&route.source));
+            transit.copy_count *= u8::from(!silent_machines.contains(&route.source));
         });
         fixture.save_text("second", Duration::from_secs(4)).await;
         assert_eq!(puts.lock().len(), 11);

@@ -1,6 +1,7 @@
 //! Sends a put to the spare that its client has named, if its own relay is late or refuses it.
 //!
 //! That costs a send one round trip between relays, where the client's own hedge costs one through all three hops.
+//! A put is late only in comparison with the others of its channel, so a queue that they share causes no spare.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -12,13 +13,14 @@ use tokio::time::Instant;
 
 use crate::channels::ChannelHandle;
 
-/// The bounds of the time that a put is allowed beyond its relay's round trip. The lower covers a commit. At the upper
-/// no put times out, because its client has sent a hedge by then.
-const MARGINS: RangeInclusive<Duration> = Duration::from_millis(80)..=Duration::from_secs(1);
-/// A timeout raises the margin by an eighth, and a timely response lowers it by a 128th. So at most about one put in 16
-/// times out for long, however slow all disks or links are.
-const MARGIN_INCREASE_DIVISOR: u32 = 8;
-const MARGIN_DECREASE_DIVISOR: u32 = 128;
+/// The time that a put is allowed beyond its relay's round trip, which covers a commit.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(80);
+/// The other puts of its channel that must have been answered before a put is late.
+const MIN_RESPONSE_COUNT: usize = 2;
+/// The time that it is allowed after each of those responses, in addition to half of that response's own delay.
+const RESPONSE_MARGIN: Duration = Duration::from_millis(15);
+/// For how long a put is kept. Its client has sent a hedge by then.
+const PUT_LIFETIME: Duration = Duration::from_secs(1);
 /// The puts of four envelopes. Further ones get no spare.
 const MAX_CHANNEL_PUT_COUNT: usize = 20;
 /// At most about 11 MB.
@@ -27,13 +29,8 @@ const MAX_PUT_COUNT: usize = 8192;
 /// A channel, and the serial number of one of its puts.
 type PutKey = (ChannelHandle, u64);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum PutState {
-    Awaited,
-    /// Its relay was known to be slow or silent when it was sent.
-    Suspected,
-    /// The client has been told that its relay did not take it.
-    Refused,
+fn build_key_range(handle: ChannelHandle) -> RangeInclusive<PutKey> {
+    (handle, 0)..=(handle, u64::MAX)
 }
 
 /// A put and its spare, which arrive in any order.
@@ -41,8 +38,26 @@ struct PendingPut {
     id: PutId,
     put: Option<Forward>,
     spare: Option<Forward>,
-    state: PutState,
-    deadline: Instant,
+    expiry_time: Instant,
+    /// When its response would arrive without any delay, unless its relay is slow or may be down.
+    response_time: Option<Instant>,
+    timeout_time: Instant,
+    /// The responses to the other puts of its channel.
+    response_count: usize,
+    /// Whether the client has been told that its relay did not take it.
+    is_refused: bool,
+}
+
+impl PendingPut {
+    /// Returns when the spare is due, unless the put is answered or expires first.
+    fn get_spare_time(&self) -> Option<Instant> {
+        let is_ready = self.spare.is_some() && (self.is_refused || self.response_count >= MIN_RESPONSE_COUNT);
+        Some(self.timeout_time).filter(|&time| is_ready && self.put.is_some() && time < self.expiry_time)
+    }
+
+    fn get_deadline(&self) -> Instant {
+        self.get_spare_time().unwrap_or(self.expiry_time)
+    }
 }
 
 /// A spare that the middle must send now.
@@ -53,18 +68,14 @@ pub(super) struct DueSpare {
     pub(super) late_destination: Option<Destination>,
 }
 
+#[derive(Default)]
 pub(super) struct SparePuts {
     puts: BTreeMap<PutKey, PendingPut>,
     deadlines: BTreeSet<(Instant, PutKey)>,
     next_serial_number: u64,
-    margin: Duration,
 }
 
 impl SparePuts {
-    pub(super) fn new() -> Self {
-        Self { puts: BTreeMap::new(), deadlines: BTreeSet::new(), next_serial_number: 0, margin: *MARGINS.start() }
-    }
-
     /// Records `forward` if it is a put or a spare. `get_round_trip_time` returns `None` for a slow or silent relay.
     pub(super) fn add_forward(
         &mut self,
@@ -85,36 +96,42 @@ impl SparePuts {
                 (handle, self.next_serial_number)
             }
         };
-        let deadline = now + *MARGINS.end();
         let mut pending = self.remove_put(key).unwrap_or(PendingPut {
             id,
             put: None,
             spare: None,
-            state: PutState::Awaited,
-            deadline,
+            expiry_time: now + PUT_LIFETIME,
+            response_time: None,
+            timeout_time: now,
+            response_count: 0,
+            is_refused: false,
         });
         if forward.is_spare() {
             pending.spare = Some(forward.clone());
         } else if pending.put.is_none() {
             pending.put = Some(forward.clone());
-            match get_round_trip_time() {
-                Some(round_trip_time) => pending.deadline = now + round_trip_time + self.margin,
-                None => pending.state = PutState::Suspected,
-            }
+            pending.response_time = get_round_trip_time().map(|round_trip_time| now + round_trip_time);
+            pending.timeout_time = pending.response_time.map_or(now, |time| time + TIMEOUT_MARGIN);
         }
-        self.insert_put(key, pending, now);
+        self.insert_put(key, pending);
     }
 
     /// Applies `response` to the oldest put that awaits its relay. Only the client can tell which put it answers.
     pub(super) fn record_response(&mut self, handle: ChannelHandle, response: &ResponseEntry, now: Instant) {
         let is_answered = |(_, pending): &(&PutKey, &PendingPut)| {
-            pending.state != PutState::Refused
-                && pending.put.as_ref().is_some_and(|put| put.destination == response.destination)
+            !pending.is_refused && pending.put.as_ref().is_some_and(|put| put.destination == response.destination)
         };
-        let Some(key) = self.list_puts(handle).find(is_answered).map(|(&key, _)| key) else { return };
-        match self.remove_put(key).filter(|_| response.layer.is_err()) {
-            Some(pending) => self.insert_put(key, PendingPut { state: PutState::Refused, ..pending }, now),
-            None => self.margin = (self.margin - self.margin / MARGIN_DECREASE_DIVISOR).max(*MARGINS.start()),
+        let key = self.list_puts(handle).find(is_answered).map(|(&key, _)| key);
+        let Some((key, answered)) = key.and_then(|key| Some((key, self.remove_put(key)?))) else { return };
+        if response.layer.is_err() {
+            return self.insert_put(key, PendingPut { is_refused: true, timeout_time: now, ..answered });
+        }
+        let delay = answered.response_time.map_or(Duration::ZERO, |time| now.saturating_duration_since(time));
+        for (&key, pending) in self.puts.range_mut(build_key_range(handle)).filter(|(_, pending)| !pending.is_refused) {
+            self.deadlines.remove(&(pending.get_deadline(), key));
+            pending.response_count += 1;
+            pending.timeout_time = pending.timeout_time.max(now + RESPONSE_MARGIN + delay / 2);
+            self.deadlines.insert((pending.get_deadline(), key));
         }
     }
 
@@ -126,34 +143,25 @@ impl SparePuts {
     pub(super) fn pop_due_spare(&mut self, now: Instant) -> Option<DueSpare> {
         loop {
             let &(_, key @ (handle, _)) = self.deadlines.first().filter(|&&(deadline, _)| deadline <= now)?;
-            let Some(PendingPut { put: Some(put), spare: Some(spare), state, .. }) = self.remove_put(key) else {
-                continue;
-            };
-            if state == PutState::Awaited {
-                self.margin = (self.margin + self.margin / MARGIN_INCREASE_DIVISOR).min(*MARGINS.end());
-                if self.margin == *MARGINS.end() {
-                    continue;
-                }
+            let pending = self.remove_put(key).filter(|pending| pending.get_spare_time().is_some());
+            if let Some(PendingPut { put: Some(put), spare: Some(spare), is_refused, .. }) = pending {
+                let late_destination = (!is_refused).then_some(put.destination);
+                return Some(DueSpare { handle, forward: put.restore_spare(&spare), late_destination });
             }
-            let late_destination = (state != PutState::Refused).then_some(put.destination);
-            return Some(DueSpare { handle, forward: put.restore_spare(&spare), late_destination });
         }
     }
 
     fn list_puts(&self, handle: ChannelHandle) -> impl Iterator<Item = (&PutKey, &PendingPut)> {
-        self.puts.range((handle, 0)..=(handle, u64::MAX))
+        self.puts.range(build_key_range(handle))
     }
 
-    fn insert_put(&mut self, key: PutKey, mut pending: PendingPut, now: Instant) {
-        if pending.state != PutState::Awaited && pending.spare.is_some() {
-            pending.deadline = now;
-        }
-        self.deadlines.insert((pending.deadline, key));
+    fn insert_put(&mut self, key: PutKey, pending: PendingPut) {
+        self.deadlines.insert((pending.get_deadline(), key));
         self.puts.insert(key, pending);
     }
 
     fn remove_put(&mut self, key: PutKey) -> Option<PendingPut> {
-        self.puts.remove(&key).inspect(|pending| _ = self.deadlines.remove(&(pending.deadline, key)))
+        self.puts.remove(&key).inspect(|pending| _ = self.deadlines.remove(&(pending.get_deadline(), key)))
     }
 }
 
@@ -167,67 +175,73 @@ mod tests {
 
     const HANDLE: ChannelHandle = ChannelHandle(1);
     const ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
-    const RELAY: Destination = Destination::Relay(RelayIndex(1));
-    const SPARE: Destination = Destination::Relay(RelayIndex(2));
 
-    /// Returns a leader and its spare.
-    fn build_forwards(id_byte: u8) -> [Forward; 2] {
-        [(RELAY, 1292), (SPARE, 40)]
-            .map(|(destination, length)| Forward::new(destination, vec![id_byte; length].into()))
+    /// Returns a leader for relay `index`, and its spare.
+    fn build_forwards(index: u8) -> [Forward; 2] {
+        [(0, 1292), (100, 40)].map(|(offset, length)| {
+            Forward::new(Destination::Relay(RelayIndex(offset + u32::from(index))), vec![index; length].into())
+        })
     }
 
-    fn build_response(layer: Result<Bytes, ForwardFailure>) -> ResponseEntry {
-        ResponseEntry { destination: RELAY, layer }
+    /// Sends five puts, of which the last goes to a relay with `round_trip_time`. Each response is a refusal or not, and
+    /// arrives after its milliseconds. Returns the milliseconds of each spare, its relay, and whether it has a notice.
+    fn list_spares(
+        responses: [(u64, bool); 5],
+        round_trip_time: Option<Duration>,
+        is_spare_first: bool,
+    ) -> Vec<(u64, Destination, bool)> {
+        let (mut puts, start, mut spares) = (SparePuts::default(), Instant::now(), Vec::new());
+        for index in 0..5 {
+            let mut forwards = build_forwards(index);
+            forwards.rotate_left(is_spare_first.into());
+            let get_round_trip_time = || if index == 4 { round_trip_time } else { Some(ROUND_TRIP_TIME) };
+            forwards.iter().for_each(|forward| puts.add_forward(HANDLE, forward, get_round_trip_time, start));
+        }
+        for time_ms in 0..2000 {
+            let now = start + Duration::from_millis(time_ms);
+            for (index, (_, is_refusal)) in (0..).zip(responses).filter(|(_, response)| response.0 == time_ms) {
+                let layer = if is_refusal { Err(ForwardFailure::Overloaded) } else { Ok(Bytes::new()) };
+                let destination = Destination::Relay(RelayIndex(index));
+                puts.record_response(HANDLE, &ResponseEntry { destination, layer }, now);
+            }
+            while let Some(due) = puts.pop_due_spare(now) {
+                spares.push((time_ms, due.forward.destination, due.late_destination.is_some()));
+            }
+        }
+        assert!(puts.puts.is_empty() && puts.get_deadline().is_none());
+        spares
     }
 
     #[test]
-    fn sends_a_spare_once_and_only_for_a_late_suspected_or_refused_put_in_any_order_of_arrival() {
-        let timeout = ROUND_TRIP_TIME + *MARGINS.start();
+    fn sends_a_spare_once_and_only_for_a_late_or_refused_put() {
         let cases = [
-            (Some(ROUND_TRIP_TIME), Some(Ok(Bytes::new())), None),
-            (Some(ROUND_TRIP_TIME), None, Some((timeout, Some(RELAY)))),
-            (Some(ROUND_TRIP_TIME), Some(Err(ForwardFailure::Overloaded)), Some((Duration::ZERO, None))),
-            (None, None, Some((Duration::ZERO, Some(RELAY)))),
+            ((129, false), Some(ROUND_TRIP_TIME), None),
+            ((300, false), Some(ROUND_TRIP_TIME), Some((130, true))),
+            ((300, false), Some(ROUND_TRIP_TIME * 5), None),
+            ((0, true), Some(ROUND_TRIP_TIME), Some((0, false))),
+            ((65, false), None, None),
+            ((300, false), None, Some((80, true))),
         ];
-        for ((round_trip_time, response, expected), spare_index) in itertools::iproduct!(cases, 0..3) {
-            let (mut puts, [put, spare], start) = (SparePuts::new(), build_forwards(0), Instant::now());
-            for index in 0..3 {
-                if index == spare_index {
-                    puts.add_forward(HANDLE, &spare, || None, start);
-                }
-                match (index, response.clone()) {
-                    (0, _) => puts.add_forward(HANDLE, &put, || round_trip_time, start),
-                    (1, Some(layer)) => puts.record_response(HANDLE, &build_response(layer), start),
-                    _ => {}
-                }
-            }
-            let mut sent_spares = Vec::new();
-            while let Some(time) = puts.get_deadline() {
-                let due = puts.pop_due_spare(time).inspect(|due| assert_eq!(due.forward.destination, SPARE));
-                sent_spares.extend(due.map(|due| (time - start, due.late_destination)));
-            }
-            assert_eq!(sent_spares, Vec::from_iter(expected), "response={response:?}, spare_index={spare_index}");
-            assert!(puts.puts.is_empty());
+        for ((response, round_trip_time, expected), is_spare_first) in itertools::iproduct!(cases, [false, true]) {
+            let mut responses = [(60, false); 5];
+            responses[4] = response;
+            let spare = Destination::Relay(RelayIndex(104));
+            let expected = Vec::from_iter(expected.map(|(time_ms, has_notice)| (time_ms, spare, has_notice)));
+            assert_eq!(list_spares(responses, round_trip_time, is_spare_first), expected, "response={response:?}");
         }
     }
 
     #[test]
-    fn duplicates_few_puts_if_every_relay_is_slow() {
-        for delay in [150, 400, 3000].map(Duration::from_millis) {
-            let (mut puts, mut now, mut spare_count) = (SparePuts::new(), Instant::now(), 0);
-            for _ in 0..1000 {
-                build_forwards(0).iter().for_each(|put| puts.add_forward(HANDLE, put, || Some(ROUND_TRIP_TIME), now));
-                now += ROUND_TRIP_TIME + delay;
-                spare_count += usize::from(puts.pop_due_spare(now).is_some());
-                puts.record_response(HANDLE, &build_response(Ok(Bytes::new())), now);
-            }
-            assert!(spare_count < 80, "delay={delay:?}, spare_count={spare_count}");
+    fn a_delay_that_all_puts_share_causes_no_spare() {
+        for (delay_ms, round_trip_time) in itertools::iproduct!([150, 400, 900, 3000], [None, Some(ROUND_TRIP_TIME)]) {
+            let responses = std::array::from_fn(|index| (delay_ms + index as u64 * delay_ms / 4, false));
+            assert_eq!(list_spares(responses, round_trip_time, false), [], "delay_ms={delay_ms}");
         }
     }
 
     #[test]
     fn bounds_the_puts_of_a_channel_and_of_all() {
-        let (mut puts, now) = (SparePuts::new(), Instant::now());
+        let (mut puts, now) = (SparePuts::default(), Instant::now());
         for (channel_count, expected_count) in [(1, MAX_CHANNEL_PUT_COUNT), (500, MAX_PUT_COUNT)] {
             for (channel, id_byte) in itertools::iproduct!(0..channel_count, 0..30) {
                 puts.add_forward(ChannelHandle(channel), &build_forwards(id_byte)[0], || None, now);
