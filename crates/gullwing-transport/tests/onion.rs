@@ -158,13 +158,12 @@ fn build_long_request(prefix_byte: u8, remainder_byte: u8) -> LongRequest {
     [prefix_byte, 0, 0, remainder_byte].map(|byte| [byte; _])
 }
 
-/// Seals `requests` as one batch, each on its own channel.
+/// Seals `requests` as one batch.
 fn seal_batch(secret: &OnionSecret, requests: &[LongRequest]) -> Vec<Forward> {
-    let mut batch = RequestBatch::default();
-    let seal_request = |request| {
-        let mut channel = ClientChannel::<LongLayer>::new(&secret.build_descriptor(""), &mut rand::rng()).unwrap();
-        Forward::new(DESTINATION, channel.seal_batched_request(request, &mut batch).unwrap().1)
-    };
+    let (key, mut batch) = (EphemeralKey::generate(&mut rand::rng()), RequestBatch::default());
+    let mut channel = ClientChannel::<LongLayer>::with_key(&secret.build_descriptor(""), &key).unwrap();
+    let seal_request =
+        |request| Forward::new(DESTINATION, channel.seal_batched_request(request, &mut batch).unwrap().1);
     requests.iter().map(seal_request).collect()
 }
 

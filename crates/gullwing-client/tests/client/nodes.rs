@@ -209,11 +209,11 @@ impl Nodes {
                 forwards.retain(|forward| !forward.is_spare());
                 let conditional_forwards: Vec<_> = forwards.extract_if(.., |forward| forward.is_conditional).collect();
                 let destinations = forwards.iter().map(|forward| forward.destination).collect();
+                let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
                 let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
                 let is_chained = forwards.iter().any(|forward| forward.is_chained);
                 self.observations.push(Observation { guard, middle, destinations, is_chained, channel_ids });
-                let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
                 let seal_entries = |entries| Ok(channel.seal_response(&entries, &mut rand::rng()).unwrap());
                 self.forward_requests(middle, (forwards, conditional_forwards), faults, time)
                     .into_iter()

@@ -432,8 +432,9 @@ impl<'a> Upload<'a> {
         let indexes = unused_relays.iter().map(|relay| relay.index).collect_vec();
         let reported_relays = self.exchange.list_reported_relays(&indexes);
         let is_usable = |&&Candidate { index, .. }: &&Candidate| {
-            !(reported_relays.contains(&index) || self.unknown_relays.contains_key(&index))
-                && !self.exchange.is_silent(index)
+            !(reported_relays.contains(&index)
+                || self.unknown_relays.contains_key(&index)
+                || self.exchange.is_silent(index))
                 && self.exchange.get_overlap(index).is_none()
         };
         for (put, &spare) in puts.iter_mut().zip(unused_relays.into_iter().filter(is_usable)) {

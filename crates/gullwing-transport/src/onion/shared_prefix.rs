@@ -6,7 +6,7 @@
 //! ```text
 //! leader:      header | tag | AES-256-CTR(remainder)              | AES-256-CTR(prefix)
 //! follower:    header | tag | AES-256-CTR(remainder | prefix key) | the leader's encrypted prefix
-//! abbreviated: a follower with only the first bytes of that prefix, from which the middle restores it
+//! abbreviated: a follower with only the first bytes of that prefix, and without the channel id, which is the leader's
 //! ```
 
 use std::hash::{Hash, RandomState};
@@ -22,7 +22,8 @@ use hashlink::linked_hash_map::Entry;
 use zeroize::Zeroizing;
 
 use super::{
-    MAX_DESTINATION_LAYER_LENGTH, OnionError, REQUEST_HEADER_LENGTH, TAG_LENGTH, build_nonce, open_layer, seal_layer,
+    CHANNEL_ID_LENGTH, MAX_DESTINATION_LAYER_LENGTH, OnionError, REQUEST_HEADER_LENGTH, TAG_LENGTH, build_nonce,
+    open_layer, seal_layer,
 };
 use crate::cell::Forward;
 
@@ -32,9 +33,10 @@ const REMAINDER_LENGTH: usize = MAX_PAYLOAD_LENGTH - PREFIX_LENGTH;
 pub(super) const LEADER_LENGTH: usize = MAX_DESTINATION_LAYER_LENGTH;
 pub(super) const FOLLOWER_LENGTH: usize = LEADER_LENGTH + size_of::<PrefixKey>();
 pub(super) const BODY_OFFSET: usize = REQUEST_HEADER_LENGTH + TAG_LENGTH;
-const ABBREVIATED_LENGTH: usize = FOLLOWER_LENGTH - PREFIX_LENGTH + size_of::<PrefixId>();
+const ABBREVIATED_LENGTH: usize = FOLLOWER_LENGTH - CHANNEL_ID_LENGTH - PREFIX_LENGTH + size_of::<PrefixId>();
+const PREFIX_ID_OFFSET: usize = ABBREVIATED_LENGTH - size_of::<PrefixId>();
 
-/// About 4 MB, and at most 40 MB. A middle serves its guards in turn, so this must exceed their number several times.
+/// About 6 MB, and at most 40 MB. A middle serves its guards in turn, so this must exceed their number several times.
 const MAX_PREFIX_COUNT: usize = 4096;
 
 type Prefix = [u8; PREFIX_LENGTH];
@@ -91,7 +93,8 @@ fn apply_keystream(key: &[u8; 32], bytes: &mut [u8]) {
         .expect("AES-256-CTR accepts a 32-byte key and any input length");
 }
 
-/// Returns an abbreviated follower if the last leader of `batch` has the prefix of `request`, and otherwise a leader.
+/// Returns an abbreviated follower if the last leader of `batch` has the prefix of `request` and the channel id of
+/// `header`, and otherwise a leader.
 pub(super) fn seal_request(
     request_key: &[u8; 32],
     number: u32,
@@ -104,22 +107,23 @@ pub(super) fn seal_request(
     let (&plaintext, remainder) = content.split_first_chunk().expect("the prefix is part of the content");
     let (body_key, mut body) = (derive_body_key(request_key, number), Vec::with_capacity(FOLLOWER_LENGTH));
     body.extend_from_slice(remainder);
-    let (prefix, sent_length) = match batch.prefix.take().filter(|prefix| prefix.plaintext == plaintext) {
+    let has_same_id = batch.last_put.as_ref().is_some_and(|(_, layer)| layer.starts_with(header[0]));
+    let (prefix, sent_range) = match batch.prefix.take().filter(|prefix| has_same_id && prefix.plaintext == plaintext) {
         Some(prefix) => {
             body.extend_from_slice(&*prefix.key);
-            (prefix, ABBREVIATED_LENGTH)
+            (prefix, CHANNEL_ID_LENGTH..CHANNEL_ID_LENGTH + ABBREVIATED_LENGTH)
         }
         None => {
             let mut prefix = SealedPrefix { key: derive_prefix_key(&body_key), plaintext, ciphertext: plaintext };
             apply_keystream(&prefix.key, &mut prefix.ciphertext);
-            (Box::new(prefix), LEADER_LENGTH)
+            (Box::new(prefix), 0..LEADER_LENGTH)
         }
     };
     apply_keystream(&derive_remainder_key(&body_key), &mut body);
     body.extend_from_slice(&prefix.ciphertext);
     let layer = seal_layer(request_key, build_nonce(number), header, &(), &body, BODY_OFFSET + body.len());
     *batch = RequestBatch { prefix: Some(prefix), last_put: Some((body_key, layer.clone())) };
-    layer.slice(..sent_length)
+    layer.slice(sent_range)
 }
 
 /// Opens `ciphertext`, which is a leader or a follower without its header.
@@ -151,7 +155,7 @@ pub(super) fn decrypt_body<T: BorshDeserialize>(body_key: &BodyKey, body: &[u8])
 
 #[derive(Default)]
 struct PrefixState {
-    ciphertext: Option<Box<[u8]>>,
+    leader: Option<Bytes>,
     /// The abbreviated followers that arrived before their leader.
     followers: Vec<Forward>,
 }
@@ -172,14 +176,13 @@ impl<K: Copy + Eq + Hash> PrefixTable<K> {
         for forward in forwards {
             let state = match forward.layer.len() {
                 LEADER_LENGTH => {
-                    let ciphertext = &forward.layer[LEADER_LENGTH - PREFIX_LENGTH..];
-                    let state = self.get_or_insert_state(channel, ciphertext);
-                    state.ciphertext = Some(ciphertext.into());
+                    let state = self.get_or_insert_state(channel, &forward.layer[LEADER_LENGTH - PREFIX_LENGTH..]);
+                    state.leader = Some(forward.layer.clone());
                     restored.push(forward);
                     state
                 }
                 ABBREVIATED_LENGTH => {
-                    let state = self.get_or_insert_state(channel, &forward.layer[FOLLOWER_LENGTH - PREFIX_LENGTH..]);
+                    let state = self.get_or_insert_state(channel, &forward.layer[PREFIX_ID_OFFSET..]);
                     state.followers.truncate(MAX_FRAGMENT_COUNT - 1);
                     state.followers.push(forward);
                     state
@@ -189,8 +192,8 @@ impl<K: Copy + Eq + Hash> PrefixTable<K> {
                     continue;
                 }
             };
-            if let Some(ciphertext) = &state.ciphertext {
-                restored.extend(state.followers.drain(..).map(|follower| restore_follower(&follower, ciphertext)));
+            if let Some(leader) = &state.leader {
+                restored.extend(state.followers.drain(..).map(|follower| restore_follower(&follower, leader)));
             }
         }
         restored
@@ -207,9 +210,8 @@ impl<K: Copy + Eq + Hash> PrefixTable<K> {
     }
 }
 
-fn restore_follower(follower: &Forward, ciphertext: &[u8]) -> Forward {
-    let mut layer = Vec::with_capacity(FOLLOWER_LENGTH);
-    layer.extend_from_slice(&follower.layer[..FOLLOWER_LENGTH - PREFIX_LENGTH]);
-    layer.extend_from_slice(ciphertext);
+fn restore_follower(follower: &Forward, leader: &[u8]) -> Forward {
+    let (id, prefix) = (&leader[..CHANNEL_ID_LENGTH], &leader[LEADER_LENGTH - PREFIX_LENGTH..]);
+    let layer = [id, &follower.layer[..PREFIX_ID_OFFSET], prefix].concat();
     Forward::new(follower.destination, layer.into())
 }
