@@ -74,10 +74,11 @@ fn draw_exponential(mean: Duration, rng: &mut StdRng) -> Duration {
 }
 
 fn draw_episodes(scenario: Scenario, period: &Range<Instant>, rng: &mut StdRng) -> Episodes {
-    let failure_stride = (1.0 / scenario.failed_share) as u32;
+    let failed_count = (scenario.failed_share * f64::from(scenario.relay_count)).round() as usize;
+    let failed_indexes = rand::seq::index::sample(rng, scenario.relay_count as usize, failed_count).into_vec();
     let draw_relay_episodes = |index: u32| {
         let (mut episodes, mut time) = (Vec::new(), period.start);
-        if scenario.failed_share > 0.0 && index % failure_stride == 0 {
+        if failed_indexes.contains(&(index as usize)) {
             episodes.push((period.end - Duration::from_secs(35)..period.end + TIMEOUT, Duration::MAX));
         }
         while scenario.late_share > 0.0 && time < period.end {
@@ -237,7 +238,7 @@ fn measure_send_tail() {
     let scenarios = [
         ("jitter", Scenario { duration: Duration::from_secs(40), ..base }),
         ("late", Scenario { late_share: 0.03, ..base }),
-        ("failures", Scenario { late_share: 0.03, failed_share: 0.0323, duration: Duration::from_secs(35), ..base }),
+        ("failures", Scenario { late_share: 0.03, failed_share: 0.033, duration: Duration::from_secs(35), ..base }),
     ];
     std::thread::scope(|scope| {
         for (name, scenario) in scenarios {
