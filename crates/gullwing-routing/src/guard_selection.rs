@@ -129,7 +129,7 @@ impl Context {
             self.has_changed |= self.links.close_expired_fallbacks(query.set, now);
         }
         let retry_time = self.refusals.get_record(query.set, now).map(|record| record.get_retry_time(query.priority));
-        let selection = match retry_time.filter(|&time| now < time) {
+        let selection = match retry_time.filter(|&time| now < time && !self.can_skip_backoff(query)) {
             // A guard that was dialed before the refusal can still admit the client, which ends the backoff.
             Some(time) if self.links.iter().any(|link| link.set == query.set && link.is_awaited()) => {
                 Some(LinkSelection::Waiting(time.min(deadline)))
@@ -158,6 +158,16 @@ impl Context {
         }
         let selection = selection.or(self.recovery_task.is_some().then_some(LinkSelection::Waiting(deadline)));
         selection.filter(|_| now < deadline).ok_or_else(|| self.refusals.get_link_error(query.set, now))
+    }
+
+    /// Returns whether `query` is a send that one guard has refused once, and that has a spare. That guard may be the
+    /// only overloaded one, and the spare is asked after the backoff anyway.
+    fn can_skip_backoff(&mut self, query: &LinkQuery) -> bool {
+        let guard = self.refusals.get_record(query.set, self.now).and_then(RefusalRecord::get_isolated_guard);
+        let spare = guard
+            .filter(|_| query.priority == Priority::Send)
+            .and_then(|guard| self.find_spare_guard(query.set, guard));
+        spare.is_some_and(|spare| !query.excluded_guards.contains(&spare))
     }
 
     /// Returns `None` if every guard has failed, and the sample cannot grow yet.
@@ -252,9 +262,9 @@ impl Context {
         dial_time.filter(|_| guard != guards[0] || is_latest)
     }
 
-    fn start_link(&mut self, guard: RelayIndex, &LinkQuery { set, priority, .. }: &LinkQuery) {
+    fn start_link(&mut self, guard: RelayIndex, query @ &LinkQuery { set, priority, .. }: &LinkQuery) {
         let node = self.directory.get_relay(guard).expect("a sample contains only listed relays").node.clone();
-        let follows_refusal = self.refusals.get_record(set, self.now).is_some();
+        let follows_refusal = self.refusals.get_record(set, self.now).is_some() && !self.can_skip_backoff(query);
         // If datagrams are blocked, the fallback of an earlier hello succeeds first.
         let follows_hello =
             self.links.iter().any(|link| link.set == set && link.has_outstanding_hello() && link.started_at < self.now);
@@ -435,6 +445,7 @@ impl Context {
         let status = self.links.get_link(link_id).and_then(|link| link.status);
         self.may_seal_early |= status.is_some_and(|status| !self.is_clock_disputed(&status));
         let now = self.now;
+        self.links.clear_overtaken_session_failures(link_id);
         self.has_changed |=
             self.links.close_overtaken_links(link_id, |link| link.opened_at.is_some() && !link.is_responsive(now));
         let is_spare = |link: &GuardLink| link.is_spare && !link.is_selected;

@@ -311,6 +311,15 @@ impl LinkTable {
         self.histories.entry(guard).and_modify(|history| history.skip_count = 0);
     }
 
+    /// Forgets the failures of the other open sessions of its set, if link `id` is a session that has got a response.
+    /// Datagrams then pass the device's network, so those guards were only late.
+    pub fn clear_overtaken_session_failures(&mut self, id: LinkId) {
+        let Some(&GuardLink { set, loss: Some(_), .. }) = self.get_link(id) else { return };
+        for link in self.links.iter().filter(|link| link.set == set && link.loss.is_some()) {
+            self.histories.entry(link.guard).and_modify(|history| history.skip_count = 0);
+        }
+    }
+
     /// Removes the ticket for the link of `plan` and those of other epochs. Returns it if the link may use it.
     pub fn take_ticket(&mut self, plan: &LinkPlan, now: Instant) -> Option<Ticket> {
         for history in self.histories.values_mut() {

@@ -47,6 +47,11 @@ impl RefusalRecord {
         self.guards.iter().position(|&other| other == guard)
     }
 
+    /// Returns the guard that has refused, unless another refusal has followed.
+    pub fn get_isolated_guard(&self) -> Option<RelayIndex> {
+        self.guards.first().copied().filter(|_| self.refusal_count == 1 && self.guards.len() == 1)
+    }
+
     pub fn is_persistent(&self, guard: RelayIndex) -> bool {
         self.refusal_count >= PERSISTENT_REFUSAL_COUNT && self.guards.contains(&guard)
     }

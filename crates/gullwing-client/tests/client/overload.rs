@@ -420,3 +420,12 @@ async fn a_client_whose_dials_time_out_paces_them_and_reconnects_when_the_networ
     network.lock().faults.is_device_offline = false;
     assert_eq!(bob.receive_texts(PollMode::Immediate).await, ["text"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_one_guard_refuses_uses_its_spare_without_a_backoff() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.datagrams = DatagramDelivery::Complete;
+    network.lock().faults.guards_refusing_sessions.insert(route.guard);
+    // The handshake, the refusal, and the puts on the spare's open session.
+    assert_eq!(Device::new(&network, 1).save_message(0).await.as_millis(), 150 + 150 + 250);
+}

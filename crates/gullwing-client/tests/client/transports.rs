@@ -262,3 +262,23 @@ async fn a_busy_device_leaves_two_failed_guards() {
     assert!(receive_on_busy_device(0).await, "the delay alone prevents a poll");
     assert!(receive_on_busy_device(2).await, "a busy device has not left its failed guards");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_was_late_once_gets_no_tcp_connection_afterwards() {
+    for has_open_session in [false, true] {
+        let (guard, network) = (find_route().await.guard, create_network(DatagramDelivery::Complete));
+        let device = Device::new(&network, 3);
+        if has_open_session {
+            device.save_message(0).await;
+            sleep(Duration::from_secs(5)).await;
+            network.lock().faults.silent_relays.insert(guard);
+        } else {
+            network.lock().faults.handshake_delays.insert(guard, HOUR);
+        }
+        device.save_message(1).await;
+        sleep(Duration::from_secs(2)).await;
+        device.router.suspend();
+        network.lock().faults = Faults { datagrams: DatagramDelivery::Complete, ..Faults::default() };
+        assert_eq!(save_messages(&device, 2..3).await, [400], "has_open_session={has_open_session}");
+    }
+}

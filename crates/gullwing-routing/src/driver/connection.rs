@@ -140,14 +140,15 @@ impl Dialer<'_> {
         if is_fallback {
             sleep(started_at.elapsed() / HELLO_GRACE_DIVISOR).await;
         }
-        if has_sent_hello {
-            self.shared.update_context(|context| context.links.record_session_failure(self.plan.guard));
-        }
         let handshake_started_at = Instant::now();
-        // An overloaded guard delays hellos too, so its refusal says nothing about the device's network.
+        // An overloaded guard delays hellos too, and the kernel of a stopped one accepts dials. Only a completed
+        // handshake therefore says something about datagrams.
         let link = handshake.await?;
         self.shared.update_context(|Context { links, now, .. }| {
-            links.network.may_block_datagrams |= has_sent_hello;
+            if has_sent_hello {
+                links.network.may_block_datagrams = true;
+                links.record_session_failure(self.plan.guard);
+            }
             links.network.record_step(*now - handshake_started_at, *now);
             if let Some(link) = links.get_link_mut(self.plan.id) {
                 link.record_handshake(*now - handshake_started_at, None);
