@@ -29,6 +29,9 @@ const STARVATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that a repeated operation has to spend the budget, before the next one may start.
 const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(20);
+/// After a timeout, one background dial in this many can use TCP, in case the device has moved to a network that blocks
+/// datagrams.
+const TCP_DIAL_PERIOD: u32 = 4;
 /// The dials that an eviction costs: that of the lost link, and that of the client which its replacement evicts.
 const EVICTION_DIAL_COUNT: u32 = 2;
 
@@ -80,6 +83,8 @@ pub(crate) struct RetryBudget {
     /// When a repeated operation last started.
     admitted_at: Option<Instant>,
     has_timeout: bool,
+    /// The background dials since that timeout.
+    late_dial_count: u32,
     /// When the bucket has earned the dials that evictions have cost.
     eviction_full_time: Option<Instant>,
 }
@@ -128,6 +133,14 @@ impl RetryBudget {
 
     pub fn record_timeout(&mut self) {
         self.has_timeout = true;
+    }
+
+    /// Returns whether a background dial omits TCP, and counts it. After a timeout the cause is an outage or a long queue.
+    /// A late TCP connection adds about ten packets to that queue, and a hello one.
+    pub fn try_skip_tcp(&mut self, now: Instant) -> bool {
+        let is_late = self.has_timeout && !self.is_full(now);
+        self.late_dial_count = self.late_dial_count.wrapping_add(is_late.into());
+        is_late && !self.late_dial_count.is_multiple_of(TCP_DIAL_PERIOD)
     }
 
     /// Records that a guard has closed the link of a follower.

@@ -10,7 +10,7 @@ use crate::circuit::Hop;
 use crate::circuit_id::CircuitId;
 use crate::context::{Context, Task};
 use crate::error::RoutingError;
-use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan};
+use crate::guard_link::{CellPosition, GuardLink, LinkId, LinkPlan, Transport};
 use crate::guard_set::GuardSet;
 use crate::link_table::{MAX_HELLO_COUNT, OVERLOAD_BACKOFF_FACTOR};
 use crate::overlap::RelayContact;
@@ -22,6 +22,8 @@ use crate::timers::Timers;
 /// The multiple of the step timeout for a background operation's TCP handshake.
 const BACKGROUND_BACKOFF_FACTOR: u32 = 2;
 const MAX_BACKOFF_FACTOR: u32 = 8;
+/// Postpones the repetition of a hello and the fallback to TCP beyond the longest connection timeout.
+const SINGLE_HELLO_BACKOFF_FACTOR: u32 = 512;
 /// The most by which silent links multiply the step timeout.
 const MAX_SILENCE_FACTOR: u32 = 16;
 /// More cells than the window allows.
@@ -272,8 +274,12 @@ impl Context {
             Priority::Background => 1 + u32::from(follows_hello),
             _ => u32::from(follows_refusal || follows_hello),
         };
-        let backoff_factor = OVERLOAD_BACKOFF_FACTOR.pow(exponent);
-        let (id, transport) = (self.links.next_id, self.links.select_transport(guard, set, self.now));
+        let (transport, backoff_factor) =
+            match priority == Priority::Background && self.links.try_skip_tcp(set, self.now) {
+                true => (Transport::Datagrams, SINGLE_HELLO_BACKOFF_FACTOR),
+                false => (self.links.select_transport(guard, set, self.now), OVERLOAD_BACKOFF_FACTOR.pow(exponent)),
+            };
+        let id = self.links.next_id;
         let (epoch, ticket_epoch) = (self.get_epoch(), self.calendar().get_newest_open_epoch(self.get_time()));
         let plan = LinkPlan { id, guard, set, epoch, ticket_epoch, transport, follows_refusal, backoff_factor };
         let ticket = self.links.take_ticket(&plan, self.now).map(Box::new);

@@ -302,6 +302,16 @@ impl LinkTable {
         }
     }
 
+    /// Returns whether the next background dial to a guard of `set` is a hello alone, and counts that dial.
+    pub fn try_skip_tcp(&mut self, set: GuardSet, now: Instant) -> bool {
+        let DeviceNetwork { has_proxy, may_block_datagrams, .. } = self.network;
+        self.uses_datagrams
+            && !has_proxy
+            && !may_block_datagrams
+            && !self.needs_pushes(set)
+            && self.budget.try_skip_tcp(now)
+    }
+
     /// Records that `guard` has responded only over TCP.
     pub fn record_session_failure(&mut self, guard: RelayIndex) {
         self.histories.entry(guard).or_default().record_session_failure();

@@ -8,7 +8,7 @@ use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
 use tokio::time::{Instant, sleep};
 
-use crate::network::{Faults, TestNetwork};
+use crate::network::{DatagramDelivery, Faults, TestNetwork};
 use crate::user::{User, create_conversation};
 
 const MESSAGE_COUNT: usize = 200;
@@ -145,5 +145,30 @@ async fn a_follower_that_every_guard_evicts_dials_within_the_budget_and_receives
         // An eviction neither enlarges the sample, nor moves a link that has lasted.
         assert_eq!(BTreeSet::from_iter(guards).len(), if lifetime_s < 120 { 5 } else { 1 }, "{case}");
         assert_eq!(bob.list_received_texts(), ["text"], "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_polls_rarely_dial_tcp_after_a_timeout_and_still_find_a_network_that_blocks_datagrams() {
+    for (datagrams, max_duration_s) in [(DatagramDelivery::Complete, 30), (DatagramDelivery::Blocked, 75)] {
+        let (network, alice, bob) = create_conversation();
+        network.lock().faults.datagrams = DatagramDelivery::Complete;
+        alice.save_text("bob", "text").await;
+        network.lock().faults.is_device_offline = true;
+        let poll_for = async |duration| {
+            let end_time = Instant::now() + duration;
+            while Instant::now() < end_time && bob.receive_texts(PollMode::Routine).await.is_empty() {
+                sleep(Duration::from_secs(5)).await;
+            }
+        };
+        poll_for(Duration::from_mins(2)).await;
+        network.lock().connections.clear();
+        poll_for(Duration::from_mins(MEASURED_MINUTES)).await;
+        let dial_count = network.lock().connections.len() as u64;
+        assert!(dial_count <= 2 * MEASURED_MINUTES, "dial_count={dial_count}");
+        network.lock().faults = Faults { datagrams, ..Faults::default() };
+        poll_for(Duration::from_secs(max_duration_s)).await;
+        assert_eq!(bob.list_received_texts(), ["text"], "max_duration_s={max_duration_s}");
+        println!("dial_count={dial_count}");
     }
 }
