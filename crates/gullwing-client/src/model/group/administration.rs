@@ -240,10 +240,12 @@ impl Administration {
     pub(crate) fn permit_route(&mut self, id: MembershipId, route: SignedRoute) {
         let Some(membership) = self.memberships.get_mut(&id) else { return };
         let get_rank = |route: &SignedRoute| (route.certificate().generation(), route.route().revision);
-        // The revisions of two successors of one generation 0 are not comparable.
-        if get_rank(&route) >= get_rank(&membership.permitted_route)
-            || (route.certificate() == membership.route.certificate()
-                && route.certificate() != membership.permitted_route.certificate())
+        // The ranks of two successors of one generation 0 are not comparable.
+        let (certificate, permitted_route) = (route.certificate(), &membership.permitted_route);
+        let is_other_successor =
+            certificate.generation() > 0 && certificate.identity_id() != permitted_route.certificate().identity_id();
+        if get_rank(&route) >= get_rank(permitted_route)
+            || (is_other_successor && certificate == membership.route.certificate())
         {
             membership.permitted_route = route;
         }

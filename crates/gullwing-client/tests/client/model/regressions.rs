@@ -6,6 +6,9 @@ use gullwing_client::PollMode::Immediate;
 use gullwing_client::{Event, Notice};
 use itertools::Itertools as _;
 
+use super::run_steps;
+use super::scenario::Operation::{BackUp, Recover, Restore};
+use super::scenario::Step;
 use crate::consent::restore_backup;
 use crate::convergence::used_routes::{exchange_automatic_messages, refill_tokens};
 use crate::group_delivery::restore_envelopes;
@@ -113,4 +116,15 @@ async fn a_late_confirmation_of_the_former_device_does_not_cancel_the_timer_of_a
     restore_envelopes(&network, confirmation);
     exchange_automatic_messages(&network, &[&gusta, &bob]).await;
     assert_eq!(get_contact(&bob, "gusta").timer_seconds, Some(3600));
+}
+
+/// The backup has an unsent report with the former generation's route. The seeds vary the order of arrival.
+#[test]
+fn a_report_from_before_a_recovery_does_not_keep_the_revoked_route_listed() {
+    for seed in (1000..1080).step_by(10) {
+        let build_step = |((operation, user), seed)| Step { operation, user, seed };
+        let operations = [(Restore, 1), (BackUp, 1), (Recover, 2), (Recover, 1)];
+        let violations = run_steps(&operations.into_iter().zip(seed..).map(build_step).collect_vec()).violations;
+        assert!(violations.is_empty(), "seed={seed}: {violations:?}");
+    }
 }
