@@ -51,6 +51,7 @@ mod envelopes;
 mod deferred_fetches;
 mod expiry;
 mod follow;
+mod follower_deferrals;
 mod poll;
 mod round;
 mod search;

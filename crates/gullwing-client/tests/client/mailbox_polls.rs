@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use gullwing_client::PollMode::Full;
+use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::{ClientError, Event};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::TestNetwork;
+use crate::network::{HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User};
 
 const SEED_COUNT: u64 = 12;
@@ -63,5 +63,35 @@ async fn a_follower_delivers_each_tip_within_the_interval_of_its_mailbox() {
         };
         // The first tip is waiting when the follower starts.
         let (_, ()) = tokio::join!(timeout(Duration::from_secs(300), reporter.follow()), send_tips);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_of_all_mailboxes_delays_no_tip_of_a_follower() {
+    for (seed, poll_delay_s) in (0..SEED_COUNT).zip([1, 30].into_iter().cycle()) {
+        let network = TestNetwork::new();
+        let (reporter, source) = create_users(&network, seed);
+        let names = ["a", "b", "c", "d"];
+        for name in names {
+            reporter.create_mailbox(name).unwrap();
+            source.add_contact(name, &reporter.publish_mailbox(name).unwrap()).unwrap();
+        }
+        // The follower starts after an earlier session, and its deferrals have ended.
+        reporter.run_poll(Full).await;
+        sleep(HOUR).await;
+        let send_tips = async {
+            sleep(Duration::from_secs(poll_delay_s)).await;
+            reporter.run_poll(Routine).await;
+            for name in names {
+                source.save_text(name, name).await;
+            }
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(reporter.list_received_texts().len(), names.len(), "seed={seed}");
+        };
+        tokio::select! {
+            biased;
+            result = reporter.follow() => panic!("the follower has ended: {result:?}"),
+            () = send_tips => {}
+        }
     }
 }

@@ -18,6 +18,7 @@ use super::absence::replace_brief_follow_flag;
 use super::deferral::get_max_delay;
 use super::deferred_fetches::{DeferredFetch, wait_for_start};
 use super::failures::FailurePeriod;
+use super::follower_deferrals::FollowerDeferrals;
 use super::plan::Purpose;
 use super::receiver::Receiver;
 use super::report::PollMode;
@@ -50,6 +51,7 @@ pub struct Follower<'a> {
     /// For each mailbox, the time from the start of its last round for which that round is current. `None` if it may have
     /// missed a message, or there was none.
     round_periods: Mutex<BTreeMap<MailboxId, Option<Range<Timestamp>>>>,
+    deferrals: FollowerDeferrals,
 }
 
 impl<'a> Follower<'a> {
@@ -57,7 +59,12 @@ impl<'a> Follower<'a> {
     pub fn open(receiver: &'a Receiver<'a>) -> Result<Self, StoreError> {
         let was_brief = replace_brief_follow_flag(receiver, true)?;
         let urgency_end = Instant::now() + if was_brief { get_max_delay(receiver.router()) } else { Duration::ZERO };
-        Ok(Self { receiver, urgency_end, round_periods: Mutex::default() })
+        Ok(Self {
+            receiver,
+            urgency_end,
+            round_periods: Mutex::default(),
+            deferrals: FollowerDeferrals::load(receiver)?,
+        })
     }
 
     /// Receives envelopes until the store fails. The caller holds a [`super::ReceiveState::register_follower`].
@@ -124,7 +131,12 @@ impl<'a> Follower<'a> {
             let interval =
                 rng.random_range(if mailbox.is_published { POLL_INTERVAL } else { RENEWAL_INTERVAL }).min(max_interval);
             let purpose = Purpose::Follow { interval, is_renewal: subscribed_epoch == Some(newest_epoch) };
-            let mut round = FetchRound::open(receiver, purpose, |address| address.mailbox_id == mailbox.id)?;
+            let mut round = FetchRound::open_with_plans(
+                receiver,
+                purpose,
+                |address| address.mailbox_id == mailbox.id,
+                |plan| self.deferrals.restore_deferral(receiver, plan),
+            )?;
             let round_time = receiver.router().now();
             let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
             subscribed_epoch = (!needs_retry).then_some(newest_epoch);
@@ -182,6 +194,7 @@ impl<'a> Follower<'a> {
         }
         receiver.report_checked_time()?;
         if report.answer_count > 0 {
+            self.deferrals.record_round(round.list_plans());
             let is_urgent = |fetch: &DeferredFetch| fetch.may_hide_messages && Instant::now() < self.urgency_end;
             report = report.merge(receiver.run_urgent_fetches(is_urgent, FETCH_TIMEOUT).await?);
             receiver.inbox.handle_event(ReceiveEvent::RoundAnswered)?;

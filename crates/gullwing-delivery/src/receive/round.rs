@@ -56,7 +56,18 @@ impl<'a> FetchRound<'a> {
         purpose: Purpose,
         is_selected: impl Fn(&AddressId) -> bool,
     ) -> Result<Self, StoreError> {
-        let (mut round, plans) = Self::load(receiver, purpose, is_selected)?;
+        Self::open_with_plans(receiver, purpose, is_selected, |_| {})
+    }
+
+    /// Like [`Self::open`], after `edit_plan` has changed each stored plan.
+    pub(super) fn open_with_plans(
+        receiver: &'a Receiver<'a>,
+        purpose: Purpose,
+        is_selected: impl Fn(&AddressId) -> bool,
+        edit_plan: impl FnMut(&mut Plan),
+    ) -> Result<Self, StoreError> {
+        let (mut round, mut plans) = Self::load(receiver, purpose, is_selected)?;
+        plans.iter_mut().for_each(edit_plan);
         let avoids_overlaps = receiver.router().options().avoids_overlaps;
         let is_immediate = !avoids_overlaps || purpose == Purpose::Poll(PollMode::Immediate);
         let Schedule { plans, due_epoch, mut needs_assignment } =
@@ -255,6 +266,10 @@ impl<'a> FetchRound<'a> {
         omits_epoch
             || self.has_paused_address
             || self.fetches.iter().any(|fetch| matches!(fetch.plan.scope, Scope::Top(1..)))
+    }
+
+    pub(super) fn list_plans(&self) -> impl Iterator<Item = &Plan> {
+        self.fetches.iter().map(|fetch| &fetch.plan)
     }
 
     pub(super) fn has_address(&self, address: AddressId) -> bool {
