@@ -184,3 +184,24 @@ fn a_submission_waits_for_the_first_version_of_a_new_network() {
         owner.submit_revocation(&revocation).await.unwrap();
     });
 }
+
+#[test]
+fn the_first_certified_directory_of_a_network_costs_a_connected_device_no_round_trip() {
+    for seed in 0..4 {
+        run_simulation(seed, async {
+            let mut world = start_world(seed, Duration::ZERO).await;
+            world.crash_machine(Machine::Validator);
+            sleep(Duration::from_secs(2)).await;
+            let (device, id) = (Device::create(&mut world, 0), generate_revocation(&mut world).compute_id());
+            device.router.synchronize().await.unwrap();
+            device.prepare_seal(id).await;
+            assert_eq!(device.router.get_directory().version(), 0, "seed={seed}");
+            world.start_machine(Machine::Validator);
+            while device.router.get_directory().version() == 0 {
+                sleep(Duration::from_secs(5)).await;
+                device.router.synchronize().await.unwrap();
+            }
+            assert_eq!(device.prepare_seal(id).await, (Duration::ZERO, false), "seed={seed}");
+        });
+    }
+}

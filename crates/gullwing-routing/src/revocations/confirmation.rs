@@ -146,9 +146,10 @@ impl Context {
         // A directory does not state that nothing is newer, so it must not start a period that counts without a proof.
         let is_recent =
             self.get_time().saturating_duration_since(timestamp) + MAX_UNPROVEN_CONFIRMATION_AGE < MAX_HEAD_AGE;
-        if is_recent
-            && self.revocations.get_state(scope).head.is_some_and(|old_head| head == LogHead { timestamp, ..old_head })
-        {
+        // Before a network's first certified version, a guard confirms the empty log without a head.
+        let state = self.revocations.get_state(scope);
+        let old_head = state.head.or(state.confirmed_at.map(|_| LogHead::default()));
+        if is_recent && old_head.is_some_and(|old_head| head == LogHead { timestamp, ..old_head }) {
             self.revocations.record_response(scope, self.get_clock_reading(), Some(head));
         }
     }
