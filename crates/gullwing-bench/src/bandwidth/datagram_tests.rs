@@ -134,3 +134,16 @@ fn a_delivery_and_a_send_stay_within_their_datagram_budgets() {
         assert!(totals.iter().zip([13, 13, 23, 16, 26]).all(|(total, budget)| *total <= budget), "{totals:?}");
     });
 }
+
+#[test]
+fn the_response_acknowledges_the_receipts_of_four_envelopes() {
+    run_simulation(1, async {
+        let fixture = Fixture::start(EVENING).await;
+        fixture.poll_mailbox(0, 0).await;
+        for _ in 0..4 {
+            send_message(&fixture.fleet, &fixture.peer, "contact", b"text").await.unwrap();
+        }
+        let counts = fixture.poll_mailbox(900, 4).await;
+        assert!(counts.iter().sum::<usize>() <= 21, "counts={counts:?}");
+    });
+}

@@ -195,11 +195,15 @@ fn repairs_the_loss_of_a_response_that_follows_the_acknowledgement_of_its_reques
 }
 
 #[test]
-fn acknowledges_up_to_three_requests_with_their_first_response() {
-    for (request_count, expected_delay) in [(1, DEFAULT_RESPONSE_WAIT), (3, DEFAULT_RESPONSE_WAIT), (4, Duration::ZERO)]
-    {
-        let (path, now) =
-            (PathSummary { round_trip_time: ROUND_TRIP_TIME, is_bandwidth_limited: false }, Instant::now());
+fn acknowledges_up_to_seven_requests_with_their_first_response_and_three_on_a_slow_link() {
+    for (is_bandwidth_limited, request_count, expected_delay) in [
+        (false, 1, DEFAULT_RESPONSE_WAIT),
+        (false, 7, DEFAULT_RESPONSE_WAIT),
+        (false, 8, Duration::ZERO),
+        (true, 3, DEFAULT_RESPONSE_WAIT),
+        (true, 4, Duration::ZERO),
+    ] {
+        let (path, now) = (PathSummary { round_trip_time: ROUND_TRIP_TIME, is_bandwidth_limited }, Instant::now());
         let mut client = ReliableStream::for_client(path, false, now);
         let mut guard = ReliableStream::for_guard(ROUND_TRIP_TIME, SegmentBudget::new(0), now);
         (0..request_count).for_each(|_| client.write_frame(&[0; 900]).unwrap());

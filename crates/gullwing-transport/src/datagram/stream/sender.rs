@@ -21,8 +21,10 @@ const TAIL_PROBE_DELAY: Duration = Duration::from_millis(40);
 /// On a busy link that bandwidth limits, one segment in this many requests an acknowledgement. Segments arrive further
 /// apart there than the acknowledgement delay, so each would get its own.
 const SLOW_LINK_ACKNOWLEDGEMENT_PERIOD: u16 = 4;
-/// The most segments of a poll's requests that only a response acknowledges. They hold two envelopes' receipts.
-const MAX_REQUEST_SEGMENT_COUNT: usize = 3;
+/// The most segments of a poll's requests that only a response acknowledges. They hold five envelopes' receipts.
+const MAX_REQUEST_SEGMENT_COUNT: usize = MAX_UNACKNOWLEDGED_COUNT - 1;
+/// The same on a link that bandwidth limits, on which more would take longer than their timeout.
+const MAX_SLOW_REQUEST_SEGMENT_COUNT: usize = 3;
 
 pub(super) struct Sender {
     pub recovery: Recovery,
@@ -182,7 +184,7 @@ impl Sender {
                 }
             }
             _ if single_segment_mode.is_request()
-                && span_length + unsent_count <= MAX_REQUEST_SEGMENT_COUNT
+                && span_length + unsent_count <= self.get_max_request_segment_count()
                 && unsent_count <= free_count
                 && !self.recovery.needs_round_trip_sample() =>
             {
@@ -200,6 +202,10 @@ impl Sender {
         let header = SegmentHeader { index: self.next_index, mode, group_offset };
         self.next_index += 1;
         Some(Segment { header, bytes: bytes.freeze(), is_retransmitted: false, _permit })
+    }
+
+    fn get_max_request_segment_count(&self) -> usize {
+        if self.recovery.path.is_bandwidth_limited { MAX_SLOW_REQUEST_SEGMENT_COUNT } else { MAX_REQUEST_SEGMENT_COUNT }
     }
 
     /// Adds the next segment to a parity group, and returns its offset there.
