@@ -3,31 +3,31 @@
 ## Problem
 
 The fleet's p99 of send to saved was 886 ms, and [the time table](fleet-time.md#where-the-time-goes-now) blamed a handshake that "about half of the sends" need.
-**A third wait for that round trip, and none of them can skip it without giving up a promise. The handshakes that could be removed were those of failovers.**
+**A third wait for that round trip, and still do. Skipping it gives up a promise, or gains about 30 ms for much new machinery. The handshakes that were removed are those of failovers.**
 
 ## Which sends wait
 
 `experiments/send-census.patch` logs the state in which each send starts to connect. This is one run of 789cc867 with `fleet.toml --scale 0.005`, cut to 545 s:
-20,000 devices and 30 relays. The shares depend on the schedule, and not on the machine.
+20,000 devices and 30 relays. The shares depend on the schedule, and not on the machine. A device that has never connected logs a second line, which is not counted.
 
 | State at the start of a send | 23:56:30 to 23:57:30 | The window | Wait |
 | --- | --- | --- | --- |
-| An open session | 56.9% | 53.2% | None |
-| A ticket | 8.4% | 14.1% | None |
-| No ticket, and the revocation log is confirmed | 9.3% | 18.7% | A round trip |
-| No ticket, and the log's confirmation has expired | 9.8% | 7.4% | A round trip |
-| The device has never connected | 13.4% | 3.9% | A round trip |
-| A ticket or a session, and the confirmation has expired | 1.7% | 2.3% | A round trip |
-| Several envelopes, whose tokens are not risked on a silent link | 0.4% | 0.4% | A round trip |
-| Sends | 3,019 | 2,687 | |
+| An open session | 50.2% | 51.3% | None |
+| A ticket | 9.8% | 14.6% | None |
+| No ticket, and the revocation log is confirmed | 10.8% | 19.5% | A round trip |
+| No ticket, and the log's confirmation has expired | 11.4% | 7.7% | A round trip |
+| The device has never connected | 15.5% | 4.1% | A round trip |
+| A ticket or a session, and the confirmation has expired | 1.9% | 2.4% | A round trip |
+| Several envelopes, whose tokens are not risked on a silent link | 0.5% | 0.4% | A round trip |
+| Sends | 2,613 | 2,581 | |
 
 No send waited for two round trips. A device without a ticket had not yet sent through that half of the send class. No ticket expired, the class does not change at
 midnight but at 23:00, and neither the address challenge nor the clock check cost a round trip.
 
 **Wrong guess:** that the transport decides. 14% of the window's sends must hear a certified head first, or they might seal to a revoked device. So a handshake-free first
-flight could serve only 19%.
+flight could serve only 20%.
 
-## Options for those 19%
+## Options for those 20%
 
 None was built. The gains are calculated from the fleet's tail, which falls by a factor of e in 128 ms, and assume that a handshake only adds its duration.
 
