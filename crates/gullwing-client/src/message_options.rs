@@ -88,6 +88,10 @@ impl Store for RecordingStore {
     fn purge_deleted_records(&self) -> Result<(), StoreError> {
         self.inner.purge_deleted_records()
     }
+
+    fn try_purge_deleted_records(&self) -> Result<(), StoreError> {
+        self.inner.try_purge_deleted_records()
+    }
 }
 
 struct RecordingTransaction<'a> {
