@@ -331,7 +331,10 @@ impl User {
                         Population::Rollover => {
                             Instant::now() + self.client.draw_poll_delay(Duration::from_secs_f64(MEAN_POLL_INTERVAL_S))
                         }
-                        Population::Connected => Instant::now().max(poll_time + CONNECTED_POLL_INTERVAL),
+                        Population::Connected => {
+                            let delay = (poll_time + CONNECTED_POLL_INTERVAL).saturating_duration_since(Instant::now());
+                            Instant::now() + delay.min(self.client.draw_poll_delay(Duration::MAX))
+                        }
                         _ => self.draw_time(MEAN_POLL_INTERVAL_S),
                     };
                 }

@@ -54,6 +54,9 @@ impl Client {
     ///
     /// The delay is shorter if a deferred relay is due earlier, so a catch-up ends within 10 minutes. After a poll that
     /// has failed, it is at most about as long as the polls have been failing.
+    ///
+    /// Call it after each poll. Routine polls that are under 10 s apart then take turns among the holders, and the
+    /// delay after such a poll is at most 15 s.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         ClientInbox::new(self).create_receiver().draw_poll_delay(mean_interval)
     }

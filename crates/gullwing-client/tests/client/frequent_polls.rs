@@ -31,6 +31,7 @@ async fn list_asked_relays(
         sleep_until(poll_time).await;
         network.lock().nodes.storage.fetched_epochs.clear();
         assert_eq!(user.run_poll(mode).await.retry_deadline, None);
+        user.draw_poll_delay(interval);
         polls.push(network.lock().nodes.storage.fetched_epochs.keys().copied().collect());
     }
     polls
@@ -71,6 +72,42 @@ async fn the_second_of_two_close_polls_finds_a_message_whichever_holder_lacks_it
     }
 }
 
+/// Returns Bob's network after `poll_count` close polls, with a message that the holder at `index` lacks.
+async fn prepare_hedged_message(poll_count: usize, index: usize, draws_delays: bool) -> (TestNetwork, User) {
+    let (network, alice, bob, holders) = create_used_conversation().await;
+    for _ in 0..poll_count {
+        bob.run_poll(Routine).await;
+        draws_delays.then(|| bob.draw_poll_delay(SECOND));
+        sleep(SECOND).await;
+    }
+    alice.save_text("bob", "second").await;
+    network.lock().nodes.fragments.remove(&holders[index]);
+    (network, bob)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_of_several_unscheduled_polls_finds_a_message_whichever_holder_lacks_it() {
+    for (poll_count, index) in iproduct!(2..6, 0..3) {
+        let (_network, bob) = prepare_hedged_message(poll_count, index, false).await;
+        assert_eq!(bob.receive_texts(Routine).await, ["second"], "poll_count={poll_count}, index={index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_further_poll_within_15_seconds_finds_what_the_last_of_several_scheduled_polls_has_missed() {
+    for (poll_count, index) in iproduct!(2..6, 0..3) {
+        let (_network, bob) = prepare_hedged_message(poll_count, index, true).await;
+        let mut texts = bob.receive_texts(Routine).await;
+        let delay = bob.draw_poll_delay(Duration::MAX);
+        if delay <= MAX_LISTING_AGE {
+            sleep(delay).await;
+            texts.extend(bob.receive_texts(Routine).await);
+        }
+        assert_eq!(texts, ["second"], "poll_count={poll_count}, index={index}, delay={delay:?}");
+        assert!(bob.draw_poll_delay(Duration::MAX) > DAY, "poll_count={poll_count}, index={index}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_explicit_poll_omits_no_relay() {
     for mode in [Full, Immediate] {
@@ -103,6 +140,7 @@ async fn any_two_faulty_holders_delay_a_message_by_a_bounded_time() {
         for _ in 0..rng.random_range(1..6) {
             sleep(SECOND.mul_f64(rng.random_range(0.0..10.0))).await;
             bob.run_poll(Routine).await;
+            bob.draw_poll_delay(5 * SECOND);
         }
         alice.save_text("bob", "second").await;
         let save_time = Instant::now();
@@ -112,6 +150,7 @@ async fn any_two_faulty_holders_delay_a_message_by_a_bounded_time() {
             if bob.receive_texts(Routine).await == ["second"] {
                 break;
             }
+            bob.draw_poll_delay(5 * SECOND);
             assert!(poll_count < 3 && age < MAX_LISTING_AGE, "indexes={indexes:?}, seed={seed}, age={age:?}");
         }
     }
@@ -124,12 +163,14 @@ async fn recent_listings_do_not_replace_the_holders_that_have_been_silent() {
     network.set_silent_relays(&holders[2..]);
     for _ in 0..3 {
         bob.poll(Routine, 3 * SECOND).await.unwrap();
+        bob.draw_poll_delay(SECOND);
     }
     network.set_silent_relays(&[]);
     alice.save_text("bob", "second").await;
     let mut texts = Vec::new();
     for _ in 0..3 {
         texts.extend(bob.receive_texts(Routine).await);
+        bob.draw_poll_delay(SECOND);
     }
     assert_eq!(texts, ["second"]);
 }

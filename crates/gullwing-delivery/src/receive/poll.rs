@@ -59,8 +59,8 @@ struct Listing {
 }
 
 impl Receiver<'_> {
-    /// Returns an exponentially distributed delay with mean `mean_interval`, or the time until a deferred relay or the
-    /// retry of a failed fetch is due if that is shorter.
+    /// Returns an exponentially distributed delay with mean `mean_interval`, or the time until a deferred relay, an
+    /// omitted holder or the retry of a failed fetch is due if that is shorter.
     pub fn draw_poll_delay(&self, mean_interval: Duration) -> Duration {
         // The next poll reports a failure of the store.
         let fetch_delays = self.list_deferred_fetches().unwrap_or_default().into_iter().map(|fetch| fetch.delay);
@@ -74,6 +74,7 @@ impl Receiver<'_> {
         // One draw serves all addresses, or the delay would show a guard their number.
         let period = failures.into_iter().map(|(_, period)| period).max_by_key(|period| period.start);
         let delays = fetch_delays.chain(period.map(|period| period.draw_wake_delay(self.router())));
+        let delays = delays.chain(self.recent_listings.limit_poll_delay());
         delays.fold(sample_exponential_delay(&mut self.router().fork_rng(), mean_interval), Duration::min)
     }
 
@@ -176,6 +177,9 @@ impl Receiver<'_> {
             };
             return Ok(Listing { report, is_narrow: is_routine, start_time, listed_at });
         };
+        if self.inbox.has_all_mailboxes() {
+            self.recent_listings.start_poll();
+        }
         // Responses and downloads extend `limit`, but leave no more time for retries.
         let (started_at, first_limit) = (Instant::now(), limit);
         // A follower stays online and makes each deferred fetch at its own time, however rare its polls are.

@@ -18,6 +18,9 @@ impl AddressFetch<'_> {
         if plan.is_explicit || plan.is_subscription() || plan.needs_deferred_fetch() || plan.now >= save_deadline {
             return;
         }
+        if !self.receiver.recent_listings.is_poll_scheduled() || !self.receiver.inbox.has_all_mailboxes() {
+            return;
+        }
         // A single request shows a failed guard later, and a delivery would follow a handshake by two round trips.
         if self.receiver.router().wait_for_open_link(&[Direction::Receive]).now_or_never().is_none() {
             return;
@@ -59,6 +62,9 @@ impl AddressFetch<'_> {
 
     /// Lets later polls count the listings of this fetch, unless it has left something for them to repeat.
     pub(super) fn record_listings(&self) {
+        if self.count_omitted_sources() > 0 {
+            self.receiver.recent_listings.schedule_follow_up(&mut self.receiver.router().fork_rng());
+        }
         let is_finished = self.is_complete() && !self.has_failed();
         self.receiver.recent_listings.update_history(self.plan.address, self.plan.now, |history| {
             if !is_finished {
