@@ -1,15 +1,10 @@
 //! Replays a workload's sends, and the polls that find messages, with the production relay and client on simulated time.
 //!
-//! `journal/latency-tails.md` uses it. At commit 22bcc0f, replace `main.rs` of `gullwing-bench` with it, add the dependency
-//! `blst`, and pass a workload file. There is no validator, no CPU time and no fsync. The network rounds a poll's
-//! packets up to the relays' batching interval. Each message is printed with its send, save, poll and delivery times.
+//! `journal/latency-tails.md` and `journal/late-polls.md` use it. Copy it to `crates/gullwing-bench/examples`, and pass a
+//! workload file. There is no validator, no CPU time and no fsync. The network rounds a poll's
+//! packets up to the relays' batching interval. Each message is printed with its send, save, poll and delivery times,
+//! and its recipient's number of polls.
 #![allow(unused, missing_docs)]
-
-mod random;
-mod schedule;
-mod time;
-mod timeline;
-mod workload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,11 +30,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::{Instant, sleep_until};
 
-use self::random::*;
-use self::schedule::*;
-use self::time::Time;
-use self::timeline::{Endpoint, Timeline};
-use self::workload::{EventKind, Workload};
+use gullwing_bench::random::*;
+use gullwing_bench::schedule::*;
+use gullwing_bench::time::Time;
+use gullwing_bench::timeline::{Endpoint, Timeline};
+use gullwing_bench::workload::{EventKind, Workload};
 
 const MEAN_OUTAGE_S: f64 = 0.01;
 
@@ -67,7 +62,7 @@ async fn main() -> anyhow::Result<()> {
     let (get_time, to_instant) =
         (move || Time::ZERO + (Instant::now() - start), move |time| start + (time - Time::ZERO));
     let timestamp = Timestamp(2 * DAY_MS - (workload.list_rollovers().next().unwrap().0 / 1000) - 5000);
-    let signer = TokenSigner::from_pkcs8(Epoch(0), include_bytes!("simulate/issuer-key.der"))?;
+    let signer = gullwing_bench::simulate::credentials::get_signer(Epoch(0));
     let keys: Vec<_> = (0..workload.relay_count).map(|_| [(); 2].map(|()| SigningKey::generate(&mut rng))).collect();
     let [validator, issuer] = [Machine::Validator, Machine::Issuer]
         .map(|machine| build_descriptor(&SigningKey::generate(&mut rng), &machine.get_address()));
@@ -77,7 +72,7 @@ async fn main() -> anyhow::Result<()> {
             group_count: workload.relay_count * 3,
             ..Parameters::new(Calendar::new(Timestamp(DAY_MS), DAY_MS))
         },
-        group_key: GroupKey(blst::min_sig::SecretKey::key_gen(&[7; 32], &[]).unwrap().sk_to_pk().to_bytes()),
+        group_key: gullwing_validator::SoloKey::generate(&mut rng).get_group_key(),
         validators: vec![ValidatorEntry {
             id: validator.id,
             consensus_address: validator.address.clone(),
@@ -128,10 +123,8 @@ async fn main() -> anyhow::Result<()> {
     });
     for (index, [identity, operator_key]) in (0..).zip(keys) {
         let (machine, disk) = (Machine::Relay(index), Arc::new(MemoryDisk::default()));
-        let store = SlotStore::open(disk.clone(), &genesis.parameters, StoreLimits { capacity_bytes: 1 << 30 }).await?;
-        store.initialize_intact_epoch(Epoch(0));
-        store.run_maintenance(timestamp).await?;
-        drop(store);
+        gullwing_relay::store::mark_first_store(&*disk)?;
+        let faults = timeline.clone();
         let inputs = gullwing_relay::RelayInputs {
             genesis: genesis.clone(),
             network: network.start_machine(machine, Some(&identity)),
@@ -142,7 +135,9 @@ async fn main() -> anyhow::Result<()> {
             )),
             clock: clock.clone(),
             disk,
-            is_forwarding: Arc::new(|| true),
+            is_forwarding: Arc::new(move || !faults.is_active(Endpoint::Relay(index), EventKind::DropForwarding, get_time())),
+            bootstrap_directory: None,
+            set_priority: Box::new(drop),
             wrap_store: Box::new(|store| store),
             run_replication: Box::new(|context| Box::pin(gullwing_relay::replication::run_replication(context))),
             rng: StdRng::from_rng(&mut rng),
@@ -187,8 +182,8 @@ async fn main() -> anyhow::Result<()> {
         });
         let schedule = draw_polls(&workload, &timeline, index);
         let polls = schedule.polls.iter().filter(|poll| poll.time < workload.get_load_end() + Duration::from_secs(5));
-        // A foreground device also makes the poll before its first message, which opens its link.
-        let lead_time = Duration::from_secs(if schedule.polls.len() > 15 { 5 } else { 0 });
+        // A foreground device also makes the polls before each message, which open its link and start the rotation.
+        let lead_time = Duration::from_secs(if schedule.polls.len() > 15 { 10 } else if schedule.is_suspended_app { 0 } else { 60 });
         let mut operations: Vec<_> = polls
             .map(|poll| (poll.time, Err(poll.kind)))
             .chain(sends.into_iter().map(|send| (send.time, Ok(send))))
@@ -196,10 +191,10 @@ async fn main() -> anyhow::Result<()> {
         operations.sort_by_key(|&(time, _)| time);
         let (records, genesis, load_end) = (records.clone(), genesis.clone(), workload.get_load_end());
         tasks.push(tokio::spawn(async move {
-            let (mut last_time, mut has_polled) = (Time::ZERO, false);
+            let mut last_time = Time::ZERO;
             for (time, operation) in operations {
                 sleep_until(to_instant(time)).await;
-                let horizon = if has_polled { time } else { time + lead_time };
+                let horizon = time + lead_time;
                 let is_waiting = |message: &ScheduledMessage| {
                     message.time < horizon && records.lock()[message.index as usize].2.is_none()
                 };
@@ -210,18 +205,18 @@ async fn main() -> anyhow::Result<()> {
                 {
                     client.suspend();
                 }
-                has_polled |= operation.is_err();
                 let (client, records, genesis, timeout) =
                     (client.clone(), records.clone(), genesis.clone(), Duration::from_secs(30));
                 tokio::spawn(async move {
                     let Ok(message) = operation else {
-                        return drop(client.poll(PollMode::Routine, timeout).await.unwrap());
+                        client.poll(PollMode::Routine, timeout).await.unwrap();
+                        return drop(client.draw_poll_delay(Duration::MAX));
                     };
                     let name = format!("device-{}", message.recipient);
                     client
                         .add_contact(
                             &name,
-                            &ContactLink { keys: *derive_mailbox(message.recipient).keys(), voucher: None },
+                            &ContactLink::from_mailbox(derive_mailbox(message.recipient).keys()),
                         )
                         .unwrap();
                     let mut body = message.index.to_le_bytes().to_vec();
@@ -242,7 +237,7 @@ async fn main() -> anyhow::Result<()> {
             let is_reachable = |&&relay: &&u32| {
                 let mut partitions =
                     timeline.list_partitions(Endpoint::Relay(relay), Endpoint::Device(message.recipient));
-                !partitions.any(|interval| time::has_overlap(interval, &(time..time + Duration::from_secs(5))))
+                !partitions.any(|interval| gullwing_bench::time::has_overlap(interval, &(time..time + Duration::from_secs(5))))
             };
             holders.iter().filter(is_reachable).count() >= 3
         };
@@ -252,11 +247,12 @@ async fn main() -> anyhow::Result<()> {
             .find(|&time| Some(time) > *saved && has_holders(time) && time < workload.get_load_end());
         let [saved, delivered] = [saved, delivered].map(|time| time.map_or(999.0, Time::as_seconds));
         println!(
-            "MSG {} {} {} {saved} {} {delivered} -",
+            "MSG {} {} {} {saved} {} {delivered} {}",
             message.sender,
             message.recipient,
             message.time.as_seconds(),
-            poll.map_or(-1.0, Time::as_seconds)
+            poll.map_or(-1.0, Time::as_seconds),
+            polls.len()
         );
     }
     std::process::exit(0)
