@@ -224,6 +224,8 @@ pub enum Response {
     ProofPage { proofs: Vec<ServedFragment>, next_start: Option<TokenPrefix>, status: GroupStatus, hint_age_s: u16 },
     /// The most tokens that a voucher can draw on a later day, unless its quota is what limits it now.
     Allowance(Option<u64>),
+    /// The acknowledgement waits behind a stalled commit, so repeating it is useless. Its final response follows.
+    Queued,
 }
 
 impl Response {

@@ -203,11 +203,11 @@ impl MailboxService {
             }
             Operation::AcknowledgeCover(authorization) => {
                 self.finish_authorization(id, authorization)?;
-                self.commit.defer_response(id, Response::Saved, WriteKind::Cover, context.now);
+                self.defer_acknowledgement(context, id, Response::Saved, WriteKind::Cover);
             }
             Operation::SubmitReceipt(receipt) => {
                 self.store_receipt(context, &receipt.finish()?.into_inner())?;
-                self.commit.defer_response(id, Response::Saved, WriteKind::Acknowledgement, context.now);
+                self.defer_acknowledgement(context, id, Response::Saved, WriteKind::Acknowledgement);
             }
             Operation::LookUpRevocation(revocation_id) => {
                 let response = context.revocations.look_up_id(&revocation_id)?;
@@ -245,7 +245,7 @@ impl MailboxService {
         let Entry::Occupied(mut entry) = self.chains.entry(id) else {
             return self.channels.send_response(context, id.channel, &(id.number, response));
         };
-        let is_final = !matches!(response, Response::Fragment(_));
+        let is_final = !matches!(response, Response::Fragment(_) | Response::Queued);
         match self.channels.seal_response(context, id.channel, &(id.number, response)) {
             Some(layer) if is_final => entry.remove().send_final_response(context, layer),
             Some(layer) => entry.get_mut().send_direct_response(context, layer),

@@ -17,7 +17,7 @@ use gullwing_transport::onion::{DestinationLayer, Layer as _, MiddleLayer, Prefi
 use rand::CryptoRng;
 use tokio::time::Instant;
 
-use self::aggregation::{AwaitedCount, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
+use self::aggregation::{AwaitedCount, LOSSY_RECEIVE_HOLD_TIME, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
 use self::pending_chains::PendingChains;
 use self::spare_puts::{DueSpare, SparePuts};
 use crate::chain::forward_chain;
@@ -54,8 +54,12 @@ impl Middle {
         let Some((handle, _, forwards)) = self.channels.open_request(context, guard.node.id, request, |_| true) else {
             return;
         };
-        self.responses.hold_time =
-            if guard.class.direction == Direction::Send { SEND_HOLD_TIME } else { RECEIVE_HOLD_TIME };
+        self.responses.hold_time = match guard.class.direction {
+            Direction::Send => SEND_HOLD_TIME,
+            Direction::Receive if self.chains.is_losing_chains() => LOSSY_RECEIVE_HOLD_TIME,
+            Direction::Receive => RECEIVE_HOLD_TIME,
+        };
+        self.chains.record_request(handle);
         let mut forwards = self.prefixes.restore_followers(handle, forwards);
         for forward in forwards.iter().filter(|_| guard.class.direction == Direction::Send) {
             let Destination::Relay(index) = forward.destination else { continue };
@@ -147,6 +151,7 @@ impl Middle {
     pub(crate) fn queue_response(&mut self, tag: CircuitTag, response: ResponseEntry, now: Instant) {
         let handle = ChannelHandle(tag.0);
         self.spares.record_response(handle, &response, now);
+        self.chains.record_response(handle, now);
         if let Some(channel) = self.channels.get_mut(handle) {
             self.responses.add_response(handle, &mut channel.state, response, now);
         }
@@ -184,9 +189,9 @@ impl Middle {
     pub(crate) fn flush_responses(&mut self, context: &mut RelayContext) {
         self.send_due_spares(context);
         while let Some(handle) = self.chains.pop_late_chain(context.now) {
-            if !self.responses.release_channel(handle) {
-                context.metrics.late_chains.inc();
-                let notice = self.build_notice(context);
+            context.metrics.late_chains.inc();
+            let notice = self.build_notice(context);
+            if !self.responses.release_channel(handle, &notice) {
                 self.channels.send_response(context, handle, &notice);
             }
         }

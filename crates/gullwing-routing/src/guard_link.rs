@@ -9,7 +9,7 @@ use bytes::Bytes;
 use gullwing_protocol::directory::{Direction, RelayIndex};
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_transport::cell::{Cell, MAX_GREETING_LENGTH, SESSION_IDLE_TIMEOUT};
-use gullwing_transport::datagram::stream::{DEFAULT_RESPONSE_WAIT, MAX_RESPONSE_WAIT};
+use gullwing_transport::datagram::stream::{DEFAULT_RESPONSE_WAIT, LONG_RESPONSE_WAIT, MAX_RESPONSE_WAIT};
 use gullwing_transport::link::LossMonitor;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -139,6 +139,8 @@ pub(crate) struct GuardLink {
     last_probe_at: Instant,
     /// When the first probe after the last received cell was sent.
     probed_at: Option<Instant>,
+    /// When the guard sends the acknowledgement of the last request at the latest.
+    response_wait_end: Instant,
     queue: mpsc::Sender<Bytes>,
     _task: AbortOnDropHandle<()>,
 }
@@ -183,6 +185,7 @@ impl GuardLink {
             probe_position: None,
             last_probe_at: now,
             probed_at: None,
+            response_wait_end: now,
             queue,
             _task: task,
         }
@@ -203,7 +206,9 @@ impl GuardLink {
     pub fn expect_response(&mut self, relay_timeout: Duration, now: Instant) {
         let Some(loss) = self.loss.as_ref().filter(|_| self.set.class.direction == Direction::Receive) else { return };
         let allowance = self.get_queueing_allowance();
-        let wait = (relay_timeout + allowance).saturating_sub(Timers::RESPONSE_WAIT_MARGIN).min(MAX_RESPONSE_WAIT);
+        let usual_wait = relay_timeout.saturating_sub(Timers::RESPONSE_WAIT_MARGIN).min(LONG_RESPONSE_WAIT);
+        let wait = MAX_RESPONSE_WAIT.min(usual_wait + allowance);
+        self.response_wait_end = now + wait;
         loss.limit_response_wait(wait);
         loss.set_timeout_allowance(
             allowance.max(Timers::BACKGROUND_ACKNOWLEDGEMENT_MARGIN * self.is_background.into()),
@@ -228,10 +233,10 @@ impl GuardLink {
     }
 
     /// Starts the timeout of a guard that owes an acknowledgement. For background work, the session's own
-    /// retransmission replaces the probe.
+    /// retransmission replaces the probe, and the timeout counts from when the acknowledgement was due.
     pub fn expect_arrival(&mut self, now: Instant) {
         match self.is_background {
-            true => _ = self.probed_at.get_or_insert(now),
+            true => _ = self.probed_at.get_or_insert(self.response_wait_end.max(self.last_received_at).min(now)),
             false => self.send_probe(now),
         }
     }

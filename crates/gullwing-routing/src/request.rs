@@ -145,7 +145,7 @@ pub(crate) struct Attempt {
     pub position: CellPosition,
     /// When it was sent, or when a loss on the link or a report of the middle restarted its timer.
     pub timer_started_at: Instant,
-    /// The extension of its timeout for the earlier attempts.
+    /// The extension of its timeout for the earlier attempts, a middle's notice or a holder's stalled disk.
     pub backoff: Duration,
     pub state: AttemptState,
     /// The length of its destination layer.
@@ -234,11 +234,13 @@ pub(crate) struct RequestState {
     /// When the request fails. Set by its first timeout, and cleared by each new fragment.
     pub deadline: Option<Instant>,
     pub is_late: bool,
+    /// Whether its destination has sent [`Response::Queued`].
+    pub is_queued: bool,
 }
 
 impl RequestState {
     pub fn new(id: RequestId, destination: Destination, build_request: RequestBuilder, start_time: Instant) -> Self {
-        let (kind, attempts, deadline, is_late) = Default::default();
+        let (kind, attempts, deadline, is_late, is_queued) = Default::default();
         Self {
             id,
             destination,
@@ -250,6 +252,7 @@ impl RequestState {
             transmit_time: Some(start_time),
             deadline,
             is_late,
+            is_queued,
         }
     }
 

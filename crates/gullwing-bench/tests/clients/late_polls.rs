@@ -51,12 +51,18 @@ enum Lateness {
     Pause(Duration),
     /// Each packet on any link waits for an exponentially distributed time with this mean.
     RandomQueues(Duration),
+    /// Each packet between two relays takes this much longer.
+    RelayHops(Duration),
+    /// No relay's disk completes a write for this time.
+    StalledDisks(Duration),
 }
 
 /// The totals of all devices.
 #[derive(Debug, Default)]
 struct PollCost {
     datagram_counts: BTreeMap<Connection, usize>,
+    /// The datagrams between relays that carry a poll's cells.
+    relay_datagram_count: usize,
     /// The cells that a guard is asked to forward.
     request_count: usize,
     /// The pairs of a device and a guard through which it has sent requests. Each needs keys at every hop.
@@ -109,6 +115,15 @@ async fn poll_mailbox(device: &Client) -> usize {
 
 fn add_lateness(world: &mut World, lateness: Lateness) {
     let (start_time, mut first_guards, mut rng) = (Instant::now(), BTreeMap::new(), world.fork_rng());
+    if let Lateness::StalledDisks(duration) = lateness {
+        for disk in (0..RELAY_COUNT).map(|index| world.get_disk(Machine::Relay(index))) {
+            disk.set_sync_latency(duration);
+            tokio::spawn(async move {
+                sleep(duration).await;
+                disk.set_sync_latency(Duration::ZERO);
+            });
+        }
+    }
     world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
         let get_remaining_time = |duration| (start_time + duration).saturating_duration_since(Instant::now());
         transit.delay += match (lateness, find_device(route)) {
@@ -118,17 +133,33 @@ fn add_lateness(world: &mut World, lateness: Lateness) {
             }
             (Lateness::AllGuards(duration), Some(_)) => get_remaining_time(duration),
             (Lateness::RandomQueues(mean), _) => mean.mul_f64(-(1.0 - rng.random::<f64>()).ln()),
+            (Lateness::RelayHops(duration), None) => duration,
             _ => Duration::ZERO,
         };
     });
+}
+
+fn has_poll_cell(packet: Packet<'_>) -> bool {
+    packet.list_frames().iter().flat_map(|frame| Cell::decode(frame)).any(|cell| {
+        matches!(
+            cell,
+            Cell::ToMiddle { .. }
+                | Cell::FromMiddle { .. }
+                | Cell::ToDestination { .. }
+                | Cell::FromDestination { .. }
+                | Cell::ToChain { .. }
+                | Cell::FromChain { .. }
+        )
+    })
 }
 
 fn count_packets(world: &World) -> Arc<Mutex<PollCost>> {
     let cost = Arc::<Mutex<PollCost>>::default();
     let tap_cost = Arc::clone(&cost);
     world.network.add_tap(move |route: Route, packet: Packet<'_>, _: &mut Transit| {
-        let Some((index, guard)) = find_device(route).filter(|&(index, _)| index < DEVICE_COUNT) else { return };
         let mut cost = tap_cost.lock();
+        cost.relay_datagram_count += usize::from(find_device(route).is_none() && has_poll_cell(packet));
+        let Some((index, guard)) = find_device(route).filter(|&(index, _)| index < DEVICE_COUNT) else { return };
         match packet {
             Packet::Datagram { .. } => *cost.datagram_counts.entry(get_connection(index)).or_default() += 1,
             Packet::Handshake => _ = cost.tcp_link_ids.insert(route.link_id),
@@ -161,9 +192,11 @@ fn measure_polls(lateness: Lateness) -> PollCost {
         sleep(MEASUREMENT_DURATION.saturating_sub(max_duration)).await;
         let cost = PollCost { max_duration, ..std::mem::take(&mut *cost.lock()) };
         println!(
-            "{lateness:?}: datagram_count={} ({}) request_count={} path_count={} tcp_link_count={} {max_duration:?}",
+            "{lateness:?}: datagram_count={} ({}) relay_datagram_count={} request_count={} path_count={} \
+             tcp_link_count={} {max_duration:?}",
             cost.count_datagrams(),
             cost.datagram_counts.values().join(" + "),
+            cost.relay_datagram_count,
             cost.request_count,
             cost.paths.len(),
             cost.tcp_link_ids.len(),
@@ -192,6 +225,18 @@ fn a_guard_that_is_up_to_a_second_late_causes_no_further_request_or_path() {
     for delay_ms in [300, 1000] {
         let cost = assert_bounded_cost(Lateness::FirstGuard(Duration::from_millis(delay_ms)), [130, 100]);
         assert_eq!(cost.paths.len(), DEVICE_COUNT as usize, "delay_ms={delay_ms}");
+    }
+}
+
+#[test]
+fn relays_that_are_45_ms_late_per_hop_cause_few_further_requests() {
+    assert_bounded_cost(Lateness::RelayHops(Duration::from_millis(45)), [165, 115]);
+}
+
+#[test]
+fn stalled_disks_cause_one_repeated_acknowledgement_whatever_their_delay() {
+    for duration_s in [3, 15] {
+        assert_bounded_cost(Lateness::StalledDisks(Duration::from_secs(duration_s)), [140, 120]);
     }
 }
 

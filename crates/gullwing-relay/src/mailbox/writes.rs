@@ -1,5 +1,7 @@
 //! Puts, deletions and receipts, whose responses wait for a commit.
 
+use std::time::Duration;
+
 use gullwing_protocol::fragment::VerifiedPut;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord};
@@ -12,6 +14,9 @@ use super::operation::check_acknowledged_receipt;
 use super::{FragmentRoute, MailboxService, RequestId, compute_group};
 use crate::context::RelayContext;
 use crate::store::{PutOutcome, TombstoneSource};
+
+/// An acknowledgement that waits for such a commit, and then for its own, is likely to exceed the client's timeout of 2 s.
+const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
 
 impl MailboxService {
     /// Verifies the signatures of the waiting puts together, and stores the valid ones.
@@ -47,7 +52,7 @@ impl MailboxService {
     /// holders would reject it, and repair the fragment.
     pub(super) fn delete_envelopes(
         &mut self,
-        context: &RelayContext,
+        context: &mut RelayContext,
         id: RequestId,
         mailbox: &VerifiedAuthorization,
         envelopes: Vec<(Prepared<VerifiedTombstone>, Option<Receipt>)>,
@@ -76,8 +81,22 @@ impl MailboxService {
         }
         // Even a refusal tells the client that the deletion is durable.
         let response = result.map_or_else(Response::Refused, |()| Response::Saved);
-        self.commit.defer_response(id, response, WriteKind::Acknowledgement, context.now);
+        self.defer_acknowledgement(context, id, response, WriteKind::Acknowledgement);
         Ok(())
+    }
+
+    /// Sends `response` after the next commit. If the running one has stalled, tells the client not to repeat the request.
+    pub(super) fn defer_acknowledgement(
+        &mut self,
+        context: &mut RelayContext,
+        id: RequestId,
+        response: Response,
+        kind: WriteKind,
+    ) {
+        if self.commit.get_commit_age(context.now) >= STALLED_COMMIT_AGE {
+            self.send_response(context, id, Response::Queued);
+        }
+        self.commit.defer_response(id, response, kind, context.now);
     }
 
     pub(super) fn store_receipt(&self, context: &RelayContext, record: &ReceiptRecord) -> Result<(), Refusal> {

@@ -13,7 +13,9 @@ use crate::channels::ChannelHandle;
 /// The longest time for which a slow or silent destination delays the responses of the others. Those of a poll differ
 /// more, because each waits for the batches of two relays, and those of a split chain for one more hop.
 pub(super) const SEND_HOLD_TIME: Duration = Duration::from_millis(25);
-pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(80);
+pub(super) const RECEIVE_HOLD_TIME: Duration = Duration::from_millis(180);
+/// The same while a missing response is more often lost than late.
+pub(super) const LOSSY_RECEIVE_HOLD_TIME: Duration = Duration::from_millis(80);
 /// The most fragments that fit one cell.
 const FRAGMENTS_PER_CELL: usize = 2;
 
@@ -80,9 +82,10 @@ impl ResponseBuffer {
         }
     }
 
-    /// Makes the responses of `handle` due at once, and returns whether it has any.
-    pub(super) fn release_channel(&mut self, handle: ChannelHandle) -> bool {
-        if let Some((_, responses)) = self.held.remove(&handle).filter(|(_, responses)| !responses.is_empty()) {
+    /// Makes the responses of `handle` due at once, with `notice` if others are missing. Returns whether it has any.
+    pub(super) fn release_channel(&mut self, handle: ChannelHandle, notice: &[ResponseEntry]) -> bool {
+        if let Some((_, mut responses)) = self.held.remove(&handle).filter(|(_, responses)| !responses.is_empty()) {
+            responses.extend_from_slice(notice);
             self.release_responses(handle, responses);
         }
         self.ready.contains_key(&handle)

@@ -6,6 +6,7 @@ use gullwing_protocol::directory::Direction;
 use gullwing_protocol::genesis::Parameters;
 use gullwing_protocol::request::{Refusal, Response};
 use gullwing_transport::cell::{Destination, ForwardFailure, MAX_CHAIN_ALLOWANCE};
+use itertools::Itertools as _;
 
 use super::RequestTable;
 use crate::context::Context;
@@ -17,6 +18,8 @@ use crate::request::{
 
 /// The number of queued events, about 8 MB, from which pushes are dropped. The next fetch returns their fragments.
 const MAX_EVENT_COUNT: usize = 8192;
+/// How much longer an acknowledgement waits once its holder has queued it. Only a lost response needs the repetition.
+const QUEUED_ALLOWANCE: Duration = Duration::from_secs(15);
 
 /// A request, and the index of one of its attempts.
 pub(super) type AttemptKey = (RequestId, usize);
@@ -151,6 +154,9 @@ impl RequestTable {
             let request = request.filter(|_| self.events.len() < MAX_EVENT_COUNT);
             return self.events.extend(request.map(|request| request.build_event(kind)));
         }
+        if response == Response::Queued {
+            return self.handle_queued_request(key, context);
+        }
         self.confirm_leader(key, context);
         if !self.has_response {
             self.requests.values_mut().for_each(RequestState::restart_after_silence);
@@ -194,6 +200,21 @@ impl RequestTable {
         }
         if let Some(response) = final_response {
             self.complete_request(key, source, response);
+        }
+    }
+
+    /// Stops repeating an acknowledgement that waits for its holder's disk. It fails at the usual deadline, unless k holders
+    /// have queued theirs: the envelope is then not erased, and the caller would only submit them again.
+    fn handle_queued_request(&mut self, (request_id, _): AttemptKey, context: &Context) {
+        let request = self.requests.get_mut(&request_id).filter(|request| request.kind == RequestKind::Acknowledgement);
+        let Some(request) = request.filter(|request| !request.is_queued) else { return };
+        (request.is_queued, request.transmit_time) = (true, None);
+        request.attempts.last_mut().into_iter().for_each(|attempt| attempt.backoff = QUEUED_ALLOWANCE);
+        request.start_deadline(&context.circuits[self.circuit_id], Duration::ZERO, context.now);
+        let queued_requests = self.requests.values().filter(|request| request.is_queued);
+        let required_count = usize::from(context.directory.parameters().coding.required_count);
+        if queued_requests.map(|request| request.destination).unique().nth(required_count - 1).is_some() {
+            self.requests.values_mut().filter(|request| request.is_queued).for_each(|request| request.deadline = None);
         }
     }
 

@@ -23,9 +23,9 @@ use tokio::time::Instant;
 
 use self::congestion::INITIAL_WINDOW_LENGTH;
 use self::packet::{ACKNOWLEDGEMENT_DELAY, Acknowledgement, AcknowledgementMode, MAX_SHARED_BITMAP_LENGTH, PacketKind};
-pub use self::packet::{DEFAULT_RESPONSE_WAIT, MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
+pub use self::packet::{DEFAULT_RESPONSE_WAIT, LONG_RESPONSE_WAIT, MAX_HEADER_LENGTH, MAX_RESPONSE_WAIT, StreamPacket};
 pub use self::parity::REDUNDANCY_DELAY;
-use self::receiver::{MAX_UNACKNOWLEDGED_COUNT, REPETITION_INTERVAL, Receiver};
+use self::receiver::{LATE_RESPONSE_WAIT, MAX_UNACKNOWLEDGED_COUNT, Receiver};
 use self::sender::Sender;
 use crate::link::LossStatus;
 
@@ -65,6 +65,14 @@ pub struct PathSummary {
     pub is_bandwidth_limited: bool,
 }
 
+/// The frames of a guard that count as responses to a poll's last request.
+#[derive(Clone, Copy)]
+struct ResponseFlight {
+    requested_at: Instant,
+    wait: Duration,
+    first_index: u16,
+}
+
 /// One end of a stream. After each input, and at [`Self::get_deadline`], its owner sends the packets of
 /// [`Self::poll_packet`].
 pub struct ReliableStream {
@@ -74,8 +82,7 @@ pub struct ReliableStream {
     is_corked: bool,
     /// The mode of a client's requests.
     request_mode: AcknowledgementMode,
-    /// Until when a guard's frames count as responses to a poll, and the index of their first segment.
-    response_flight: Option<(Instant, u16)>,
+    response_flight: Option<ResponseFlight>,
     /// Whether a client's last segment is a poll's request, and is unacknowledged.
     has_pending_request: bool,
     is_closed: bool,
@@ -137,9 +144,10 @@ impl ReliableStream {
         self.sender.write_frame(frame)
     }
 
-    /// Has a guard's further frames acknowledged, unless they carry the acknowledgement of the request.
+    /// Has a guard's further frames acknowledged if the client's timeout would notice their loss only after seconds, unless
+    /// they carry the acknowledgement of the request.
     pub fn end_response_flight(&mut self) {
-        self.response_flight = None;
+        self.response_flight.take_if(|flight| flight.wait >= LONG_RESPONSE_WAIT);
     }
 
     /// Returns the number of queued bytes that have not been sent yet.
@@ -176,7 +184,8 @@ impl ReliableStream {
                 }
                 // The client waits for responses, and so notices their loss, until it repeats its acknowledgement.
                 let wait = header.mode.get_delay().filter(|_| header.mode.is_request());
-                self.response_flight = wait.map(|wait| (now + wait + REPETITION_INTERVAL, self.sender.next_index));
+                self.response_flight =
+                    wait.map(|wait| ResponseFlight { requested_at: now, wait, first_index: self.sender.next_index });
                 if is_request && self.sender.is_guard {
                     (self.sender.serves_polls, self.sender.recovery.silence_timeout) = (true, POLL_SILENCE_TIMEOUT);
                 }
@@ -223,8 +232,9 @@ impl ReliableStream {
         {
             return Ok(None);
         }
-        let is_short_flight = self.response_flight.is_some_and(|(end_time, first_index)| {
-            now < end_time && usize::from(self.sender.next_index - first_index) < MAX_UNACKNOWLEDGED_COUNT
+        let is_short_flight = self.response_flight.is_some_and(|ResponseFlight { requested_at, wait, first_index }| {
+            now < requested_at + wait + LATE_RESPONSE_WAIT
+                && usize::from(self.sender.next_index - first_index) < MAX_UNACKNOWLEDGED_COUNT
         });
         let single_segment_mode = match (self.sender.is_guard, std::mem::take(&mut self.is_corked)) {
             (true, _) if self.receiver.acknowledgement_time.is_some() || is_short_flight => {

@@ -126,7 +126,7 @@ async fn a_client_that_leaves_during_a_download_stops_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_guard_acknowledges_an_unanswered_request_after_the_wait_that_its_client_has_chosen() {
-    for (wait_ms, expected_ms) in [(100, 100), (450, 450), (5000, 600)] {
+    for (wait_ms, expected_ms) in [(100, 100), (450, 450), (5000, 1000)] {
         let (path, _guard, mut session) = start_idle_session().await;
         path.take_datagrams();
         session.loss.limit_response_wait(Duration::from_millis(wait_ms));

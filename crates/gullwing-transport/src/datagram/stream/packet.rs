@@ -15,8 +15,10 @@ pub(super) const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
 /// For how long a guard delays the acknowledgement of a request, and with it the corked frames, unless the client has
 /// chosen another time. The response usually carries both.
 pub const DEFAULT_RESPONSE_WAIT: Duration = Duration::from_millis(220);
-/// The longest time that a client chooses.
-pub const MAX_RESPONSE_WAIT: Duration = Duration::from_millis(600);
+/// The wait of a request whose timeout is seconds away. It bounds the delay of a lost request's retransmission.
+pub const LONG_RESPONSE_WAIT: Duration = Duration::from_millis(600);
+/// The longest time that a client chooses, when it expects queues.
+pub const MAX_RESPONSE_WAIT: Duration = Duration::from_millis(1000);
 const RESPONSE_WAIT_UNIT: Duration = Duration::from_millis(10);
 /// The transfer of three segments at 32 kbit/s.
 const MAX_SUCCESSOR_WAIT: Duration = Duration::from_secs(1);

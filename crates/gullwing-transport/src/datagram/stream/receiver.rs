@@ -21,7 +21,9 @@ const MAX_REORDERING_DURATION: Duration = Duration::from_millis(50);
 /// The sender of an implicit segment has no timer. While that flight is incomplete, the receiver therefore repeats its
 /// acknowledgement this often, at intervals that double.
 const MAX_REPETITION_COUNT: u32 = 6;
-pub(super) const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
+const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
+/// For how long after the bare acknowledgement of a request its response can still be implicit.
+pub(super) const LATE_RESPONSE_WAIT: Duration = Duration::from_millis(750);
 
 pub(super) struct Receiver {
     /// When an acknowledgement is due, unless another packet carries it earlier.
@@ -108,7 +110,7 @@ impl Receiver {
 
     /// Repeats the acknowledgement once, unless a segment arrives first.
     pub(super) fn expect_segment(&mut self, now: Instant) {
-        self.repetition.get_or_insert((now + REPETITION_INTERVAL, MAX_REPETITION_COUNT - 1));
+        self.repetition.get_or_insert((now + LATE_RESPONSE_WAIT, MAX_REPETITION_COUNT - 1));
     }
 
     /// Makes the acknowledgement due if its repetition is.
