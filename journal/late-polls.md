@@ -87,3 +87,64 @@ The first commit also restarted a request's timer twice after a retransmission, 
    repair of every lost chain. Relays would first have to repair the cells of polls themselves, which would also shorten `rollover-lossy.toml`'s tail.
 2. **A disk that stalls for many seconds multiplies acknowledgements.** One run of the start code beside other writers had 693,000 for 100,000 receipts, because each is repeated every 2 to 3 s until the poll ends.
 3. **A refusal still moves a poll to the next guard,** at the cost of a handshake and new keys. The second refusal starts the backoff.
+
+## Notices, stalled disks and a rejected margin
+
+**The goal of 1.2 is still missed for late relays. A design that meets it at 45 ms per hop slows every failover by 250 ms, and was not kept.** Traces of single polls showed these causes, in the order of their timers:
+
+1. The middle's notice, 215 ms after the start of the chain, is a datagram. The response after it then needed an acknowledgement.
+2. The guard's bare acknowledgement at 305 to 380 ms, which the client repeated 250 ms later.
+3. The client's timeout at 505 to 580 ms. The notice extended it only by an allowance that grew in steps of 10 ms. If no notice has arrived, the hedge also changes the guard.
+4. The middle held responses for 80 ms, so those of one poll left in several cells.
+
+| Change | What it removes |
+| --- | --- |
+| A middle counts overdue chains that return against those that are lost, up to 4. Its allowance is 800 ms, 0, or 300 without evidence | The repetition of the first late chains. It replaces the estimate of a quantile |
+| The notice accompanies responses that are released early | The repetition of the other holders' requests |
+| Responses are held for 180 ms, and for 80 while chains are lost | Cells with one response each |
+| A fetch's response stays implicit for 750 ms after the guard's acknowledgement, also after a notice | The client's acknowledgements |
+| A reported delay extends the guard's wait up to 1 s | Bare acknowledgements during an overload |
+| [`Queued`](bugs/stalled-disk-multiplies-acknowledgements.md) | Repeated acknowledgements |
+| A silent guard's timeout counts from when its acknowledgement was due | 200 ms of each failover from a dead guard |
+
+The scenarios are those above, with 276 datagrams and 72 requests on time. Each cell has datagrams and requests, of one seed. The last column is `experiments/silence-allowance.patch`, against 0ec3fed8: a routine poll waits 250 ms longer
+for a silent path, the guard waits with it, and the notice comes at 450 ms.
+
+| Lateness | Before | Kept | With the margin |
+| --- | --- | --- | --- |
+| Each hop between relays, 45 ms | 505, 103 | 422, 77 | 300, 74 |
+| 90 ms | 771, 140 | 700, 120 | 515 |
+| 200 ms | 1,156, 205 | 1,071, 211 | 953 |
+| Random queues of 30 ms on every link | 507, 83 | 469, 73 | 342 |
+| 60 ms | 739, 98 | 596, 78 | 460 |
+| 120 ms | 923, 111 | 880, 96 | 796 |
+| The first guard, 0.3 s | 349, 72 | 349, 72 | 308 |
+| Disks stall for 15 s | 514, 150 | 360, 84 | 367, 84 |
+| With 1% loss, p99 of 3,000 deliveries | about 1.19 s | 1.25 s | 1.39 to 1.44 s |
+
+The hold was the only change that was switched by itself, in the variant with the margin: 80 ms in place of 200 gave 384 datagrams in place of 347 at random queues of 30 ms, and 535 in place of 461 at 60 ms.
+These rows start with a network that has had no delay, and end before a guard's probes report one. They are in an epoch's first 2 minutes, where a delivery takes one more round.
+
+The margin failed five tests of failovers, whose limits of 0.85 to 1.7 s have under 250 ms to spare. In a replay of `rollover-lossy.toml` without a dead guard, it raised the p99 from 1.54 to 1.87 s.
+With two datagrams per poll, the lateness that costs nothing is also the time that a loss takes to notice. Only evidence can separate the two:
+
+- **A flag in the guard's status, for "late" or for "lossy".** Not built. A peer or a client can steer either, and a holder would see it in the time of a retry.
+- **A finer delay from the guard's probes,** which nobody can steer. Not built. Among 1,000 storage relays, few have had the earlier probe that gives their baseline.
+- **Retransmitting a poll's cells between guard and middle during loss.** Not built. It adds two packets per poll when an overloaded host drops packets.
+
+### Real processes
+
+One run each of the kept changes, alone on 32 cores. The generator's lag was under 16 ms at the p99, and no run had a violation.
+
+| Workload | Poll to delivered, p99 and p99.9 | Earlier runs, p99 | Target |
+| --- | --- | --- | --- |
+| `rollover-lossy.toml` | 2.45 and 3.3 s. Outside the crash, the p99 is 1.8 to 2.0 s | 2.72 s, and 2.36 s at a67b550 | 1.5 s |
+| `lying-then-failing.toml --seed 5` | 2.93 and 5.8 s. After the crash, the p99 is 3.4 s | 3.2 s | 3 and 10 s |
+| `churn.toml` | 5.8 and 10.9 s | 5.8 to 7.2 s | 3 s |
+| `return-from-shutdown.toml --relay-core-count 3` | 18.4 and 20.2 s. From 60 s on, the p99 is 0.94 s, as before the burst | 19 s in the worst period | Normal 20 s after the burst |
+
+The regression against a67b550 is mostly the time for which a routine poll waits for a dead guard: 0.8 s there, then 1.5 s, and now 1.3 s. Less would leave a guard that is 1 s late.
+Chains add 45 ms to a delivery, and the rotation a round for devices that poll often. That follows from the code and the replays, and was not bisected. `rollover-window.toml` was not run again.
+
+Two leads are from the traces of a fleet run. After a partial response, a lost request waits 1.2 s, because the rate that a poll's few bytes show allows 1 s for the next cell.
+And about half of 22 sampled polls over 3 s had a second round that asks every member, probably because their directory update showed k departures in 5 minutes. It follows the delivery, but costs about 20 fetches.

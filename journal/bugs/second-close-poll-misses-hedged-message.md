@@ -8,4 +8,13 @@
 - Fix: Holders are omitted only from the third of several close polls.
 - Cost: Two more fetches for each pair of close polls. By calculation that is 5% of the polls in the fleet's rollover window. It was not measured.
 - Test: `the_second_of_two_close_polls_finds_a_message_whichever_holder_lacks_it`.
-- Limit: The last of three or more close polls can still miss such a message.
+
+## The last of three or more
+
+- Found by: reading, with the fix above. Any poll that omits holders can be the last for 15 minutes, and the client cannot know that from the earlier ones.
+- Fix: A poll omits holders only if the application has called `draw_poll_delay` since the previous one. The next call then returns 10 to 15 s at most, at random. A poll at that time asks three holders, so it needs no further one.
+- Rejected: Asking three holders always, which costs 11% of the rollover's packets. A follow-up by a task of the client, which a suspended app does not have.
+- Cost: One more poll after a series of close ones. An application with a timer of its own asks three holders in each poll.
+- Tests: `the_last_of_several_unscheduled_polls_finds_a_message_whichever_holder_lacks_it`, and `one_further_poll_within_15_seconds_finds_what_the_last_of_several_scheduled_polls_has_missed`.
+  The other tests of the rotation now call `draw_poll_delay` after each poll, with the same assertions.
+- Limit: The message still waits for up to 15 s, or longer if the application ignores the delay that it has drawn.
