@@ -3,6 +3,7 @@
 mod aggregation;
 mod pending_chains;
 mod spare_puts;
+mod substitutes;
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tokio::time::Instant;
 use self::aggregation::{AwaitedCount, LOSSY_RECEIVE_HOLD_TIME, RECEIVE_HOLD_TIME, ResponseBuffer, SEND_HOLD_TIME};
 use self::pending_chains::PendingChains;
 use self::spare_puts::{DueSpare, SparePuts};
+use self::substitutes::{WithheldFailures, substitute_unreachable_relays};
 use crate::chain::forward_chain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
@@ -33,6 +35,7 @@ pub(crate) struct Middle {
     responses: ResponseBuffer,
     chains: PendingChains,
     spares: SparePuts,
+    failures: WithheldFailures,
 }
 
 impl Middle {
@@ -43,6 +46,7 @@ impl Middle {
             responses: ResponseBuffer::new(coding.fragment_count.into()),
             chains: PendingChains::default(),
             spares: SparePuts::default(),
+            failures: WithheldFailures::default(),
         }
     }
 
@@ -118,27 +122,34 @@ impl Middle {
         context: &mut RelayContext,
         handle: ChannelHandle,
         forwards: &mut Vec<Forward>,
-        conditional_forwards: Vec<Forward>,
+        mut conditional_forwards: Vec<Forward>,
     ) -> usize {
-        let Some(own) = context.get_own_entry() else { return 0 };
+        let Some((own_index, phase)) = context.get_own_entry().map(|own| (own.index, own.class.phase)) else {
+            return 0;
+        };
+        let failures = substitute_unreachable_relays(context, phase, forwards, &mut conditional_forwards);
         let find_relay = |forward: &Forward| match forward.destination {
             Destination::Relay(relay) if forward.is_chained || forward.is_conditional => {
-                let node = find_destination(&context.directory, forward.destination, own.class.phase)?;
+                let node = find_destination(&context.directory, forward.destination, phase)?;
                 (!context.links.is_suspected(&node.id)).then_some(relay)
             }
             _ => None,
         };
         let relays: Vec<_> = forwards.iter().filter_map(find_relay).collect();
         if !(2..=MAX_CHAIN_LENGTH).contains(&relays.len()) {
+            if !failures.is_empty() {
+                self.responses.release_responses(handle, failures);
+            }
             return 0;
         }
+        self.failures.set_failures(handle, failures);
         let entries = forwards.extract_if(.., |forward| find_relay(forward).is_some()).zip(&relays);
         let requests = entries.map(|(forward, &relay)| ChainEntry { relay, layer: forward.layer }).collect();
         let build_entry = |forward: Forward| Some(ChainEntry { relay: find_relay(&forward)?, layer: forward.layer });
         let conditional_requests: Vec<_> =
             conditional_forwards.into_iter().filter_map(build_entry).take(MAX_CHAIN_LENGTH - relays.len()).collect();
         let conditional_count = conditional_requests.len();
-        let chain = Box::new(Chain { conditional_requests, ..Chain::new(own.index, requests) });
+        let chain = Box::new(Chain { conditional_requests, ..Chain::new(own_index, requests) });
         let queueing_delay = Duration::from_millis(context.admission.get_queueing_delay_ms().into());
         let round_trip_time =
             context.links.get_round_trip_time() + context.links.get_network_delay() + 2 * queueing_delay;
@@ -190,8 +201,9 @@ impl Middle {
         self.send_due_spares(context);
         while let Some(handle) = self.chains.pop_late_chain(context.now) {
             context.metrics.late_chains.inc();
-            let notice = self.build_notice(context);
+            let mut notice = self.build_notice(context);
             if !self.responses.release_channel(handle, &notice) {
+                notice.extend(self.failures.take_failures(handle));
                 self.channels.send_response(context, handle, &notice);
             }
         }
@@ -199,6 +211,7 @@ impl Middle {
             if is_late && let Some(channel) = self.channels.get_mut(handle) {
                 channel.state = AwaitedCount::default();
             }
+            responses.extend(self.failures.take_failures(handle));
             // A short response between two fragments would keep them from sharing a cell.
             responses.sort_by_key(|response| Reverse(response.layer.as_ref().map_or(0, |layer| layer.len())));
             for list in pack_entries(responses) {

@@ -206,12 +206,16 @@ fn measure_polls(lateness: Lateness) -> PollCost {
     })
 }
 
-/// Asserts that `lateness` causes no TCP connection, and at most `max_percents` of the usual datagrams and requests.
+static USUAL_COST: LazyLock<PollCost> = LazyLock::new(|| measure_polls(Lateness::None));
+
+/// The datagrams and requests that count as 100%. They are fixed, so that cheaper timely polls move no limit.
+const REFERENCE_COUNTS: [usize; 2] = [276, 72];
+
+/// Asserts that `lateness` causes no TCP connection, and at most `max_percents` of [`REFERENCE_COUNTS`].
 fn assert_bounded_cost(lateness: Lateness, max_percents: [usize; 2]) -> PollCost {
-    static USUAL_COST: LazyLock<PollCost> = LazyLock::new(|| measure_polls(Lateness::None));
     let cost = measure_polls(lateness);
-    let datagram_percent = 100 * cost.count_datagrams() / USUAL_COST.count_datagrams();
-    let request_percent = 100 * cost.request_count / USUAL_COST.request_count;
+    let datagram_percent = 100 * cost.count_datagrams() / REFERENCE_COUNTS[0];
+    let request_percent = 100 * cost.request_count / REFERENCE_COUNTS[1];
     assert!(
         datagram_percent <= max_percents[0] && request_percent <= max_percents[1] && cost.tcp_link_ids.is_empty(),
         "{lateness:?}: datagram_percent={datagram_percent}, request_percent={request_percent}, tcp_link_count={}",
@@ -225,6 +229,7 @@ fn a_guard_that_is_up_to_a_second_late_causes_no_further_request_or_path() {
     for delay_ms in [300, 1000] {
         let cost = assert_bounded_cost(Lateness::FirstGuard(Duration::from_millis(delay_ms)), [130, 100]);
         assert_eq!(cost.paths.len(), DEVICE_COUNT as usize, "delay_ms={delay_ms}");
+        assert!(cost.request_count <= USUAL_COST.request_count, "delay_ms={delay_ms}");
     }
 }
 
@@ -251,7 +256,8 @@ fn a_later_guard_costs_one_failover_whatever_its_delay() {
 #[test]
 fn a_pause_of_the_host_causes_no_repetition() {
     for duration_s in [1, 3] {
-        assert_bounded_cost(Lateness::Pause(Duration::from_secs(duration_s)), [130, 100]);
+        let cost = assert_bounded_cost(Lateness::Pause(Duration::from_secs(duration_s)), [130, 100]);
+        assert!(cost.request_count <= USUAL_COST.request_count, "duration_s={duration_s}");
     }
 }
 

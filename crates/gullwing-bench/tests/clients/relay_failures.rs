@@ -4,6 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gullwing_client::PollMode;
+use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::placement::compute_placement_group;
+use gullwing_protocol::time::Epoch;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use parking_lot::Mutex;
@@ -145,5 +149,45 @@ fn links_replace_sessions_within_seconds_when_udp_between_relays_is_blocked() {
         });
         fixture.save_text("first", Duration::from_secs(3)).await;
         fixture.assert_delivered_once(&["first"]).await;
+    });
+}
+
+/// The middle knows that one of Bob's first three holders is down, and Bob's restarted client does not.
+#[test]
+fn an_empty_poll_takes_one_request_although_a_holder_is_down() {
+    run_all_seeds(async |mut fixture| {
+        const BOB: Machine = Machine::Client(1);
+        let (directory, epoch) = (DirectoryView::from_genesis(&fixture.world.genesis), Epoch(0));
+        let address = fixture.bob.get_link(None).unwrap().mailbox().derive_address(directory.network_id(), epoch);
+        let group = compute_placement_group(epoch, &address, directory.parameters().group_count);
+        let rank = fixture.world.fork_rng().random_range(0..3);
+        fixture.bob.poll(PollMode::Full, TIMEOUT).await.unwrap();
+        fixture.world.crash_machine(Machine::Relay(directory.get_placement(epoch, group).preference_list[rank].0));
+        let cell_counts = Arc::new(Mutex::new([0; 2]));
+        let recorded_counts = Arc::clone(&cell_counts);
+        fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, _: &mut Transit| {
+            for cell in packet.list_frames().iter().flat_map(|frame| Cell::decode(frame)) {
+                match cell {
+                    Cell::ToGuard { .. } if route.source == BOB => recorded_counts.lock()[0] += 1,
+                    Cell::FromGuard { .. } if route.destination == BOB => recorded_counts.lock()[1] += 1,
+                    _ => {}
+                }
+            }
+        });
+        // The first poll lets the middle find the failure, and cover adds cells to some others.
+        let mut poll_counts = Vec::new();
+        for poll_index in 0..6 {
+            if poll_index == 5 {
+                fixture.save_text("text", TIMEOUT).await;
+            }
+            fixture.world.crash_machine(BOB);
+            sleep(Duration::from_secs(3)).await;
+            fixture.world.start_machine(BOB);
+            *cell_counts.lock() = [0; 2];
+            let report = fixture.world.get_client(1).unwrap().poll(PollMode::Routine, TIMEOUT).await.unwrap();
+            assert_eq!((report.delivered.len(), report.retry_deadline), (usize::from(poll_index == 5), None));
+            poll_counts.push(*cell_counts.lock());
+        }
+        assert!(poll_counts.contains(&[1, 1]), "requests and responses of each poll: {poll_counts:?}");
     });
 }

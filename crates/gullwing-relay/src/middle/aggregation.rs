@@ -91,7 +91,8 @@ impl ResponseBuffer {
         self.ready.contains_key(&handle)
     }
 
-    fn release_responses(&mut self, handle: ChannelHandle, responses: Vec<ResponseEntry>) {
+    /// Makes `responses` due at once.
+    pub(super) fn release_responses(&mut self, handle: ChannelHandle, responses: Vec<ResponseEntry>) {
         match self.ready.get_mut(&handle) {
             Some(ready_responses) => ready_responses.extend(responses),
             None => drop(self.ready.insert(handle, responses)),

@@ -1,4 +1,5 @@
-//! The requests that a chain delivers only if one of its relays has a fragment (`journal/delivery-rounds.md`).
+//! The requests that a chain delivers only if one of its relays has a fragment (`journal/delivery-rounds.md`), or is
+//! unreachable (`journal/chain-substitutes.md`).
 //!
 //! They have no timer, no retry and no event of their own, so their loss changes nothing but the caller's next request.
 
@@ -58,7 +59,11 @@ impl RequestTable {
     ) -> Option<RequestId> {
         let (_, request) = self.conditional_requests.extract_if(.., |(other, _)| *other == destination).next()?;
         let ConditionalRequest::Answered(response) = request else { return None };
-        matches!(&*response, Response::ProofPage { proofs, .. } if proofs.len() >= min_proof_count).then_some(())?;
+        match &*response {
+            Response::FetchEnd { fragment_count: 0, next_start: None, .. } if min_proof_count == 0 => {}
+            Response::ProofPage { proofs, .. } if (1..=proofs.len()).contains(&min_proof_count) => {}
+            _ => return None,
+        }
         let request_id = RequestId(self.next_request_id);
         self.next_request_id += 1;
         self.events.extend(response.split_page().map(|response| {

@@ -2,12 +2,21 @@
 
 use gullwing_protocol::compact::{ProofNonce, TokenPrefix};
 use gullwing_protocol::request::{FIRST_PAGE_LENGTH, FragmentForm, Request};
+use gullwing_routing::Exchange;
 use gullwing_transport::cell::Destination;
 use rand::RngExt as _;
 
 use super::AddressFetch;
 use super::source::{FetchSource, SourceState};
 use crate::receive::plan::Scope;
+
+impl FetchSource {
+    /// Takes an empty page that has answered its conditional request as the first page of a listing that has just
+    /// started. The middle has then asked it in place of an unreachable relay.
+    pub(super) fn claim_empty_page(&mut self, exchange: &mut Exchange) {
+        self.ranges[0].request_id = exchange.claim_conditional_response(Destination::Relay(self.relay), 0);
+    }
+}
 
 impl AddressFetch<'_> {
     /// Chains the requests of a routine poll that has asked the top n - k + 1 relays, and has had no event yet.
@@ -32,15 +41,13 @@ impl AddressFetch<'_> {
     }
 
     /// Lets the chain ask the other first choices for their proofs if it finds a fragment, which saves a delivery one
-    /// round. Their channels are not worth a key agreement while the previous address still gets the messages.
+    /// round. The middle also uses these requests in place of those to unreachable relays.
     fn request_conditional_proofs(&mut self) {
-        let calendar = self.plan.directory.parameters().calendar;
-        let is_new = self.plan.now + calendar.epoch_duration() < calendar.get_save_deadline(self.plan.address.epoch);
         let is_further = |source: &FetchSource| source.is_first_choice && source.state != SourceState::Asked;
         let is_available = |source: &FetchSource| {
             source.state == SourceState::Unqueried && source.overlap.is_none() && source.proof_nonce.is_none()
         };
-        if is_new || self.is_resuming() || !self.sources.iter().filter(|source| is_further(source)).all(is_available) {
+        if self.is_resuming() || !self.sources.iter().filter(|source| is_further(source)).all(is_available) {
             return;
         }
         let mut rng = self.receiver.router().fork_rng();

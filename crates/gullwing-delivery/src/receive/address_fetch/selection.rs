@@ -146,7 +146,10 @@ impl AddressFetch<'_> {
             let Some(source) = best else { break };
             source.start_listing(&mut self.exchange);
             if source.proof_nonce.is_some() {
-                source.claim_conditional_page(&mut self.exchange, self.assembler.iter().count());
+                match self.assembler.iter().count() {
+                    0 => source.claim_empty_page(&mut self.exchange),
+                    envelope_count => source.claim_conditional_page(&mut self.exchange, envelope_count),
+                }
             }
         }
     }
