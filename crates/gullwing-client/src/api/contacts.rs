@@ -6,7 +6,7 @@ use itertools::Itertools as _;
 
 use crate::contacts::{self, ContactRecord, RouteStatus, find_contact};
 use crate::event_log::delete_contact_events;
-use crate::messaging::group_changes::update_memberships;
+use crate::messaging::group_changes::{renew_dismissals, update_memberships};
 use crate::messaging::outbox::shared_values::resume_timer;
 use crate::messaging::{announcements, contact_changes, deletion, lifecycle, links, moves, reassembly, routes};
 use crate::names::{self, Namespace};
@@ -201,8 +201,10 @@ impl Client {
                 contacts::update_replaced_blocks(transaction, &contact)?;
                 contact_changes::save_changes(transaction, &mut contact, &mut events)?;
                 moves::move_to_successors(router, transaction, &mut contact)?;
+                renew_dismissals(transaction, &contact)?;
                 for conversation in &contact.conversations {
                     resume_timer(router, transaction, (&contact, conversation.id), &mut events)?;
+                    links::report_restored_route(router, transaction, conversation)?;
                     if conversation.is_moved() {
                         announcements::queue_announcement(router, transaction, conversation.id, false)?;
                     }

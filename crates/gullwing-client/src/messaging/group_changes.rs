@@ -15,11 +15,11 @@ use super::compose::find_hold;
 use super::consent::{admit_ending, discloses_mailbox};
 use super::content::queue_instruction;
 use super::late_copies::queue_late_copies;
-use super::members::{find_member, get_sender, move_to_successor, open_member};
+use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
 use super::outbox::{OutboxRecord, list_instruction_ids, sample_reaction_delay, withdraw_message};
 use super::routes::Hold;
 use super::{moves, release, routes};
-use crate::contacts::{self, Conversation, SenderKey};
+use crate::contacts::{self, ContactRecord, Conversation, SenderKey};
 use crate::groups::{self, GroupRecord};
 use crate::identities;
 use crate::limits::MAX_REPORTED_ROUTE_COUNT;
@@ -350,6 +350,23 @@ fn end_lost_memberships(
 pub(crate) fn update_memberships(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for mut group in groups::list_groups(transaction)? {
         if end_lost_memberships(router, transaction, &mut group)? {
+            groups::save_group(transaction, &group)?;
+            groups::request_synchronization(transaction, Epoch(0))?;
+        }
+    }
+    Ok(())
+}
+
+/// Tells the unblocked `contact` again that it is no member of the user's groups, if it has another route than at its
+/// removal. A restore or a recovery may have lost the removal, and the block has discarded the report that followed.
+pub(crate) fn renew_dismissals(transaction: &mut dyn Transaction, contact: &ContactRecord) -> Result<(), StoreError> {
+    for mut group in groups::list_groups(transaction)? {
+        let ids = group.role.list_parties().into_iter().filter(|party| is_party(contact, party)).map(|party| party.id);
+        let (ids, index) = (Vec::from_iter(ids), contact.find_identity_index(group.identity_id));
+        if let Role::Administrator(administration) = &mut group.role
+            && let Some(route) = index.and_then(|index| contact.conversations[index].peer.get_current_route())
+            && administration.renew_dismissal(&ids, *route)
+        {
             groups::save_group(transaction, &group)?;
             groups::request_synchronization(transaction, Epoch(0))?;
         }

@@ -135,9 +135,9 @@ pub(crate) fn add_contact(
     Ok(events)
 }
 
-/// Tells the peer of the newly accepted `conversation` its route, if that is from a backup. The peer may have one that
-/// the backup lacks, and the reports of the restore have only gone to the contacts of that time.
-fn report_restored_route(
+/// Tells the peer of the newly accepted or unblocked `conversation` its route, if that is from a backup. The peer may have
+/// one that the backup lacks, and the reports of the restore have only gone to the unblocked contacts of that time.
+pub(crate) fn report_restored_route(
     router: &Router,
     transaction: &mut dyn Transaction,
     conversation: &Conversation,

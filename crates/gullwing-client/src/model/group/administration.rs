@@ -273,6 +273,19 @@ impl Administration {
         true
     }
 
+    /// Makes the next updates repeat the latest removal of a member with the memberships `ids`, if all have ended and it
+    /// now has another `route`. Returns whether they do.
+    pub(crate) fn renew_dismissal(&mut self, ids: &[MembershipId], route: SignedRoute) -> bool {
+        let memberships = self.memberships.iter_mut().filter(|(id, _)| ids.contains(id)).map(|(_, other)| other);
+        match memberships.max_by_key(|other| (other.removed_at.is_none(), other.version)) {
+            Some(latest) if latest.removed_at.is_some() && latest.route != route => {
+                (latest.route, latest.sent_version) = (route, None);
+                true
+            }
+            _ => false,
+        }
+    }
+
     /// Records that another copy of the store may have used the next versions.
     pub(crate) fn record_restore(&mut self) {
         self.is_restored = true;

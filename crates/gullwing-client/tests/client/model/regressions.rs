@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use gullwing_client::PollMode::Immediate;
-use gullwing_client::{Event, Notice};
+use gullwing_client::{Event, GroupState, Notice};
 use itertools::Itertools as _;
 
 use super::run_steps;
 use super::scenario::Operation::{BackUp, Recover, Restore};
 use super::scenario::Step;
-use crate::consent::restore_backup;
+use crate::consent::{knows_mailbox, restore_backup};
 use crate::convergence::used_routes::{exchange_automatic_messages, refill_tokens};
 use crate::group_delivery::restore_envelopes;
-use crate::groups::{create_users, get_code, poll_users};
-use crate::moves::{get_contact, send_delayed_messages, take_envelopes};
+use crate::groups::{create_team, create_users, get_code, get_state, poll_users};
+use crate::moves::{get_contact, retire_mailbox, send_delayed_messages, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::TIMEOUT;
 
@@ -87,13 +87,11 @@ async fn a_contact_that_recovers_during_a_block_causes_no_missing_report() {
     let text = take_envelopes(&network);
     bob.block_contact("gusta").unwrap();
     let gusta = gusta.recover_identity(&get_code(0), 20).await;
-    let announcement = take_envelopes(&network);
-    network.publish_directory(&[]);
     poll_users(&[&bob]).await;
     restore_envelopes(&network, text);
     poll_users(&[&bob]).await;
     bob.unblock_contact("gusta").unwrap();
-    restore_envelopes(&network, announcement);
+    gusta.save_text("bob", "asks about the earlier messages").await;
     let events = bob.record_events();
     exchange_automatic_messages(&network, &[&bob, &gusta]).await;
     assert!(!events.try_iter().any(|event| matches!(event, Event::Missing(_))), "a false report of a missing message");
@@ -127,4 +125,38 @@ fn a_report_from_before_a_recovery_does_not_keep_the_revoked_route_listed() {
         let violations = run_steps(&operations.into_iter().zip(seed..).map(build_step).collect_vec()).violations;
         assert!(violations.is_empty(), "seed={seed}: {violations:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_loses_its_removal_during_a_block_learns_it_at_the_unblock() {
+    for is_recovery in [false, true] {
+        let network = TestNetwork::new();
+        let [gusta, lost_device] = create_team(&network).await;
+        let backup = lost_device.copy_identity(20);
+        gusta.block_contact("bob").unwrap();
+        exchange_automatic_messages(&network, &[&gusta, &lost_device]).await;
+        let bob =
+            if is_recovery { backup.recover_identity(&get_code(1), 21).await } else { restore_backup(&backup, 21) };
+        exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+        assert_eq!(get_state(&bob), Some(GroupState::Member));
+        gusta.unblock_contact("bob").unwrap();
+        exchange_automatic_messages(&network, &[&gusta, &bob]).await;
+        assert_eq!(get_state(&bob), Some(GroupState::Removed), "is_recovery={is_recovery}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_is_blocked_just_after_a_restore_gets_the_route_at_the_unblock() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device] = create_users(&network);
+    let backup = lost_device.copy_identity(20);
+    retire_mailbox(&lost_device, "default", "new").await;
+    poll_users(&[&gusta]).await;
+    let bob = restore_backup(&backup, 21);
+    bob.block_contact("gusta").unwrap();
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    assert!(!knows_mailbox(&gusta, &bob));
+    bob.unblock_contact("gusta").unwrap();
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    assert!(knows_mailbox(&gusta, &bob));
 }
