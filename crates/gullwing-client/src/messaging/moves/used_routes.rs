@@ -50,14 +50,18 @@ pub(in crate::messaging) fn record_used_route(
             && revision.map_or(written_at < time, |revision| revision < conversation.revision)
     };
     let is_outranked = mailbox_id != conversation.mailbox_id && revision >= Some(conversation.revision);
+    // A backup may have replaced the peer's store after it had fetched the announcement.
+    let may_have_lost_move = |time| received.envelope.part.header.predecessor.is_some() && written_at > time;
     let needs_announcement = match conversation.route_status {
-        RouteStatus::Moved(time) if precedes_return(time) => false,
+        RouteStatus::Moved(time) if precedes_return(time) => {
+            mailbox_id != conversation.mailbox_id && may_have_lost_move(time)
+        }
         _ if mailbox_id == conversation.mailbox_id && has_current_certificate => {
             conversation.route_status = RouteStatus::Acknowledged;
             conversation.acknowledged_at = conversation.acknowledged_at.max(written_at);
             false
         }
-        RouteStatus::Moved(_) => is_outranked,
+        RouteStatus::Moved(time) => is_outranked || may_have_lost_move(time),
         RouteStatus::Acknowledged | RouteStatus::Unacknowledged => {
             is_outranked || written_at > conversation.acknowledged_at
         }

@@ -160,3 +160,15 @@ async fn a_contact_that_is_blocked_just_after_a_restore_gets_the_route_at_the_un
     exchange_automatic_messages(&network, &[&bob, &gusta]).await;
     assert!(knows_mailbox(&gusta, &bob));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_is_restored_before_it_has_answered_a_move_is_told_again() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device] = create_users(&network);
+    let backup = lost_device.copy_identity(20);
+    retire_mailbox(&gusta, "default", "new").await;
+    poll_users(&[&lost_device]).await;
+    let bob = restore_backup(&backup, 21);
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    assert!(knows_mailbox(&bob, &gusta));
+}
