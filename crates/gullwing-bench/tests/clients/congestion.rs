@@ -4,6 +4,7 @@
 
 mod site_links;
 mod sockets;
+mod validator_probes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

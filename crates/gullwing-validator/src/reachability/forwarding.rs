@@ -32,6 +32,8 @@ const TRIAL_PERIOD: Range<f64> = 4.0..20.0;
 const RETRY_PERIOD: Range<f64> = 0.5..1.5;
 /// The same after any other result.
 const INCONCLUSIVE_PERIOD: Range<f64> = 1.0..4.0;
+/// The delay of a trial that the retry budget has refused.
+const POSTPONEMENT_PERIOD: Range<f64> = 0.0..8.0;
 const MAX_CONCURRENT_TRIALS: usize = 256;
 /// What a trial with a working path adds to the retry budget. One refills it.
 const TRIAL_RESPONSE_COUNT: usize = 16;
@@ -90,8 +92,13 @@ pub(crate) async fn test_forwarding(service: Arc<Service>) {
                 && trials.len() < max_trial_count
                 && service.relays.lock().is_responsive(&id)
                 && !subjects.contains(&id)
-                && (!has_last_trial_failed || budget.admit_retry(Retry::Hello))
             {
+                if has_last_trial_failed && !budget.admit_retry(Retry::Hello) {
+                    // The overdue trials would otherwise all start at the first success, and fill the queue again.
+                    let next = draw_times(POSTPONEMENT_PERIOD, false, &mut rng).next;
+                    schedule.entry(id).and_modify(|times| times[role as usize].next = next);
+                    continue;
+                }
                 subjects.insert(id);
                 let (service, view, mut rng) = (Arc::clone(&service), Arc::clone(&view), StdRng::from_rng(&mut rng));
                 trials.spawn(async move { (id, role, service.run_trial(&view, id, role, &mut rng).await) });

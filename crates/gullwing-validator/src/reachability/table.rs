@@ -17,8 +17,10 @@ use super::record::ForwardingRecord;
 const MAX_FAILURE_COUNT: u32 = 3;
 /// Keeps a short directory interval from turning a scheduling delay into a departure.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
-/// The time between probes of a reachable relay, in heartbeat intervals.
-const PROBE_PERIOD: u32 = 20;
+/// The shortest time between probes of a reachable relay, in heartbeat intervals.
+const PROBE_PERIOD: f64 = 20.0;
+/// Each relay's is longer by up to this. Relays that were probed together, as after an outage, would otherwise stay so.
+const PROBE_PERIOD_SPREAD: f64 = 4.0;
 
 #[derive(Default)]
 struct Observation {
@@ -149,8 +151,9 @@ impl RelayTable {
         observation.is_probe_current = is_reachable;
         observation.failed_probe_count =
             if is_reachable { 0 } else { observation.failed_probe_count.saturating_add(is_conclusive.into()) };
+        let period = PROBE_PERIOD + PROBE_PERIOD_SPREAD * f64::from(relay.0[0]) / f64::from(u8::MAX);
         observation.next_probe_at =
-            Some(Instant::now() + self.heartbeat_interval * if is_reachable { PROBE_PERIOD } else { 1 });
+            Some(Instant::now() + self.heartbeat_interval.mul_f64(if is_reachable { period } else { 1.0 }));
     }
 
     /// Returns whether the failure counts. A repeated one does not while other relays fail too and none succeeds, so
