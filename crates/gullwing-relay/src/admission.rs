@@ -33,10 +33,11 @@ const SEND_TARGET_DELAY: Duration = Duration::from_millis(200);
 /// for another reason, and refusing them would not shorten its delay.
 const MIN_SESSIONS_PER_SECOND: u64 = 5;
 const MIN_BURST_SESSION_COUNT: u64 = 10;
-/// So few can fill a slow link, so their rate halves with each multiple of the target in the network's delay of one hop.
-/// This is the most halvings.
+/// So few can fill a slow link, so their rate halves with each multiple of this in the network's delay of one hop. A
+/// refused poll costs the link more than a served one, so polls yield only to a queue that outlasts a burst of sends.
+const RECEIVE_HALVING_DELAY: Duration = Duration::from_millis(300);
+const SEND_HALVING_DELAY: Duration = Duration::from_millis(500);
 const MAX_HALVING_COUNT: f64 = 7.0;
-const HALVING_DELAY_RATIO: f64 = 2.5;
 /// The tokens of a guaranteed session without a network delay.
 const SESSION_COST: u64 = 16;
 /// Bounds the time in which the probability returns to 1 after an overload.
@@ -211,8 +212,9 @@ impl AdmissionControl {
     pub(crate) fn admit_session(&self) -> Result<(), Congestion> {
         let mut state = self.state.lock();
         state.record_event();
-        let ratio = state.network_delay.div_duration_f64(state.controller.target_delay);
-        let cost = SESSION_COST as f64 * MAX_HALVING_COUNT.min(ratio / HALVING_DELAY_RATIO).exp2();
+        let halving_delay = if state.direction == Direction::Send { SEND_HALVING_DELAY } else { RECEIVE_HALVING_DELAY };
+        let cost =
+            SESSION_COST as f64 * MAX_HALVING_COUNT.min(state.network_delay.div_duration_f64(halving_delay)).exp2();
         let (AdmissionState { controller, guaranteed_sessions, next_sample_time, last_refusal_time, rng, .. }, now) =
             (&mut *state, Instant::now());
         let probability = controller.record_arrival(now - *next_sample_time);

@@ -216,6 +216,12 @@ fn is_stable_and_recovers_within_a_minute_at_50_percent_load() {
     (1..4).for_each(|seed| assert_stability_and_recovery(seed, 50));
 }
 
+/// These seeds start with a burst of sends, whose queue lasts for most of a minute.
+#[test]
+fn guards_serve_polls_through_the_queue_of_a_burst_at_50_percent_load() {
+    [6, 9].into_iter().for_each(|seed| assert_stability_and_recovery(seed, 50));
+}
+
 #[test]
 #[should_panic(expected = "calls fail")]
 fn is_stable_and_recovers_within_a_minute_at_90_percent_load() {
