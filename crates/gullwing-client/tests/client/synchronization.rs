@@ -158,6 +158,24 @@ async fn recovers_the_directory_from_the_last_known_relay_or_from_a_mirror() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the poll has not found the last known relay")]
+async fn a_device_that_has_polled_throughout_an_outage_finds_the_last_known_relay_at_once() {
+    for remaining_relay in (0..60).step_by(5).map(RelayIndex) {
+        let (network, _alice, bob) = create_conversation();
+        bob.run_poll(PollMode::Full).await;
+        network.lock().faults.is_device_offline = true;
+        for _ in 0..64 * 4 {
+            bob.run_poll(PollMode::Routine).await;
+            sleep(HOUR / 4).await;
+        }
+        network.lock().faults.is_device_offline = false;
+        move_relays(&network, Some(remaining_relay));
+        let answer_count = bob.run_poll(PollMode::Full).await.answer_count;
+        assert!(answer_count > 0, "the poll has not found the last known relay: remaining_relay={remaining_relay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_recovery_rejects_a_forged_directory_and_is_repeated() {
     let (network, _alice, bob) = create_conversation();
     sleep(DAY).await;
