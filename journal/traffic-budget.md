@@ -102,3 +102,45 @@ repeated address probes, in bursts of 70 to 160 kbit/s. At 90%, the sends of the
 After the changes for blocked UDP and slow relays, seeds 1 and 2 had 58 to 96% of the calls in each minute at 70% load, and seeds 1 to 3 had 20 to 71% at 90%. **The target is still missed, and the relays'
 retries are not what fills the link.** In the first 40 s at 70% load (seed 1), the relays' dials, hellos, probes and statuses were 7% of its bytes and the devices' dials 11%. Requests between relays also grow before any timeout of a
 relay: at 50% load and a queue of 0.4 s they were up to 350 kbit/s, against 130 to 280 without one. That is probably devices' hedges and searches for envelopes that are still arriving. It was not traced.
+
+## Where each multiplication starts
+
+This is a later attempt at the same target, with `experiments/congestion-switches.patch` and variants of it. **70% and 90% are still missed.** Each cell has the percentage of calls in the three minutes, and in the two after a full queue.
+
+First the bound. The link model ran without delaying any packet, so that nothing reacted:
+
+| Load | Longest queue of each 10 s | The same with the model's repeated TCP frames |
+| --- | --- | --- |
+| 70%, seed 1 | 0.2 to 1.7 s. A full queue drains in 110 s, and the test measures from 90 s | Not recorded |
+| 90%, seed 3 | 0.4 to 4.2 s | 2 to 11 s |
+
+A request crosses that queue six times, and a poll has 20 s. So at 90% it is not enough that nothing multiplies: about a fifth of the calls' own bytes would have to go while a queue stands (estimated).
+
+| Change, by itself | 70%, seed 1 | 70%, seed 2 | 90%, seed 3 |
+| --- | --- | --- | --- |
+| None | 59, 80, 97; 81, 98 | 78, 80, 100; 75, 90 | 17, 14, 57; 58, 62 |
+| Every timeout of a device is 2 s longer | 100, 100, 100; 55, 86 | 100, 100, 100; 52, 87 | 43, 16, 56; 53, 56 |
+| 0.25 s longer | 93, 87, 100; 55, 86 | 94, 63, 94; 57, 89 | |
+| The model repeats no TCP frame | 84, 98, 100; 96, 100 | 97, 96, 100; 94, 100 | |
+| Guards hold their reported delay, with a half-life of 20 s | 58, 79, 100; 48, 78 | 80, 83, 100; 69, 94 | 17, 8, 61; 39, 48 |
+| A refused device stays with its guard during congestion | 56, 81, 100; 73, 91 | 78, 81, 100; 61, 88 | 17, 8, 48; 66, 57 |
+| No fallback to TCP for 8 s during congestion | 57, 83, 100; 67, 90 | 78, 81, 100; 59, 90 | 17, 13, 61; 56, 52 |
+| Guards ignore the first second of the network's delay | 62, 87, 100; 77, 97 | 82, 83, 100; 40, 66 | 18, 0, 35; 0, 0 |
+| Devices' windows close at four times the delay | 50, 25, 31; 0, 1 | 84, 15, 13; 0, 0 | 17, 0, 0; 0, 0 |
+
+1. **It starts with the hedges of sends.** One send and its delivery queue for about a third of a second, which exceeds the next one's margin of 60 ms. That one then repeats its puts through another guard and middle.
+   Only longer timeouts of both the probe and the puts prevented it, and neither alone did. They cannot be a default, because the same hedge bounds the slowest 1% of the sends.
+   Extending a send's timeout by four times the lateness of its guard's probe gained 5 to 10 points in the first minute. It was not kept, for the same reason.
+2. **Followers' TCP sustains it.** From a queue of 0.5 s the model doubles their frames, and their dials are up to half of the link while a full queue drains.
+3. **Refusals caused the failures at 50%.** Guards admitted no poll from a delay of 0.8 s, and the refused devices dialed other guards. The guaranteed polls now halve every 0.3 s in place of 0.11 s.
+4. **A validator restarted it.** Its overdue trials all began at the first success, with up to 300 kbit/s, and it dialed every relay in the same second. Both are now spread.
+
+| The polls halve every | The first minute at 50%, seeds 3, 6, 7, 8 and 9 | The fourth at 60%, seeds 3 and 4 | The last two at 90%, seeds 2 and 4 |
+| --- | --- | --- | --- |
+| 0.11 s | 89, 89, 99, 100, 85 | 85, 85 | 53, 61 and 44, 72 |
+| **0.3 s** | 98, 95, 100, 100, 96 | 91, 91 | 60, 66 and 56, 42 |
+| 0.5 s | 100, not run, 100, 100, 98 | 93, 90 | 1, 20 and 33, 70 |
+
+At 70% the three did not differ beyond the noise. Refusing sends earlier gained about 10 points in the first minute at 70%, and lost 15 in the third and the fifth.
+
+**Wrong guess:** that the validator's probes could be spread by shortening their period. That only moved them into the test's first minute, and added to the load.
