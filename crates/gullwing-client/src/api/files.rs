@@ -30,6 +30,9 @@ use crate::{Client, ClientError, RecipientReport, SendOptions, contacts, files, 
 /// The tokens that are fetched before the first chunk of a file is sent. They take one round trip.
 const FIRST_REDEMPTION_COUNT: usize = 128;
 
+/// The tokens of this many windows of chunks are fetched ahead. A fast link sends two during one redemption.
+const TOKEN_LEAD_WINDOW_COUNT: usize = 8;
+
 /// A file to send. Its content is sent as it is, with any metadata.
 #[derive(Clone)]
 pub struct OutgoingFile {
@@ -128,20 +131,36 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<RecipientReport>, ClientError> {
         check_file_length(file.content.len())?;
+        let (body, key) = (encode_value(&file.build_descriptor()), FileKey(self.router().fork_rng().random()));
         // The first chunks leave while the tokens of the later ones are fetched. Each reports its own lack of tokens.
         let prefetch_tokens = async {
             if needs_prefetch && let Ok(token_count) = self.compute_file_cost(name, file.content.len()) {
-                self.wallet().prefetch(token_count).await.ok();
+                self.prefetch_file_tokens(key, token_count).await.ok();
             }
             std::future::pending().await
         };
-        let (body, key) = (encode_value(&file.build_descriptor()), FileKey(self.router().fork_rng().random()));
         let draft = Draft { body: &body, file: Some((key, &file.content)) };
         tokio::select! {
             biased;
-            result = self.send_draft(name, draft, options, timeout) => result,
             result = prefetch_tokens => result,
+            result = self.send_draft(name, draft, options, timeout) => result,
         }
+    }
+
+    /// Keeps the stock ahead of the chunks of the file with `key`, which costs `token_count`. The lead follows the window of
+    /// chunks, so on a slow link the requests for tokens delay a short message less than a chunk does.
+    async fn prefetch_file_tokens(&self, key: FileKey, token_count: usize) -> Result<(), TokenError> {
+        let (window, coding) = (&self.active_sends().chunk_window, self.parameters().coding);
+        let chunk_cost = count_file_envelopes(CHUNK_LENGTH, coding) - count_file_envelopes(0, coding);
+        let queue = window.join_file_queue(Some(key));
+        let (mut started_counts, mut due_count) = (queue.started_count.subscribe(), 0);
+        while let Ok(started_count) = started_counts.wait_for(|count| *count > due_count).await.map(|count| *count) {
+            let lead_count = TOKEN_LEAD_WINDOW_COUNT * window.get_length();
+            let remaining_count = token_count.saturating_sub(started_count * chunk_cost);
+            self.wallet().prefetch(remaining_count.min(lead_count * chunk_cost)).await?;
+            due_count = started_count + lead_count / 4;
+        }
+        Ok(())
     }
 
     /// Fails if no voucher can provide `token_count` tokens for `name`, today or on a later day. Without an issuer's answer

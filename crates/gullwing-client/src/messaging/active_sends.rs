@@ -7,7 +7,7 @@ use std::time::Duration;
 use gullwing_delivery::compute_deadline;
 use gullwing_protocol::message::MessageId;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce, watch};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -68,7 +68,7 @@ impl Default for ActiveSends {
             interruption: Mutex::default(),
             chunk_window: ChunkWindow {
                 permits: Semaphore::new(1),
-                file_locks: Mutex::default(),
+                file_queues: Mutex::default(),
                 state: Mutex::new((1, Duration::MAX)),
             },
             background_permits: Semaphore::new(MAX_BACKGROUND_ATTEMPT_COUNT),
@@ -93,10 +93,18 @@ impl ActiveSends {
 /// Sends only as many chunks at once as the link carries without a queue, in which a short message would wait.
 pub(crate) struct ChunkWindow {
     permits: Semaphore,
-    /// Only one chunk of each file waits for a permit, so files alternate, however many recipients each has.
-    file_locks: Mutex<BTreeMap<Option<FileKey>, Arc<tokio::sync::Mutex<()>>>>,
+    file_queues: Mutex<BTreeMap<Option<FileKey>, Arc<FileQueue>>>,
     /// The number of permits, and the shortest time that a chunk has taken.
     state: Mutex<(usize, Duration)>,
+}
+
+/// The chunks of one file, for all its recipients.
+#[derive(Default)]
+pub(crate) struct FileQueue {
+    /// Only one of them waits for a permit, so files alternate, however many recipients each has.
+    lock: tokio::sync::Mutex<()>,
+    /// Those that have got a slot.
+    pub started_count: watch::Sender<usize>,
 }
 
 /// The right to send one chunk.
@@ -107,14 +115,21 @@ pub(crate) struct ChunkSlot<'a> {
 }
 
 impl ChunkWindow {
+    pub(crate) fn get_length(&self) -> usize {
+        self.state.lock().0
+    }
+
+    pub(crate) fn join_file_queue(&self, file_key: Option<FileKey>) -> Arc<FileQueue> {
+        let mut queues = self.file_queues.lock();
+        queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+        queues.entry(file_key).or_default().clone()
+    }
+
     pub(crate) async fn acquire_slot(&self, file_key: Option<FileKey>) -> ChunkSlot<'_> {
-        let file_lock = {
-            let mut locks = self.file_locks.lock();
-            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
-            locks.entry(file_key).or_default().clone()
-        };
-        let _file_guard = file_lock.lock().await;
+        let queue = self.join_file_queue(file_key);
+        let _queue_guard = queue.lock.lock().await;
         let permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        queue.started_count.send_modify(|count| *count += 1);
         ChunkSlot { window: self, permit, start_time: Instant::now() }
     }
 }

@@ -1,5 +1,7 @@
 //! The share of the store that strangers' files have, and the tokens that a file needs.
 
+use std::time::Duration;
+
 use gullwing_client::PollMode::Full;
 use gullwing_client::store::StoreError;
 use gullwing_client::{ClientError, Event, Notice, SendOptions, SendStatus};
@@ -8,6 +10,7 @@ use gullwing_protocol::request::Refusal;
 use gullwing_protocol::voucher::Voucher;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
+use tokio::time::timeout;
 
 use super::transit::fetch_fraction;
 use super::{build_file, count_records, save_file};
@@ -90,6 +93,20 @@ async fn create_short_voucher() -> (TestNetwork, User, Voucher) {
     let result = alice.send_file("bob", &build_file(200 << 10), &SendOptions::default(), TIMEOUT).await;
     assert!(matches!(result, Err(ClientError::TooFewTokens { available_count: 100, .. })), "{result:?}");
     (network, alice, voucher)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tokens_of_a_file_on_a_slow_link_are_fetched_as_its_chunks_leave() {
+    let (network, alice, _) = create_conversation();
+    network.lock().nodes.voucher_quota = 10_000;
+    let voucher = Voucher::generate(&network.genesis.directory.issuers[0].node.id, &mut StdRng::seed_from_u64(0));
+    alice.redeem_voucher(&voucher).await.unwrap();
+    network.lock().faults.byte_duration = Duration::from_micros(30);
+    let (file, options) = (build_file(4 << 20), SendOptions::default());
+    timeout(Duration::from_secs(30), alice.send_file("bob", &file, &options, TIMEOUT)).await.unwrap_err();
+    let saved_length = alice.list_history(None).unwrap()[0].saved_length.unwrap() as usize;
+    let redeemed_count = 10_000 - network.lock().nodes.voucher_quota;
+    assert!(redeemed_count < 600 && saved_length >= 7 * CHUNK_LENGTH, "{redeemed_count}, {saved_length}");
 }
 
 #[tokio::test(start_paused = true)]
