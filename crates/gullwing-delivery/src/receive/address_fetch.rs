@@ -10,6 +10,7 @@ mod failure;
 mod interrupted_searches;
 mod paging;
 mod proofs;
+mod range_window;
 mod repeated_listings;
 mod revocations;
 mod rotation;
@@ -37,8 +38,9 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
 use self::interrupted_searches::InterruptedSearches;
+use self::range_window::RangeWindow;
 use self::revocations::LogUpdate;
-use self::source::{FetchSource, SourceState, list_sources};
+use self::source::{FetchSource, MAX_RANGE_COUNT, SourceState, list_sources};
 use super::assembler::{Assembler, Assembly, Rejection};
 use super::cover;
 use super::departures::{Departures, has_just_returned};
@@ -75,6 +77,11 @@ pub(crate) struct AddressFetch<'a> {
     planned_repair_time: Option<Timestamp>,
     exchange: Exchange,
     sources: Vec<FetchSource>,
+    range_window: RangeWindow,
+    /// Present while the listing waits for stored acknowledgements, which it does at most until then.
+    listing_time: Option<Instant>,
+    /// For each relay, the envelopes that it has proved to have and has then not served.
+    erased_proof_counts: BTreeMap<RelayIndex, usize>,
     /// The stored cursor, or the start of the mailbox.
     cursor: TokenPrefix,
     /// The withheld parts that the current listing has contained.
@@ -135,6 +142,9 @@ impl<'a> AddressFetch<'a> {
             exchange,
             reply_phase,
             sources: Vec::new(),
+            range_window: RangeWindow::default(),
+            listing_time: None,
+            erased_proof_counts: BTreeMap::new(),
             cursor: TokenPrefix::MIN,
             withheld_prefixes: BTreeSet::new(),
             backlog_guard: None,
@@ -170,6 +180,7 @@ impl<'a> AddressFetch<'a> {
         self.assign_cover()?;
         let entries = mem::take(&mut self.plan.acknowledgements);
         self.queue_stored_acknowledgements(entries);
+        self.postpone_listing(limit.deadline);
         self.run_until_idle(limit).await?;
         self.record_listings();
         Ok(())
@@ -294,6 +305,7 @@ impl<'a> AddressFetch<'a> {
                 next_search,
                 receipt_deadline,
                 batch_time,
+                self.listing_time,
                 gate_check_time,
                 self.get_fallback_time(now, deadline),
                 is_busy.then_some(now),
@@ -312,10 +324,11 @@ impl<'a> AddressFetch<'a> {
         }
         self.acknowledgements.abandon_requests(self.interrupted_searches.take_entries());
         self.commit_changes()?;
+        self.save_unfinished_manifests()?;
         self.abandon_unverified_envelopes();
         self.restart_resumed_listing();
         self.sink.end_listing();
-        self.backlog_guard = None;
+        (self.backlog_guard, self.listing_time) = (None, None);
         self.finished_envelopes.clear();
         // A pushed envelope is treated like cover, even after a backlog.
         self.sources.iter_mut().for_each(|source| source.has_backlog = false);
@@ -418,6 +431,15 @@ impl<'a> AddressFetch<'a> {
 
     /// If `is_busy`, events are waiting for the CPU.
     fn submit_requests(&mut self, now: Instant, deadline: Instant, is_busy: bool) -> Result<(), StoreError> {
+        if self.update_postponement(now) {
+            return self.acknowledgements.submit_requests(
+                self.receiver,
+                &mut self.exchange,
+                &self.plan,
+                (false, false),
+                now,
+            );
+        }
         self.discard_incomplete_cover(now);
         self.request_passed_envelopes();
         self.select_sources(now);
@@ -442,10 +464,17 @@ impl<'a> AddressFetch<'a> {
         let is_paging = self.sources.iter().any(|source| source.has_backlog && source.is_responsive());
         // Signing them takes a third of the CPU time of a backlog, so deliveries come first.
         if !(is_paging && is_busy) {
-            self.acknowledgements.submit_requests(self.receiver, &mut self.exchange, &self.plan, is_paging, now)?;
+            let is_link_fast = self.range_window.range_count >= MAX_RANGE_COUNT;
+            self.acknowledgements.submit_requests(
+                self.receiver,
+                &mut self.exchange,
+                &self.plan,
+                (is_paging, is_link_fast),
+                now,
+            )?;
         }
         self.backlog_guard.take_if(|_| !is_paging && !self.acknowledgements.has_unsent_entries());
-        self.request_next_pages();
+        self.request_next_pages(now, deadline);
         Ok(())
     }
 
@@ -492,6 +521,7 @@ impl<'a> AddressFetch<'a> {
         };
         self.sources.iter().any(FetchSource::is_responsive)
             || self.is_resuming()
+            || self.listing_time.is_some()
             || (!self.has_enough_responses() && may_be_delayed())
     }
 

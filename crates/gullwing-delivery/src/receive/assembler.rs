@@ -259,6 +259,18 @@ impl Assembler {
         });
     }
 
+    /// Drops the compact fragment with `prefix` that `relay` has served, if it is unverified. Returns whether it did.
+    pub(crate) fn discard_unverified_fragment(&mut self, relay: RelayIndex, prefix: TokenPrefix) -> bool {
+        let key = (prefix, UNVERIFIED_ID);
+        let assembly = self.assemblies.get_mut(&key).filter(|assembly| assembly.relays.contains(&relay));
+        let Some(assembly) = assembly else { return false };
+        assembly.remove_relay(relay);
+        if assembly.relays.is_empty() {
+            self.assemblies.remove(&key);
+        }
+        true
+    }
+
     pub(crate) fn add_cover_fragment(&mut self, relay: RelayIndex, id: EnvelopeId, search_start: Instant) {
         let assembly = self.get_or_insert_assembly(id, COVER_TOKEN_ID);
         if !assembly.relays.contains(&relay) {

@@ -24,12 +24,9 @@ use crate::receive::receiver::Receiver;
 
 /// The most acknowledgements that await a response on one circuit.
 const MAX_IN_FLIGHT_COUNT: usize = 2560;
-/// The same while pages are being fetched. An acknowledgement waits for its relay's commit, and would occupy most of
-/// the link's window.
+/// The same while a fast link fetches pages. An acknowledgement waits for its relay's commit, and would occupy most of
+/// the link's window. On any other link they would fall seconds behind, and the end of a poll would leave them unsent.
 const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
-/// For how long that limit may delay acknowledgements. An interrupted poll leaves them to the next, whose listing would
-/// otherwise overtake them and download their envelopes again.
-const MAX_PAGING_DELAY: Duration = Duration::from_secs(1);
 /// With this many unsent acknowledgements, fetching pauses.
 const MAX_WAITING_COUNT: usize = 5_000;
 
@@ -86,8 +83,6 @@ pub(crate) struct AcknowledgementQueue {
     /// Absent until [`Self::start_batching`] or a retry.
     next_batch_at: Option<Instant>,
     retry_count: u32,
-    /// Since when the limit of requests in flight has left entries waiting.
-    limited_since: Option<Instant>,
     /// Those of the last envelope that was signed. Its entries are usually consecutive.
     signing_keys: Option<(EnvelopeId, Tombstone, Option<ReceiptSigner>)>,
     completed: Vec<Acknowledgement>,
@@ -130,6 +125,10 @@ impl AcknowledgementQueue {
         self.waiting.len() >= MAX_WAITING_COUNT
     }
 
+    pub(crate) fn count_unsent_entries(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub(crate) fn has_unsent_entries(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -170,7 +169,7 @@ impl AcknowledgementQueue {
         receiver: &Receiver<'_>,
         exchange: &mut Exchange,
         plan: &Plan,
-        is_paging: bool,
+        (is_paging, is_link_fast): (bool, bool),
         now: Instant,
     ) -> Result<(), StoreError> {
         self.has_backlog = is_paging || (self.has_backlog && !self.is_empty());
@@ -178,8 +177,11 @@ impl AcknowledgementQueue {
             return Ok(());
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
-        let is_overdue = self.is_full() || self.limited_since.is_some_and(|time| time + MAX_PAGING_DELAY <= now);
-        let max_count = if is_paging && !is_overdue { MAX_IN_FLIGHT_COUNT_WHILE_PAGING } else { MAX_IN_FLIGHT_COUNT };
+        let max_count = if is_paging && is_link_fast && !self.is_full() {
+            MAX_IN_FLIGHT_COUNT_WHILE_PAGING
+        } else {
+            MAX_IN_FLIGHT_COUNT
+        };
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         while self.in_flight.len() < max_count
             && let Some((mut entry, form)) = self.waiting.pop_front()
@@ -198,7 +200,6 @@ impl AcknowledgementQueue {
                 self.submit_entry(exchange, plan, entry, form);
             }
         }
-        self.limited_since = self.limited_since.or(Some(now)).filter(|_| !self.waiting.is_empty());
         let expects_more = is_paging || !self.waiting.is_empty();
         for entry in batches.into_values().flatten() {
             match expects_more {

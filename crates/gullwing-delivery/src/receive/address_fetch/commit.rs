@@ -6,7 +6,7 @@ use gullwing_runtime::store::{StoreError, Transaction};
 use super::AddressFetch;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use crate::receive::assembler::Assembler;
-use crate::receive::envelopes::commit_assembly;
+use crate::receive::envelopes::{MANIFESTS, commit_assembly};
 
 impl AddressFetch<'_> {
     /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
@@ -35,6 +35,24 @@ impl AddressFetch<'_> {
         }
         self.sink.report_envelopes();
         Ok(count_opened(&self.assembler) > opened_count)
+    }
+
+    /// Stores the manifests of the opened envelopes whose search is interrupted. The next fetch may get a fragment of one
+    /// from fewer than k holders, and [`MANIFESTS`] lacks those of files.
+    pub(super) fn save_unfinished_manifests(&self) -> Result<(), StoreError> {
+        let assemblies = self.assembler.iter().filter(|assembly| assembly.is_opened() && self.has_backlog());
+        let manifests = Vec::from_iter(
+            assemblies.filter_map(|assembly| Some((assembly.token_id, &assembly.fragments.first()?.manifest))),
+        );
+        if manifests.is_empty() {
+            return Ok(());
+        }
+        let address = self.plan.address;
+        self.receiver.store().write(|transaction| {
+            manifests
+                .into_iter()
+                .try_for_each(|(id, manifest)| MANIFESTS.put(transaction, &(address, id.into()), manifest))
+        })
     }
 
     /// Returns the acknowledgements at this address of the parts `ids`, which are no longer withheld. Those of a part

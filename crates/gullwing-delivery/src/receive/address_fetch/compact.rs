@@ -16,7 +16,7 @@ use itertools::Itertools as _;
 use tokio::time::Instant;
 
 use super::paging::PAGING_WINDOW;
-use super::source::FetchSource;
+use super::source::{FetchSource, SourceState};
 use super::{AddressFetch, get_search_start};
 use crate::receive::assembler::Assembly;
 use crate::receive::envelopes::MANIFESTS;
@@ -154,6 +154,7 @@ impl AddressFetch<'_> {
     /// Falls back for the envelopes that will not reach k fragments, which can then be stored as pending. The cover
     /// of a page is included, or a middle could recognize it by withholding the responses of some relays.
     pub(super) fn request_missing_manifests(&mut self, now: Instant, deadline: Instant) {
+        self.discard_erased_fragments();
         let (has_backlog, mut relays) = (self.has_backlog(), Vec::new());
         for assembly in self.assembler.iter() {
             let Some(fallback_time) = self.compute_fallback_time(assembly, deadline) else { continue };
@@ -162,7 +163,12 @@ impl AddressFetch<'_> {
                 && assembly.count_indexes() + expected_count < self.plan.coding().required_count.into();
             let needs_fallback = match has_backlog && assembly.is_unverified() {
                 true => {
-                    (fallback_time <= now || (is_incomplete && assembly.is_requested_again))
+                    // One that is only waiting for its pages at the end of a poll is left to the next.
+                    let is_expected = |source: &FetchSource| source.is_responsive() && source.may_serve(assembly);
+                    let is_overdue = fallback_time <= now
+                        && assembly.count_indexes() + self.count_sources(is_expected)
+                            < self.plan.coding().required_count.into();
+                    (is_overdue || (is_incomplete && assembly.is_requested_again))
                         && !request_manifest(&mut self.sources, &mut self.exchange, &self.plan, assembly)
                 }
                 false => fallback_time <= now || is_incomplete,
@@ -170,6 +176,18 @@ impl AddressFetch<'_> {
             relays.extend(assembly.relays.iter().filter(|_| needs_fallback));
         }
         self.restart_sources(relays);
+    }
+
+    /// Drops each unverified fragment whose relay has been asked for its manifest and has not served it. A tombstone of an
+    /// earlier poll may have reached that relay meanwhile. Its listing is then not final.
+    fn discard_erased_fragments(&mut self) {
+        for source in self.sources.iter_mut().filter(|source| source.state == SourceState::Asked) {
+            let prefixes = source.manifest_lookups.iter().filter(|prefix| !source.lookups.contains_key(prefix));
+            if prefixes.filter(|prefix| self.assembler.discard_unverified_fragment(source.relay, **prefix)).count() > 0
+            {
+                source.record_fragment(None);
+            }
+        }
     }
 
     /// Returns when [`Self::request_missing_manifests`] must next be called if no event arrives.
@@ -213,7 +231,10 @@ impl AddressFetch<'_> {
 /// whether that request is outstanding.
 fn request_manifest(sources: &mut [FetchSource], exchange: &mut Exchange, plan: &Plan, assembly: &Assembly) -> bool {
     let prefix = assembly.token_id.into();
-    if let Some(holder) = sources.iter().find(|source| source.manifest_lookups.contains(&prefix)) {
+    if let Some(holder) = sources
+        .iter()
+        .find(|source| assembly.relays.contains(&source.relay) && source.manifest_lookups.contains(&prefix))
+    {
         return holder.lookups.contains_key(&prefix);
     }
     let mut holders = sources.iter_mut().filter(|source| assembly.relays.contains(&source.relay));

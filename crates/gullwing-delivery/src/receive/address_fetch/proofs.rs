@@ -17,6 +17,8 @@ use crate::receive::plan::Scope;
 
 /// The most fragments that are being requested from one relay in place of its proofs.
 const MAX_LOOKUP_COUNT: usize = 256;
+/// The most of those that a relay may fail to serve before it falls back to the full form.
+const MAX_ERASED_COUNT: usize = 64;
 /// The most envelopes, of about 4 kB each, that are kept for late proofs.
 const MAX_FINISHED_COUNT: usize = 256;
 
@@ -90,7 +92,15 @@ impl AddressFetch<'_> {
         let (source, coding) = (&self.sources[index], self.plan.coding());
         let (relay, (proof, is_requested)) = (source.relay, &source.proofs[&prefix]);
         if *is_requested {
-            return source.lookups.contains_key(&prefix);
+            if source.lookups.contains_key(&prefix) {
+                return true;
+            }
+            // A tombstone of an earlier poll may have reached the relay since its proof.
+            self.sources[index].proofs.remove(&prefix);
+            self.sources[index].record_fragment(None);
+            let erased_count = self.erased_proof_counts.entry(relay).or_default();
+            *erased_count += 1;
+            return *erased_count <= MAX_ERASED_COUNT;
         }
         let required_count = usize::from(coding.required_count);
         let assembly = self.assembler.list_assemblies(prefix).max_by_key(|assembly| assembly.count_indexes());

@@ -70,7 +70,7 @@ pub(crate) enum SourceState {
 pub(crate) struct TokenRange {
     pub start: TokenPrefix,
     /// The first byte of the last token id.
-    last_byte: u8,
+    pub last_byte: u8,
     pub request_id: Option<RequestId>,
     /// Whether the response is overdue, so that other relays are asked as if it will not come.
     is_late: bool,
@@ -285,7 +285,7 @@ impl FetchSource {
             let envelope_count = self.ranges[index].estimate_length(self.density);
             if request_id.is_none() && envelope_count > PAGE_LENGTH.into() {
                 let byte_count = usize::from(last_byte - start.0[0]) + 1;
-                let max_count = byte_count.min(MAX_RANGE_COUNT + 1 - self.ranges.len());
+                let max_count = byte_count.min(MAX_RANGE_COUNT.saturating_sub(self.ranges.len()) + 1);
                 let part_count = max_count.min((envelope_count / MIN_RANGE_LENGTH).ceil() as usize);
                 let get_first_byte = |part: usize| usize::from(start.0[0]) + part * byte_count / part_count;
                 let parts = (0..part_count).map(|part| {
@@ -295,6 +295,20 @@ impl FetchSource {
                 });
                 self.ranges.splice(index..=index, parts);
             }
+        }
+    }
+
+    /// Ends a range with the tokens that start with `last_byte`, unless those are listed or are being fetched.
+    pub(crate) fn divide_range(&mut self, last_byte: u8) {
+        let index = self.ranges.partition_point(|range| range.last_byte < last_byte);
+        if let Some(range) = self.ranges.get_mut(index).filter(|range| range.request_id.is_none())
+            && (range.start.0[0]..range.last_byte).contains(&last_byte)
+            && self.page_count > 0
+            && self.invalid_page_count == 0
+        {
+            let lower_range = TokenRange::new(std::mem::replace(&mut range.start, TokenPrefix::MIN), last_byte);
+            range.start.0[0] = last_byte + 1;
+            self.ranges.insert(index, lower_range);
         }
     }
 
