@@ -44,6 +44,16 @@ Open files of all 300 relays, in one run each on a shared machine. The first cha
 Probes of silent peers fell from 75,000 to 89,000 to about 57,000. Two changes share that: a response that followed a tick no longer counts as a request, and an expired session is not probed beside a current one.
 The machine's load decided the latencies. The second later run had a load average of 180 and a p99 of 10 s for sends, and the first 1.3 s against 1.4 and 1.6.
 
+`fleet-window.toml` ran once before and once after, with other changes of that hour and on other machines. Only the later run had 96 failing relays, and its machines had about a quarter fewer relays and devices each.
+
+| | b042e5ce | c985a713 |
+| --- | --- | --- |
+| The most open files of all 3,000 relays | 854,000, and growing | 123,000, and 86,000 at the end |
+| The most TCP sockets of the median machine, and of the worst | 4,500 and 98,000 | 1,400 and 1,900 |
+| Acknowledgements in the window | 2.9 million | 2.3 million |
+
+No link of the later run stayed saturated, so it does not show that one would now recover.
+
 ## Other costs of sparse links
 
 - **Acknowledgements.** The inner hops of chains carry cells one way, and every eighth packet was acknowledged: about 1.5% of the window's packets. Packets that are over 60 ms apart now get one in 24.
