@@ -84,3 +84,42 @@ The first run's limit was each machine's tunnel, whose delay rises sixfold betwe
 2. Do that day's changes to hedges, links and polls hold at 3,000 relays while machines fail?
 
 Rehearsals with a twelfth of the fleet have mispredicted the tunnels three times, because each then has few peers. So it is `fleet-window.toml` at full size again.
+
+It ran on 162 six-core machines, for 154 core-hours. The build had the day's changes to spares, polls, chains and links up to b76d3566, but not the two small ones 7cdcb6ca and a1ce4953, and fat LTO.
+Four further machines with 96 relays lost power, paused or were cut off, from 21 s into the window until its end.
+
+**All 3,061,252 messages were saved and delivered, without a violation, and no machine collapsed.** TCP sockets stayed near 1,200 per machine, and at most 1,475 after the start. **The window's p99 was 1,055 ms.**
+
+It does not answer the first question, because these hosts were far busier. That showed before any load, and the faults were new too:
+
+| | First run | Second run |
+| --- | --- | --- |
+| CPU time withheld in the window: the median machine, and the 90th percentile | 2 and 7% | 9 and 27% |
+| The tunnels' round trip before the load, p90 | 3.2 ms | 7.6 ms |
+| The same in the window, p50, p90 and p99 | 17, 32, 100 ms | 15, 55, 200 ms |
+| Send to saved in the 25 s before the window, p50 and p99 | 273 and 519 ms | 307 and 647 ms |
+| The same in the window | 344 and 819 ms | 436 and 1,055 ms |
+| Poll to delivered in the window | 0.71 and 3.2 s | 1.0 and 12.6 s |
+| Packets a second | 3.1 million | 3.6 million |
+| Connections that guards refused | 50,000 | 616,000 |
+| Late chains | 321,000 | 1.9 million |
+| Seconds until half, 90% and all of the machines had ended their polls | 71, 80, 101 | 83, 87, 90 |
+| The same for their sends | 61, 61, 78 | 61, 61, 64 |
+| Percent of the cores: computing | 28 | 28 |
+| Sending | 30 | 32 |
+| Withheld | 3 | 13 |
+| Waiting for the disk, and for requests or responses | 1, 38 | 1, 27 |
+
+| Phase, ms | Lag | Link | First request | First response | Result | Total |
+| --- | --- | --- | --- | --- | --- | --- |
+| Send, typical | 3 | 10 | 5 | 355 | 63 | 436 |
+| Send, slowest 1% | 38 | 223 | 68 | 1,132 | 166 | 1,626 |
+| Delivering poll, typical | 36 | 209 | 10 | 599 | 218 | 1,072 |
+| Delivering poll, slowest 1% | 2,185 | 9,979 | 83 | 3,276 | 1,067 | 16,590 |
+
+No machine stood out: the last ones had as much work as the others, and lost 13% of their CPU time against 9%. The polls' tail is the backoff of 10 to 18 s after two refusals.
+A machine still sent 21,000 packets a second, so six cores showed no gain, and the last run has eight again.
+
+## The third run
+
+The question of the main job, which only the full size answers: does `fleet.toml` hold on the final code, with machines failing in the window, and does it settle?
