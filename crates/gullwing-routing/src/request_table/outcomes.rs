@@ -199,7 +199,7 @@ impl RequestTable {
             request.transmit_time.take_if(|_| is_last_attempt);
         }
         if let Some(response) = final_response {
-            self.complete_request(key, source, response);
+            self.complete_request(request_id, source, response);
         }
     }
 
@@ -218,10 +218,10 @@ impl RequestTable {
         }
     }
 
-    fn complete_request(&mut self, (request_id, attempt_index): AttemptKey, source: Destination, response: Response) {
+    fn complete_request(&mut self, request_id: RequestId, source: Destination, response: Response) {
         let Some(mut request) = self.requests.remove(&request_id) else { return };
         if source == request.destination {
-            self.record_unused_spare(&request, attempt_index);
+            self.record_unused_spare(&request);
         }
         let is_subscribed = matches!(request.kind, RequestKind::Fetch { is_subscription: true, .. })
             && matches!(response, Response::FetchEnd { .. });

@@ -32,9 +32,9 @@ impl RequestTable {
         std::mem::take(&mut self.unused_spares)
     }
 
-    /// Records the spare of `request` as unused if its own relay has answered attempt `attempt_index` in time.
-    pub(super) fn record_unused_spare(&mut self, request: &RequestState, attempt_index: usize) {
-        let spare = request.get_active_spare(attempt_index).filter(|spare| spare.state == SpareState::Withheld);
+    /// Records the spare of `request`, whose own relay has responded, as unused unless a middle has reported that relay.
+    pub(super) fn record_unused_spare(&mut self, request: &RequestState) {
+        let spare = request.spare.filter(|spare| matches!(spare.state, SpareState::Unsealed | SpareState::Withheld));
         self.unused_spares.extend(spare.map(|spare| spare.relay));
     }
 
