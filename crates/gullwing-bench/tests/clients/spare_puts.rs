@@ -5,12 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use gullwing_client::PollMode;
+use gullwing_protocol::time::Epoch;
+use gullwing_protocol::token::TokenId;
+use gullwing_relay::store::Store;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::fixture::{Fixture, TIMEOUT, run_all_seeds};
+use crate::fixture::{Fixture, RELAY_COUNT, TIMEOUT, run_all_seeds};
 
 /// Longer than any other request.
 pub const MIN_PUT_LENGTH: usize = 1292;
@@ -75,6 +79,35 @@ fn a_message_that_spares_have_saved_survives_the_loss_of_the_late_holders_and_of
         late_machines.into_iter().chain(lost_machines).for_each(|machine| fixture.world.crash_machine(machine));
         fixture.assert_delivered_once(&["second"]).await;
     });
+}
+
+/// The late holders store their fragments too, and are the ones that a routine poll asks in some seeds.
+#[test]
+fn routine_polls_find_fragments_at_spares_and_every_copy_is_erased() {
+    for late_count in [2, 3] {
+        run_all_seeds(async |mut fixture| {
+            let stores = Arc::new(Mutex::new(Vec::new()));
+            let hook_stores = Arc::clone(&stores);
+            fixture.world.store_hook = Arc::new(move |_, store| Arc::clone(hook_stores.lock().push_mut(store)));
+            for machine in (0..RELAY_COUNT).map(Machine::Relay) {
+                fixture.world.crash_machine(machine);
+                fixture.world.start_machine(machine);
+            }
+            sleep(Duration::from_secs(30)).await;
+            delay_holders(&mut fixture, late_count, Duration::from_millis(400)).await;
+            fixture.save_text("second", Duration::from_secs(1)).await;
+            let address =
+                fixture.world.get_link(1).mailbox().derive_address(fixture.world.ledger.network_id(), Epoch(0));
+            let count_fragments = || {
+                let read_page = |store: &Arc<dyn Store>| store.read_page(Epoch(0), &address, &TokenId([0; _]), 8);
+                stores.lock().iter().flat_map(read_page).map(|page| page.fragments.len()).sum::<usize>()
+            };
+            assert_eq!(count_fragments(), 10 + late_count);
+            assert_eq!(fixture.bob.poll(PollMode::Routine, TIMEOUT).await.unwrap().delivered.len(), 2);
+            sleep(Duration::from_secs(150)).await;
+            assert_eq!(count_fragments(), 0, "late_count={late_count}");
+        });
+    }
 }
 
 /// Beside the five spares and the two reserved relays, a list of 14 has only two for such hedges.

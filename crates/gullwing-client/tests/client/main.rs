@@ -19,6 +19,7 @@ mod cover;
 mod crossed_moves;
 mod delivery;
 mod device;
+mod dishonest_middles;
 mod failover;
 mod files;
 mod fixtures;

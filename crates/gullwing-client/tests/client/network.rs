@@ -66,6 +66,8 @@ pub enum DatagramDelivery {
 #[derive(Default)]
 pub struct Faults {
     pub datagrams: DatagramDelivery,
+    /// A middle that sends each put to its spare too, and drops that response.
+    pub spare_sending_middle: Option<RelayIndex>,
     /// Guards whose host runs and whose ports are closed.
     pub stopped_guards: BTreeSet<RelayIndex>,
     /// For how long a guard's process delays a handshake that its host has received.

@@ -16,7 +16,7 @@ use gullwing_transport::cell::{
     Cell, Destination, Forward, ForwardFailure, MAX_CHUNK_LENGTH, PushedUpdate, ResponseEntry,
 };
 use gullwing_transport::onion::{
-    ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, ServerChannel,
+    ChannelId, DestinationLayer, Layer, MiddleLayer, OnionSecret, PrefixTable, PutId, ServerChannel,
 };
 
 use crate::network::{Faults, TOKEN_SIGNER};
@@ -42,6 +42,7 @@ pub struct Nodes {
     pub directory: Arc<DirectoryView>,
     pub log: TestLog,
     pub observations: Vec<Observation>,
+    unpaired_puts: BTreeMap<PutId, Forward>,
     pub fragments: BTreeMap<RelayIndex, Vec<Fragment>>,
     pub storage: StorageState,
     pub refused_cell_count: usize,
@@ -90,6 +91,7 @@ impl Nodes {
     pub fn new(directory: Arc<DirectoryView>, relay_secrets: Vec<OnionSecret>, issuer_secret: OnionSecret) -> Self {
         let (observations, fragments, storage, debited_tokens) = Default::default();
         Self {
+            unpaired_puts: BTreeMap::new(),
             directory,
             log: TestLog::default(),
             observations,
@@ -205,11 +207,14 @@ impl Nodes {
                 self.cells_until_loss = self.cells_until_loss.map(|count| count - 1);
                 let mut channel = accept_channel::<MiddleLayer>(&self.relay_secrets[middle.0 as usize], &layer);
                 let (_, mut forwards) = channel.open_request(&layer).unwrap();
-                // Without spares, every late put needs the client's own hedge.
-                forwards.retain(|forward| !forward.is_spare());
+                // No spare responds, so every late put needs the client's own hedge.
+                let spares: Vec<_> = forwards.extract_if(.., |forward| forward.is_spare()).collect();
                 let conditional_forwards: Vec<_> = forwards.extract_if(.., |forward| forward.is_conditional).collect();
                 let destinations = forwards.iter().map(|forward| forward.destination).collect();
                 let forwards = self.prefixes.restore_followers(read_channel_id(&layer), forwards);
+                if faults.spare_sending_middle == Some(middle) {
+                    self.send_spares(middle, forwards.iter().cloned().chain(spares), time);
+                }
                 let layers = forwards.iter().map(|forward| &forward.layer).chain([&layer]);
                 let channel_ids = layers.map(|layer| read_channel_id(layer)).collect();
                 let is_chained = forwards.iter().any(|forward| forward.is_chained);
@@ -223,6 +228,17 @@ impl Nodes {
                     .collect()
             }
             other => panic!("a client sent {other:?}"),
+        }
+    }
+
+    /// Sends each spare as soon as it and its put have been among `forwards`, and drops the response.
+    fn send_spares(&mut self, middle: RelayIndex, forwards: impl Iterator<Item = Forward>, time: Timestamp) {
+        for forward in forwards {
+            let Some(id) = forward.get_put_id() else { continue };
+            if let Some(other) = self.unpaired_puts.insert(id, forward.clone()) {
+                let (put, spare) = if forward.is_spare() { (other, forward) } else { (forward, other) };
+                self.forward_request(middle, put.restore_spare(&spare), &Faults::default(), time);
+            }
         }
     }
 

@@ -29,6 +29,9 @@ use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
 const FIRST_RELEASE_DELAY: Duration = Duration::from_secs(25);
 /// The time until each further one may.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(15);
+/// The time from a seal's first put until an unused spare may get another index. A dishonest middle may have sent it
+/// its own, but by then the puts that this middle has withheld have been repeated through others.
+const SPARE_RELEASE_DELAY: Duration = Duration::from_secs(2);
 /// The time between the hedges of an upload that starts after the last release, with k holders of each envelope.
 const RESUMED_HEDGE_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -81,8 +84,10 @@ pub(super) struct Upload<'a> {
     /// The envelope indexes and relays of the puts that have left no fragment: the relay refused, or the guard had
     /// reported it as silent before its first put.
     unstored_puts: BTreeSet<(usize, RelayIndex)>,
-    /// The spares that have not been sent their fragment.
+    /// The spares that by their middle's account have not been sent their fragment.
     unused_spares: Vec<RelayIndex>,
+    /// Until when those stay assigned.
+    spare_release_time: Option<Instant>,
     /// When each relay that is still reserved for repairs is released, the latest first.
     release_times: Vec<Instant>,
     relays_refusing_token: BTreeSet<RelayIndex>,
@@ -141,6 +146,7 @@ impl<'a> Upload<'a> {
             failures: BTreeSet::new(),
             unstored_puts: BTreeSet::new(),
             unused_spares: Vec::new(),
+            spare_release_time: None,
             release_times,
             resumed_hedge_time,
             relays_refusing_token: BTreeSet::new(),
@@ -240,11 +246,17 @@ impl<'a> Upload<'a> {
                 return Ok(Some(event));
             }
             self.submit_missing_fragments()?;
-            let Some(hedge_time) = self.release_times.last().copied().or(self.resumed_hedge_time) else {
+            let release_time = self.spare_release_time.or(self.release_times.last().copied());
+            let Some(hedge_time) = release_time.or(self.resumed_hedge_time) else {
                 return Ok(self.exchange.next_event().await);
             };
             if let Ok(event) = timeout_at(hedge_time, self.exchange.next_event()).await {
                 return Ok(event);
+            }
+            if self.spare_release_time.take().is_some() {
+                self.release_unused_spares();
+                self.schedule_substitutes(0);
+                continue;
             }
             self.release_times.pop();
             self.resumed_hedge_time = self.resumed_hedge_time.map(|_| Instant::now() + RESUMED_HEDGE_INTERVAL);
@@ -282,7 +294,7 @@ impl<'a> Upload<'a> {
 
     fn handle_event(&mut self, Event { request_id, destination, kind }: Event) {
         self.unused_spares.extend(self.exchange.take_unused_spares());
-        self.progress.envelopes[0].remove_spares(&self.unused_spares);
+        self.release_unused_spares();
         let Some(put) = self.puts.get_mut(&request_id) else { return };
         let position = put.position;
         let relay = put.spare.filter(|spare| Destination::Relay(spare.index) == destination).unwrap_or(put.relay);
@@ -366,7 +378,7 @@ impl<'a> Upload<'a> {
                 .filter(|stored| stored.get_first_manifest() == self.progress.get_first_manifest())
                 .ok_or(SendError::NotQueued)?;
             self.progress.copy_assignments(&stored);
-            self.progress.envelopes[0].remove_spares(&self.unused_spares);
+            self.release_unused_spares();
             let new_puts = self.assign_fragments(positions, &candidates);
             if stored.copy_assignments(&self.progress) {
                 PROGRESS.put(transaction, &self.message.id, &stored)?;
@@ -439,7 +451,13 @@ impl<'a> Upload<'a> {
         };
         for (put, &spare) in puts.iter_mut().zip(unused_relays.into_iter().filter(is_usable)) {
             envelope.assign_spare(put.position.fragment_index, spare.index);
-            put.spare = Some(spare);
+            (put.spare, self.spare_release_time) = (Some(spare), Some(Instant::now() + SPARE_RELEASE_DELAY));
+        }
+    }
+
+    fn release_unused_spares(&mut self) {
+        if self.spare_release_time.is_none() {
+            self.progress.envelopes[0].remove_spares(&self.unused_spares);
         }
     }
 
@@ -519,7 +537,7 @@ impl<'a> Upload<'a> {
             }
             Some(stored) => {
                 self.progress.merge_progress(stored);
-                self.progress.envelopes[0].remove_spares(&self.unused_spares);
+                self.release_unused_spares();
                 PROGRESS.put(transaction, &self.message.id, &self.progress)
             }
             None => Ok(()),

@@ -1,0 +1,44 @@
+//! A middle secretly sends every put to its spare, and withholds or refuses others.
+
+use std::time::Duration;
+
+use gullwing_client::PollMode;
+use itertools::Itertools as _;
+use tokio::time::Instant;
+
+use crate::network::TestNetwork;
+use crate::possible_holders::get_placement;
+use crate::user::User;
+
+fn create_conversation() -> (TestNetwork, User, User) {
+    let network = TestNetwork::with_parameters(|parameters| parameters.preference_list_length = 14);
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    (network, alice, bob)
+}
+
+#[tokio::test(start_paused = true)]
+async fn secret_spares_give_no_relay_a_second_index_and_leave_two_relays_for_repairs() {
+    let (network, alice, _bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    let middle = network.lock().nodes.observations[0].middle;
+    // Each bit is a holder that the middle omits, and the last stands for all other relays.
+    for (mask, sends_refusals) in itertools::iproduct!(0..64, [false, true]) {
+        let (network, alice, bob) = create_conversation();
+        let relays = get_placement(&network, &bob).preference_list.clone();
+        let omitted_relays = relays.iter().enumerate().filter(|(rank, _)| mask >> rank.min(&5) & 1 == 1);
+        network.lock().faults.broken_links.extend(omitted_relays.map(|(_, &relay)| (middle, relay)));
+        network.lock().faults.is_silence_detected = sends_refusals;
+        network.lock().faults.spare_sending_middle = Some(middle);
+        let (start_time, case) = (Instant::now(), format!("mask={mask:06b}, sends_refusals={sends_refusals}"));
+        alice.save_text("bob", "text").await;
+        assert!(start_time.elapsed() < Duration::from_secs(3), "{case}: elapsed={:?}", start_time.elapsed());
+        let counts = network.lock().nodes.fragments.values().map(Vec::len).collect_vec();
+        assert!((10..=12).contains(&counts.len()) || mask > 0, "{case}: counts={counts:?}");
+        assert!(counts.len() <= 12 && counts.iter().all(|&count| count == 1), "{case}: counts={counts:?}");
+        bob.run_poll(PollMode::Full).await;
+        assert_eq!(bob.list_received_texts(), ["text"], "{case}");
+        let receipt_indexes = network.lock().nodes.storage.receipts.iter().map(|&(_, index, _)| index).collect_vec();
+        assert_eq!(receipt_indexes, [0, 1, 2, 3, 4], "{case}");
+    }
+}
