@@ -182,3 +182,27 @@ Only their authors have read these later changes: the bound for a fast clock in 
 `a timer erases a draft once its conversation is closed`, `an_administrator_passes_a_new_link_to_no_blocked_member`,
 the oracle of the groups' property test, `guards_that_withhold_the_log_cannot_stop_a_delivery_while_it_is_confirmed`, the model's excuse "erased at both ends",
 and the fixture `conversations-v4`, which has no conflict to resolve.
+
+## With spares, boot clocks and fewer links
+
+A model that wrote none of these changes read every altered or removed line of a test from 789cc867 to 14011723. It ran nothing.
+No workload file, checker, bandwidth budget or CI step changed.
+
+| Change | Verdict |
+| --- | --- |
+| 6fccf2e3: the model ignored its check `timer` | No weaker than the marker before it. The exception is gone, so the test is now stricter |
+| 6fccf2e3, 3c1c369a: the false `missing` report lost its seed 432, and then its test | Weaker in between. A directed test returned with the fix, and asserts the same absence |
+| Other removed `should_panic` markers, and the app's dialog test | Stricter. Each keeps or extends its steps and assertion, except those in the next two rows. The routes' property test also lost a message that avoided a bug |
+| `a_recovery_can_be_repeated_after_only_one_former_validator…` | **Narrower:** the survivors now start before the repetition, and two new validators are lost instead of one. That step is in the manual. A repetition without it has no test. The result is stricter, because the recovery must complete. So must that of `a_second_recovery…` |
+| Three tests of a stepped clock pass only with a boot clock | As strict together with their `…at_a_reboot` twins, which keep the old conditions and are still expected to fail. The property tests run both kinds on the old seeds |
+| ec9bbbe3: `backs_off_in_a_long_silence…` expects 0 to 1 redials, for 2 to 3 | **No lower bound is left**, so it passes if the redials stop. A new test requires 2 to 4 dials in 10 minutes while requests continue |
+| e9812ad7: `relays_that_respond_late…` requires a dial, and no longer a link with a frame | **A weaker precondition:** its limits count links with a frame, of which there may be none. The limits, delays and seed are the same, and `congestion/sockets.rs` adds three tests |
+| 34d43f30: `late_polls.rs` takes percentages of 276 datagrams and 72 requests, for those of a timely poll | As strict in absolute counts, since those were the timely poll's. It is looser as a ratio if timely polls get cheaper. Both tests of "no further request" still compare with the measured poll |
+| a1ce4953: `acknowledges_up_to_three_requests…` became `…up_to_seven…` | As strict. It pins both sides of the new boundary, and the old one on a slow link |
+| 34d43f30: a guard's longest wait is 1,000 ms for 600, and the chains' allowance follows a count | Tests that pinned a replaced mechanism. The new values are exact |
+| 3b0384ff: `frequent_polls.rs` and the linkability population call `draw_poll_delay` | As strict. Without that call no holder is omitted, so the old tests would have tested less |
+| 48b7ab71: the limits of stored acknowledgements are a fifth | Equal, since a record now has five. The test of an old tombstone goes through the migration |
+| 2c04d3c7: the onion tests' batch has one channel | As strict. The test of spares covers a batch to two relays |
+| 17db332e: the scripted network drops spares, and omits them from its observations | The old hedges stay tested. `dishonest_middles.rs` and `spare_puts.rs` cover spares, but no test that reads the observations sees them |
+| `worker_tests.rs`, `operator_errors.rs`, `recovery_order/flags.rs`, and further seeds in `congestion.rs` | As strict or stricter |
+| b042e5ce: the generator's polls have the priority of its sends | Harder for sends and easier for polls on a busy machine. Latencies are not comparable across it |
