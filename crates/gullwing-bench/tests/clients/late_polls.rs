@@ -235,13 +235,21 @@ fn a_guard_that_is_up_to_a_second_late_causes_no_further_request_or_path() {
 
 #[test]
 fn relays_that_are_45_ms_late_per_hop_cause_few_further_requests() {
-    assert_bounded_cost(Lateness::RelayHops(Duration::from_millis(45)), [165, 115]);
+    assert_bounded_cost(Lateness::RelayHops(Duration::from_millis(45)), [145, 105]);
+}
+
+#[test]
+#[should_panic(expected = "late relays multiply the datagrams")]
+fn relays_that_are_45_ms_late_per_hop_cost_a_fifth_more_datagrams() {
+    let [usual_count, late_count] = [Lateness::None, Lateness::RelayHops(Duration::from_millis(45))]
+        .map(|lateness| measure_polls(lateness).count_datagrams());
+    assert!(5 * late_count <= 6 * usual_count, "late relays multiply the datagrams: {usual_count} to {late_count}");
 }
 
 #[test]
 fn stalled_disks_cause_one_repeated_acknowledgement_whatever_their_delay() {
     for duration_s in [3, 15] {
-        assert_bounded_cost(Lateness::StalledDisks(Duration::from_secs(duration_s)), [140, 120]);
+        assert_bounded_cost(Lateness::StalledDisks(Duration::from_secs(duration_s)), [120, 105]);
     }
 }
 
