@@ -3,7 +3,7 @@
 ## Problem
 
 In both [runs of the whole fleet](fleet-time.md), the datagrams between devices and receive guards grew 2.6-fold while the polls stayed constant. The goal was that a late or refused poll
-costs at most 1.2 times a timely one. **That holds for a guard or host that is up to a second late, and not for late relays behind the guard.**
+costs at most 1.2 times a timely one. **That holds for a paused host and a guard that is 0.3 s late, and not for late relays behind the guard.**
 
 The second run's series show what grew, per 5 s:
 
@@ -123,7 +123,9 @@ for a silent path, the guard waits with it, and the notice comes at 450 ms.
 | With 1% loss, p99 of 3,000 deliveries | about 1.19 s | 1.25 s | 1.39 to 1.44 s |
 
 The hold was the only change that was switched by itself, in the variant with the margin: 80 ms in place of 200 gave 384 datagrams in place of 347 at random queues of 30 ms, and 535 in place of 461 at 60 ms.
-These rows start with a network that has had no delay, and end before a guard's probes report one. They are in an epoch's first 2 minutes, where a delivery takes one more round.
+These rows start with a network that has had no delay, and end before a guard's probes report one. They are in an epoch's first 2 minutes, where a delivery then took one more round.
+Without that round, a timely poll takes 208 datagrams, and the kept changes give 353 at 45 ms per hop, 292 with stalled disks, and 327 for a guard that is 1 s late. **Those are 1.7, 1.4 and 1.6 times.**
+The devices without a connection have two thirds of the excess at 45 ms.
 
 The margin failed five tests of failovers, whose limits of 0.85 to 1.7 s have under 250 ms to spare. In a replay of `rollover-lossy.toml` without a dead guard, it raised the p99 from 1.54 to 1.87 s.
 With two datagrams per poll, the lateness that costs nothing is also the time that a loss takes to notice. Only evidence can separate the two:
