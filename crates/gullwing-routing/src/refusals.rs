@@ -17,6 +17,9 @@ use crate::error::RoutingError;
 use crate::guard_set::GuardSet;
 use crate::timers::Timers;
 
+/// The consecutive refusals after which a routine poll retries soon, however severe they are. If a tenth of the guards
+/// refuse, two do so for 1% of the polls, and the next one usually has capacity.
+const SHORT_BACKOFF_REFUSAL_COUNT: u32 = 2;
 /// The consecutive refusals, about 7 s of them, after which a send may use the opposite half of its guard sample.
 const PERSISTENT_REFUSAL_COUNT: u32 = 6;
 /// The consecutive refusals after which the guard sample may grow, so that overload does not expose a client to more
@@ -129,8 +132,10 @@ impl Refusals {
             let background_delay = match congestion {
                 // One guard's claim must not stop the failover to the next.
                 _ if record.refusal_count == 0 || record.guards.len() == 1 => Duration::ZERO,
-                Congestion::Mild => rng.random_range(Timers::SHORT_BACKGROUND_RETRY),
-                Congestion::Severe => rng.random_range(Timers::LONG_BACKGROUND_RETRY),
+                Congestion::Severe if record.refusal_count >= SHORT_BACKOFF_REFUSAL_COUNT => {
+                    rng.random_range(Timers::LONG_BACKGROUND_RETRY)
+                }
+                _ => rng.random_range(Timers::SHORT_BACKGROUND_RETRY),
             };
             record.refusal_count = record.refusal_count.saturating_add(1);
             record.foreground_retry_time = now + record.backoff.next_delay(rng);

@@ -202,7 +202,7 @@ pub async fn find_receive_guards() -> Vec<RelayIndex> {
 async fn a_guard_cannot_starve_a_client_that_restarts_between_polls() {
     let guards = find_receive_guards().await;
     for (guard_count, is_congestion_mild, expected_counts) in
-        [(1, true, [1, 0]), (1, false, [1, 0]), (2, false, [0, 1])]
+        [(1, true, [1, 0]), (1, false, [1, 0]), (2, false, [1, 0]), (3, false, [0, 1])]
     {
         let (network, alice, mut bob) = create_conversation();
         bob.run_poll(PollMode::Routine).await;
