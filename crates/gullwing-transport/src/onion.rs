@@ -90,7 +90,7 @@ pub struct MiddleLayer;
 impl Layer for MiddleLayer {
     const LABEL: &'static str = "gullwing/v1/middle-channel";
     const REQUEST_LENGTHS: &'static [usize] =
-        &[252, 354, 464, 544, 640, 932, 1212, 1244, 1291, MAX_MIDDLE_LAYER_LENGTH];
+        &[252, 354, 464, 544, 640, 932, 1218, 1244, 1267, MAX_MIDDLE_LAYER_LENGTH];
     const RESPONSE_LENGTHS: &'static [usize] = &[184, 284, 536, 740, 840, 1112, MAX_MIDDLE_LAYER_LENGTH];
     type Request = Vec<Forward>;
     type Response = Vec<ResponseEntry>;

@@ -42,7 +42,8 @@ const MAX_PREFIX_COUNT: usize = 4096;
 type Prefix = [u8; PREFIX_LENGTH];
 /// The start of an encrypted prefix.
 type PrefixId = [u8; 8];
-type PrefixKey = Zeroizing<[u8; 32]>;
+/// Longer than a [`BodyKey`], so that the length of a layer tells a follower from a leader's spare.
+type PrefixKey = Zeroizing<[u8; 20]>;
 pub(super) type BodyKey = Zeroizing<[u8; 16]>;
 
 struct SealedPrefix {
@@ -72,22 +73,21 @@ impl Forward {
     }
 }
 
-fn derive_body_key(request_key: &[u8; 32], sequence_number: u32) -> BodyKey {
-    let hash = Zeroizing::new(compute_hash("gullwing/v5/body-key", &(request_key, sequence_number)));
-    Zeroizing::new(*hash.first_chunk().expect("a hash has 32 bytes"))
+fn derive_key<const LENGTH: usize>(label: &'static str, input: &impl BorshSerialize) -> Zeroizing<[u8; LENGTH]> {
+    Zeroizing::new(*Zeroizing::new(compute_hash(label, input)).first_chunk().expect("no key is longer than a hash"))
 }
 
-fn derive_remainder_key(body_key: &BodyKey) -> Zeroizing<[u8; 32]> {
-    Zeroizing::new(compute_hash("gullwing/v5/remainder-key", &**body_key))
+fn derive_body_key(request_key: &[u8; 32], sequence_number: u32) -> BodyKey {
+    derive_key("gullwing/v5/body-key", &(request_key, sequence_number))
 }
 
 fn derive_prefix_key(leader_key: &BodyKey) -> PrefixKey {
-    Zeroizing::new(compute_hash("gullwing/v5/prefix-key", &**leader_key))
+    derive_key("gullwing/v5/prefix-key", &**leader_key)
 }
 
 /// Encrypts or decrypts `bytes`. The counter starts at zero, because `key` encrypts only one plaintext.
-fn apply_keystream(key: &[u8; 32], bytes: &mut [u8]) {
-    UnboundCipherKey::new(&AES_256, key)
+fn apply_keystream(key: &[u8], bytes: &mut [u8]) {
+    UnboundCipherKey::new(&AES_256, &*derive_key::<32>("gullwing/v5/stream-key", &key))
         .and_then(EncryptingKey::ctr)
         .and_then(|key| key.less_safe_encrypt(bytes, EncryptionContext::Iv128([0; 16].into())))
         .expect("AES-256-CTR accepts a 32-byte key and any input length");
@@ -115,11 +115,11 @@ pub(super) fn seal_request(
         }
         None => {
             let mut prefix = SealedPrefix { key: derive_prefix_key(&body_key), plaintext, ciphertext: plaintext };
-            apply_keystream(&prefix.key, &mut prefix.ciphertext);
+            apply_keystream(&*prefix.key, &mut prefix.ciphertext);
             (Box::new(prefix), 0..LEADER_LENGTH)
         }
     };
-    apply_keystream(&derive_remainder_key(&body_key), &mut body);
+    apply_keystream(&*body_key, &mut body);
     body.extend_from_slice(&prefix.ciphertext);
     let layer = seal_layer(request_key, build_nonce(number), header, &(), &body, BODY_OFFSET + body.len());
     *batch = RequestBatch { prefix: Some(prefix), last_put: Some((body_key, layer.clone())) };
@@ -143,13 +143,13 @@ pub(super) fn decrypt_body<T: BorshDeserialize>(body_key: &BodyKey, body: &[u8])
     let (prefix, remainder) = content[..body.len()].split_at_mut(PREFIX_LENGTH);
     let (sealed_remainder, sealed_prefix) = body.split_at(remainder.len());
     remainder.copy_from_slice(sealed_remainder);
-    apply_keystream(&derive_remainder_key(body_key), remainder);
+    apply_keystream(&**body_key, remainder);
     let prefix_key = match remainder[REMAINDER_LENGTH..].first_chunk() {
         Some(&key) => PrefixKey::new(key),
         None => derive_prefix_key(body_key),
     };
     prefix.copy_from_slice(sealed_prefix);
-    apply_keystream(&prefix_key, prefix);
+    apply_keystream(&*prefix_key, prefix);
     T::deserialize(&mut &content[..MAX_PAYLOAD_LENGTH]).map_err(|_| OnionError::Malformed)
 }
 
