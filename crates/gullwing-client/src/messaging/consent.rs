@@ -5,17 +5,21 @@
 
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{GroupId, Instruction, MembershipId, MessageId};
+use gullwing_protocol::time::Timestamp;
 use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 
 use super::lifecycle::is_unchecked;
 use super::members::{find_member, get_sender, is_administrator_revoked, is_party};
-use super::outbox::{OutboxRecord, Payload, list_instruction_ids};
+use super::outbox::{OutboxRecord, Payload, get_oldest_retained_epoch, list_instruction_ids};
 use super::routes::{Destination, Hold, find_conversation, is_accepted};
 use crate::contacts::{self, ContactRecord, Conversation};
+use crate::conversations::FIRST_RECOVERY_GENERATION;
 use crate::groups::{self, GroupRecord};
+use crate::identities;
 use crate::model::group::{ADMINISTRATOR_ID, Party};
 use crate::model::ids::ConversationId;
 use crate::received_ids::{is_message_delivered, record_delivered_id};
+use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
 use crate::unlisted::{BodySource, UnlistedMessage};
 
@@ -57,6 +61,32 @@ pub(super) fn admit_ending(
         record_delivered_id(transaction, ending_id)?;
     }
     Ok(is_first || is_accepted(transaction, id)?)
+}
+
+/// Like [`admit_ending`], for a `membership` that has ended at `ended_at`. Each recovery admits one more while the last
+/// can still be waiting, because its recipient ignores that of a revoked device.
+pub(super) fn admit_recent_ending(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    conversation: &Conversation,
+    (membership, ended_at): ((GroupId, MembershipId), Option<Timestamp>),
+) -> Result<bool, StoreError> {
+    let is_admitted = admit_ending(transaction, conversation.id, membership)?;
+    let generation =
+        identities::get_identity(transaction, conversation.identity_id)?.credentials.certificate().generation();
+    let ending_id = MessageId(compute_truncated_hash("gullwing/v5/repeated-ending", &(membership, generation)));
+    let is_first = generation >= FIRST_RECOVERY_GENERATION
+        && ended_at.is_some_and(|time| is_ending_recent(router, time))
+        && !is_message_delivered(transaction, ending_id)?;
+    if is_first {
+        record_delivered_id(transaction, ending_id)?;
+    }
+    Ok(is_admitted || is_first)
+}
+
+/// Returns whether relays may still have the instruction of a membership's end at `time`.
+pub(super) fn is_ending_recent(router: &Router, time: Timestamp) -> bool {
+    router.genesis().parameters.calendar.get_epoch(time) + 1 >= get_oldest_retained_epoch(router)
 }
 
 /// Returns why `record`, whose `destination` is resolved, may not be sealed now. `unlisted` is its content, unless that

@@ -12,20 +12,20 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use rand::RngExt as _;
 
 use super::compose::find_hold;
-use super::consent::{admit_ending, discloses_mailbox};
+use super::consent::{admit_ending, admit_recent_ending, discloses_mailbox, is_ending_recent};
 use super::content::queue_instruction;
 use super::late_copies::queue_late_copies;
 use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
 use super::outbox::{OutboxRecord, list_instruction_ids, sample_reaction_delay, withdraw_message};
 use super::routes::Hold;
-use super::{moves, release, routes};
-use crate::contacts::{self, ContactRecord, Conversation, SenderKey};
+use super::{announcements, moves, release, routes};
+use crate::contacts::{self, ContactRecord, Conversation, RouteStatus, SenderKey};
 use crate::groups::{self, GroupRecord};
 use crate::identities;
 use crate::limits::MAX_REPORTED_ROUTE_COUNT;
 use crate::model::event::Event;
 use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role};
-use crate::model::ids::ConversationId;
+use crate::model::ids::{ConversationId, MailboxId};
 use crate::provisional_times::{TimeKind, record_release, take_time};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -128,10 +128,25 @@ impl<'a> GroupChanges<'a> {
         if !administration.apply_rollback(epoch) {
             groups::request_synchronization(transaction, epoch + 1)?;
         }
-        for (party, update) in administration.take_updates(identity.credentials.certificate().generation(), now) {
+        let generation = identity.credentials.certificate().generation();
+        // Any other former member is dismissed again at its report, which a block discards.
+        for party in administration.list_parties() {
+            if generation > administration.era.0.max(1)
+                && party.removed_at.is_some_and(|time| is_ending_recent(self.router, time))
+                && contacts::is_sender_blocked(transaction, get_sender(&party))?
+            {
+                administration.memberships.entry(party.id).and_modify(|membership| membership.sent_version = None);
+            }
+        }
+        for (party, update) in administration.take_updates(generation, now) {
             if let Some((contact, index)) = find_member(transaction, group, &party)?
                 && (party.removed_at.is_none()
-                    || admit_ending(transaction, contact.conversations[index].id, (group.id, party.id))?)
+                    || admit_recent_ending(
+                        self.router,
+                        transaction,
+                        &contact.conversations[index],
+                        ((group.id, party.id), party.removed_at),
+                    )?)
             {
                 let audience = (group.id, party.removed_at.is_none().then_some(party.id));
                 self.queue_message(
@@ -169,10 +184,11 @@ impl<'a> GroupChanges<'a> {
             };
         }
         let Role::Member(participation) = &mut group.role else { return Ok(()) };
-        let mut own_route = None;
+        let (mut own_route, mut withheld_revision) = (None, None);
         if let Some((contact, index)) = administrator {
             let conversation = &contact.conversations[index];
             group.mailbox_id = conversation.mailbox_id;
+            withheld_revision = matches!(listing, Listing::Withheld).then_some(conversation.revision);
             participation.administrator = conversation.peer.last_route().map_or(party.peer, |route| (*route).into());
             let routes = if is_member && !is_blocked { participation.list_later_routes() } else { Vec::new() };
             if is_answered || routes::is_accepted(transaction, conversation.id)? {
@@ -183,9 +199,15 @@ impl<'a> GroupChanges<'a> {
             }
         }
         for party in group.role.list_recipients().iter().skip(1) {
+            let Some((mut contact, index)) = open_member(self.router, transaction, group, party, &mut self.events)?
+            else {
+                continue;
+            };
+            if let Some(revision) = withheld_revision.filter(|_| !party.is_held) {
+                announce_withheld_route(self.router, transaction, (&mut contact, index), (group.mailbox_id, revision))?;
+            }
             // If both have recovered, neither may have the other's link. A named member has the user's, and passes it on.
-            if let Some((contact, index)) = open_member(self.router, transaction, group, party, &mut self.events)?
-                && let Some(route) = own_route.filter(|route| route.certificate().generation() > 1)
+            if let Some(route) = own_route.filter(|route| route.certificate().generation() > 1)
                 && let conversation = &contact.conversations[index]
                 && conversation.mailbox_id == group.mailbox_id
                 && routes::is_accepted(transaction, conversation.id)?
@@ -212,7 +234,8 @@ impl<'a> GroupChanges<'a> {
         let report =
             if self.defers_reports { None } else { take_report(participation, (party_id, conversation), routes) };
         let Some(report) = report else { return Ok(()) };
-        if !report.is_member && !admit_ending(transaction, conversation.id, (group_id, report.membership_id))? {
+        let ending = ((group_id, report.membership_id), participation.get_leaving_time());
+        if !report.is_member && !admit_recent_ending(self.router, transaction, conversation, ending)? {
             return Ok(());
         }
         let audience = (group_id, report.is_member.then_some(party_id));
@@ -267,6 +290,30 @@ pub(crate) fn take_report(
         report.routes.truncate(MAX_REPORTED_ROUTE_COUNT);
     }
     Some(report)
+}
+
+/// Tells a member the route to `mailbox_id` with `revision`, which the administrator does not list, unless its
+/// conversation with `index` has acknowledged or is announcing that route or a later one.
+fn announce_withheld_route(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    (contact, index): (&mut ContactRecord, usize),
+    (mailbox_id, revision): (MailboxId, u32),
+) -> Result<(), StoreError> {
+    let conversation = &mut contact.conversations[index];
+    let is_moved = conversation.revision < revision
+        && identities::is_in_use(transaction, mailbox_id)?
+        && moves::change_route(router, transaction, conversation, mailbox_id)?;
+    let id = conversation.id;
+    if is_moved
+        || (conversation.route_status == RouteStatus::Unacknowledged
+            && identities::is_in_use(transaction, conversation.mailbox_id)?)
+    {
+        conversation.route_status = RouteStatus::Moved(router.now());
+        contacts::save_contact(transaction, contact)?;
+        announcements::queue_announcement(router, transaction, id, false)?;
+    }
+    Ok(())
 }
 
 /// Withdraws the reports in the conversation `id` that a block in the group `name` holds. One without the route replaces them.

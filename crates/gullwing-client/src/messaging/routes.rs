@@ -30,7 +30,7 @@ pub(crate) struct Destination {
     pub is_route_acknowledged: bool,
     /// Whether `sender_route` replaces one that the peer may still use.
     pub is_moved: bool,
-    /// Whether the peer is blocked and may lack `sender_route`, so that no envelope may carry it.
+    /// Whether `sender_route` is revoked, or the peer is blocked and may lack it, so that no envelope may carry it.
     pub is_route_withheld: bool,
     pub key_chain: KeyChain,
     recipient_route: SignedRoute,
@@ -137,11 +137,11 @@ pub(crate) fn resolve_destination(
     resolve_route(transaction, id, false)
 }
 
-/// Like [`resolve_destination`], also for a blocked contact if `ignores_block`.
+/// Like [`resolve_destination`], also for a blocked contact or from a revoked mailbox if the envelope `ends_membership`.
 pub(super) fn resolve_route(
     transaction: &mut dyn Transaction,
     id: ConversationId,
-    ignores_block: bool,
+    ends_membership: bool,
 ) -> Result<Result<Destination, Hold>, StoreError> {
     let Some((contact, conversation)) = find_conversation(transaction, id)? else { return Ok(Err(Hold::Removed)) };
     let mut unknown_id = None;
@@ -151,7 +151,7 @@ pub(super) fn resolve_route(
         Ok::<_, StoreError>(status == RevocationStatus::Revoked)
     })?;
     let route = match route {
-        _ if contact.is_blocked && !ignores_block => return Ok(Err(Hold::Blocked)),
+        _ if contact.is_blocked && !ends_membership => return Ok(Err(Hold::Blocked)),
         _ if contact.has_open_claim() || contact.has_state_conflict() => return Ok(Err(Hold::Conflict)),
         _ if matches!(contact.sender, SenderKey::RevokedDevice(_)) => return Ok(Err(Hold::Revoked)),
         Err(RouteError::Revoked) => return Ok(Err(Hold::Revoked)),
@@ -159,11 +159,14 @@ pub(super) fn resolve_route(
         Err(RouteError::NoRoute) => return Ok(Err(Hold::NoRoute)),
         Ok(route) => route,
     };
-    let secrets = match identities::get_secrets(transaction, conversation.mailbox_id)? {
-        // A new generation must not name a mailbox that its thief reads.
-        Some(secrets) if !identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked => secrets,
-        _ => return Ok(Err(Hold::NoLocalMailbox)),
+    let Some(secrets) = identities::get_secrets(transaction, conversation.mailbox_id)? else {
+        return Ok(Err(Hold::NoLocalMailbox));
     };
+    // A new generation must not name a mailbox that its thief reads.
+    let is_mailbox_revoked = identities::get_binding(transaction, conversation.mailbox_id)?.is_revoked;
+    if is_mailbox_revoked && !ends_membership {
+        return Ok(Err(Hold::NoLocalMailbox));
+    }
     if let Some(id) = unknown_id {
         return Ok(Err(Hold::UnknownRevocation(id, secrets.secret.derive_guard_half(&route.route().mailbox))));
     }
@@ -177,7 +180,8 @@ pub(super) fn resolve_route(
         sender_route: OnceLock::new(),
         is_route_acknowledged: conversation.route_status == RouteStatus::Acknowledged,
         is_moved: conversation.is_moved(),
-        is_route_withheld: contact.is_blocked && conversation.route_status != RouteStatus::Acknowledged,
+        is_route_withheld: is_mailbox_revoked
+            || (contact.is_blocked && conversation.route_status != RouteStatus::Acknowledged),
         recipient_route: *route,
         recipient,
         recipient_key: conversation.advertised_key.filter(|(id, _)| *id == version.mailbox_id).map(|(_, key)| key),

@@ -4,12 +4,14 @@ use gullwing_client::PollMode::Full;
 use gullwing_client::{GroupState, Retirement};
 
 use crate::consent::{exchange_messages, knows_mailbox, restore_backup};
+use crate::convergence::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens};
+use crate::group_delivery::accept_invitation;
 use crate::groups::{
     create_team, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
 };
-use crate::moves::{find_sender, get_contact};
+use crate::moves::{find_sender, get_contact, retire_mailbox};
 use crate::network::TestNetwork;
-use crate::user::{TIMEOUT, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 #[tokio::test(start_paused = true)]
 async fn a_block_does_not_answer_an_invitation() {
@@ -123,5 +125,78 @@ async fn a_timer_that_a_block_or_a_restore_has_discarded_is_repeated() {
         bob.save_text("gusta", "text").await;
         exchange_messages(&[&gusta, &bob]).await;
         assert_eq!(get_contact(&bob, "gusta").timer_seconds, Some(86_400), "is_restored={is_restored}");
+    }
+}
+
+/// Returns Gusta, Bob, Carol and Dave. Bob has blocked the member Carol and retired his mailbox, and Dave has then joined.
+async fn join_after_withheld_move(network: &TestNetwork) -> [User; 4] {
+    let users = create_users::<4>(network);
+    let [gusta, bob, carol, dave] = &users;
+    gusta.create_group("team", &["bob", "carol"], TIMEOUT).await.unwrap();
+    for user in [bob, carol] {
+        accept_invitation(user).await;
+    }
+    poll_users(&[gusta, bob, carol]).await;
+    bob.block_contact(&bob.accept_contact("carol").unwrap()).unwrap();
+    retire_mailbox(bob, "default", "new").await;
+    pass_retirements(network, &[bob, gusta, carol, dave]).await;
+    refill_tokens(network, gusta);
+    gusta.add_group_member("team", "dave", TIMEOUT).await.unwrap();
+    refill_tokens(network, dave);
+    accept_invitation(dave).await;
+    exchange_automatic_messages(network, &[gusta, dave]).await;
+    users
+}
+
+async fn assert_delivery_to_bob(network: &TestNetwork, [gusta, bob, carol, dave]: &[User; 4]) {
+    dave.send_message("team", b"text", &Default::default(), TIMEOUT).await.unwrap();
+    exchange_automatic_messages(network, &[bob, dave, gusta, carol]).await;
+    assert!(!knows_mailbox(carol, bob));
+    assert_eq!(list_team_texts(bob), ["text"], "the message went to the retired mailbox");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_member_is_told_the_route_that_a_block_keeps_out_of_the_list() {
+    let network = TestNetwork::new();
+    let users = join_after_withheld_move(&network).await;
+    exchange_automatic_messages(&network, &[&users[1], &users[3]]).await;
+    assert_delivery_to_bob(&network, &users).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message went to the retired mailbox")]
+async fn a_new_member_reaches_one_with_a_withheld_route_that_has_not_polled_since() {
+    let network = TestNetwork::new();
+    assert_delivery_to_bob(&network, &join_after_withheld_move(&network).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_members_follow_a_move_of_the_administrator_that_a_block_keeps_out_of_the_list() {
+    let network = TestNetwork::new();
+    let users = create_team::<4>(&network).await;
+    let [gusta, bob, carol, dave] = &users;
+    bob.block_contact(&bob.accept_contact("carol").unwrap()).unwrap();
+    bob.create_mailbox("new").unwrap();
+    bob.move_contact("gusta", "new").unwrap();
+    bob.retire_mailbox("default", None, Retirement::Graceful).unwrap();
+    pass_retirements(&network, &[bob, gusta, carol, dave]).await;
+    assert_delivery_to_bob(&network, &users).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_ends_a_membership_even_if_a_recovery_follows_before_the_other_end_polls() {
+    for is_administrator in [false, true] {
+        let network = TestNetwork::new();
+        let [gusta, bob] = create_team(&network).await;
+        let (user, other, name) = if is_administrator { (&gusta, &bob, "bob") } else { (&bob, &gusta, "gusta") };
+        user.block_contact(name).unwrap();
+        user.send_move_notices(TIMEOUT).await.unwrap();
+        user.run_recovery(&get_code(usize::from(!is_administrator)), &Default::default()).await;
+        tokio::time::sleep(crate::lost_devices::REVOCATION_DELAY).await;
+        exchange_messages(&[user, other]).await;
+        assert_eq!(list_members(&gusta), [""; 0], "is_administrator={is_administrator}");
+        assert_ne!(get_state(&bob), Some(GroupState::Member), "is_administrator={is_administrator}");
+        assert!(!knows_mailbox(other, user), "is_administrator={is_administrator}");
+        assert_eq!(user.list_outbox().unwrap(), []);
     }
 }

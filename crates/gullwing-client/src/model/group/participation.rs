@@ -198,6 +198,11 @@ impl Participation {
         self.answers.entry(self.membership_id).or_default().is_accepted = true;
     }
 
+    /// Returns when the user has left its current membership.
+    pub(crate) fn get_leaving_time(&self) -> Option<Timestamp> {
+        self.answers.get(&self.membership_id)?.left_at
+    }
+
     pub(crate) fn list_leaving_times(&mut self) -> Vec<&mut Timestamp> {
         self.answers.values_mut().filter_map(|answer| answer.left_at.as_mut()).collect()
     }
