@@ -145,8 +145,7 @@ impl Client {
     pub fn rename_contact(&self, name: &str, new_name: &str) -> Result<(), ClientError> {
         self.store().write(|transaction| {
             let mut contact = find_contact(transaction, name)?;
-            links::set_name(transaction, &mut contact, new_name)?;
-            Ok(contacts::save_contact(transaction, &contact)?)
+            links::rename_contact(self.router(), transaction, &mut contact, new_name)
         })
     }
 

@@ -142,8 +142,7 @@ impl Client {
                     (contact, new_name)
                 }
             };
-            links::set_name(transaction, &mut contact, &new_name)?;
-            contacts::save_contact(transaction, &contact)?;
+            links::rename_contact(self.router(), transaction, &mut contact, &new_name)?;
             Ok(contact.name)
         })
     }

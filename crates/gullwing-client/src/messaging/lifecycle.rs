@@ -6,7 +6,7 @@ use gullwing_protocol::time::Epoch;
 
 use super::announcements::schedule_repeat_check;
 use super::content::delete_unlisted_messages;
-use super::outbox::shared_values::reconcile_timer;
+use super::outbox::shared_values::{delete_blocked_timer, reconcile_timer};
 use super::outbox::{
     OutboxRecord, Payload, fork_stream, list_conversation_records, open_stream, postpone_reactions, queue_control,
     withdraw_message,
@@ -97,6 +97,7 @@ pub(crate) fn restart_conversation(
     id: ConversationId,
 ) -> Result<(), StoreError> {
     delete_unlisted_messages(router, transaction, id)?;
+    delete_blocked_timer(transaction, id)?;
     let old_log = ConversationLog::load(transaction, id)?;
     let (messages, identity_id) = (list_queued_messages(transaction, &old_log)?, get_local_identity(transaction, id)?);
     old_log.delete(transaction, identity_id)?;

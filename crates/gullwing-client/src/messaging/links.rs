@@ -269,12 +269,24 @@ fn select_mailbox(
     Ok(index)
 }
 
-/// Gives `contact` a `name` that the user chose. The caller saves it.
-pub(crate) fn set_name(
+/// Gives `contact` a `name` that the user chose, and saves it.
+pub(crate) fn rename_contact(
+    router: &Router,
     transaction: &mut dyn Transaction,
     contact: &mut ContactRecord,
     name: &str,
 ) -> Result<(), ClientError> {
+    let was_accepted = routes::is_accepted(transaction, contact.get_reply_conversation().id)?;
+    set_name(transaction, contact, name)?;
+    contacts::save_contact(transaction, contact)?;
+    if !was_accepted {
+        report_restored_route(router, transaction, contact.get_reply_conversation())?;
+    }
+    Ok(())
+}
+
+/// Like [`rename_contact`], but the caller saves `contact`.
+fn set_name(transaction: &mut dyn Transaction, contact: &mut ContactRecord, name: &str) -> Result<(), ClientError> {
     match contacts::find_by_name(transaction, name)? {
         Some(other) if other.id != contact.id => return Err(ClientError::DuplicateContact(other.name)),
         Some(_) => names::index_name(transaction, Namespace::Recipient, &contact.name)?,

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::context::Context;
 use super::groups::CHANGE_TIMEOUT;
+use super::history::print_message;
 use super::identity::open_client;
 use super::output::{Output, format_name, format_suggestion, format_timer};
 use super::prompts::read_text;
@@ -169,7 +170,7 @@ fn print_contacts(output: Output, client: &Client) -> anyhow::Result<()> {
     Ok(client.confirm_contact_list()?)
 }
 
-/// Runs `operation`, and prints the changes of keys that it reports.
+/// Runs `operation`, and prints the changes of keys and timers that it reports.
 fn print_changes(
     output: Output,
     client: &Client,
@@ -179,8 +180,10 @@ fn print_changes(
     client.set_event_handler(move |event| drop(sender.send(event)));
     operation()?;
     for event in events.try_iter() {
-        if let Event::ContactChanged(change) = event {
-            print_contact_change(output, client, &change)?;
+        match event {
+            Event::ContactChanged(change) => print_contact_change(output, client, &change)?,
+            Event::Delivered(delivery) => print_message(output, &delivery.message)?,
+            _ => {}
         }
     }
     Ok(())

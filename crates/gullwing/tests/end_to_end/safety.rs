@@ -135,3 +135,14 @@ fn the_procedure_for_an_abused_link_discards_only_the_backlog_of_the_abuser() {
     assert_eq!(abuser.list_received_texts(), build_texts()[..1]);
     assert_eq!(abuser.run_command(&["contact", "list"])[0]["link"], old_link);
 }
+
+#[test]
+fn an_unblock_prints_the_timer_that_it_applies() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    bob.run_command(&["contact", "block", "alice"]);
+    alice.run_command(&["timer", "set", "bob", "3600"]);
+    assert_eq!(bob.run_command(&["receive"]).len(), 0);
+    let records = [bob.run_command(&["contact", "unblock", "alice"]), bob.run_command(&["receive"])].concat();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record["notice"]["seconds"])), [3600], "{records:?}");
+}

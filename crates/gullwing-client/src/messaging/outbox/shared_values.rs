@@ -238,8 +238,12 @@ pub(crate) fn record_peer_value(
     AGREEMENTS.put(transaction, &key, &Agreement { hash, message_id: None, ..agreement })
 }
 
+pub(crate) fn delete_blocked_timer(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    BLOCKED_TIMERS.delete(transaction, &id).map(drop)
+}
+
 pub(crate) fn delete_agreements(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
-    BLOCKED_TIMERS.delete(transaction, &id)?;
+    delete_blocked_timer(transaction, id)?;
     SHARED_VALUES.into_iter().try_for_each(|value| AGREEMENTS.delete(transaction, &(id, value)).map(drop))
 }
 

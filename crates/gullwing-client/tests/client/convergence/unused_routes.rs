@@ -58,3 +58,21 @@ async fn a_contact_that_the_backup_lacks_reaches_the_restored_mailbox_once_its_l
     bob.add_contact("alice", &alice_link).unwrap();
     assert_eq!(bob.list_outbox().unwrap(), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stranger_of_the_backup_reaches_the_restored_mailbox_once_it_is_named() {
+    for is_renamed in [false, true] {
+        let (network, alice, lost_device) = create_conversation();
+        alice.save_text("bob", "hello").await;
+        exchange_automatic_messages(&network, &[&lost_device]).await;
+        let (backup, name) = (lost_device.copy_identity(20), find_sender(&lost_device, "hello").unwrap());
+        lost_device.rename_contact(&name, "alice").unwrap();
+        let link = retire_mailbox(&lost_device, "default", "new").await;
+        exchange_automatic_messages(&network, &[&alice, &lost_device]).await;
+        assert!(writes_to(&alice, "bob", &link));
+        let bob = backup.restore_identity(21);
+        bob.confirm_contact_list().unwrap();
+        if is_renamed { bob.rename_contact(&name, "alice") } else { bob.accept_contact(&name).map(drop) }.unwrap();
+        assert_delivery(&network, &alice, &bob).await;
+    }
+}

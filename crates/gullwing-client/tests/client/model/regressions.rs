@@ -15,7 +15,7 @@ use crate::group_delivery::restore_envelopes;
 use crate::groups::{create_team, create_users, get_code, get_state, poll_users};
 use crate::moves::{get_contact, retire_mailbox, send_delayed_messages, take_envelopes};
 use crate::network::TestNetwork;
-use crate::user::TIMEOUT;
+use crate::user::{TIMEOUT, User};
 
 #[tokio::test(start_paused = true)]
 async fn a_contact_that_is_restored_twice_gets_back_its_timer_in_every_order_of_arrival() {
@@ -171,4 +171,16 @@ async fn a_contact_that_is_restored_before_it_has_answered_a_move_is_told_again(
     let bob = restore_backup(&backup, 21);
     exchange_automatic_messages(&network, &[&bob, &gusta]).await;
     assert!(knows_mailbox(&bob, &gusta));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timer_of_a_blocked_contact_does_not_apply_to_the_link_that_replaces_it() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_users(&network);
+    gusta.block_contact("bob").unwrap();
+    bob.set_timer("gusta", Some(5), TIMEOUT).await.unwrap();
+    poll_users(&[&gusta]).await;
+    gusta.add_contact("bob", &User::new(&network, 20).get_link(None).unwrap()).unwrap();
+    gusta.unblock_contact("bob").unwrap();
+    assert_eq!(get_contact(&gusta, "bob").timer_seconds, None);
 }
