@@ -46,7 +46,7 @@ handshake, so the dead guard won the race. The second TLS handshake is about 1 k
 - **A spare put at once.** The client cannot know which index the spare should hold. Covering any one failure takes
   ten puts, and gives relays two fragments of an envelope.
 - **Substitution at the middle.** It needs each fragment's key wrapped for each spare: one more cell on every send,
-  and a middle with one colluding spare could collect every fragment.
+  and a middle with one colluding spare could collect every fragment. [A spare for each index](send-tail.md) later avoided both.
 - **A round-trip estimate shared by a client's circuits.** It would avoid spurious hedges on a loaded network, but a
   middle could set it and recognize the client's timers on another address.
 
