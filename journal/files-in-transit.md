@@ -7,7 +7,17 @@ A recipient could erase acknowledged chunks, a saved file could expire early, an
 
 Acknowledging chunks only with their file would repeat all of them for one lost chunk. Withdrawing an acknowledgement would
 repair an erasure by itself, but needs a stream to forget a number. Neither was built. Chunks keep their acknowledgements, only
-the descriptor confirms the file, and `resend` sends everything.
+the descriptor confirms the file, and `resend` sends everything. Later the descriptor of an incomplete file became `missing` for its sender, who
+[repeats the chunks](bugs/erased-chunks-are-not-repeated.md) if all are confirmed. That needs no stream to forget a number.
+
+## When a resumed file is saved
+
+`saved` promises the whole retention, so chunks of an earlier day are saved again first. Counting only real renewals towards the limit of three days would have left a file
+with an exhausted voucher pending, and undelivered, for good. Reporting it as saved would have broken the promise. So the descriptor is put before the renewal, which is the
+state of a crash before its record and needs no new one, and the file stays `pending` while it can already arrive.
+
+For a link that never carries the file within a day, no design keeps the promise at a bounded cost: staying `pending` would pay again each day unless the recipient confirms,
+which a tip line does not. That file is saved on the fourth day, and its old chunks follow from the outbox.
 
 The seeded test found, at seed 132 of 200, that completing a chunk at one identity erased its parts at another.
 
@@ -21,14 +31,22 @@ that of the database and its log, sampled every 0.2 s.
 | Release 0.4.0, as its tester measured it | About 100 MB |
 | No part of a chunk waits for its acknowledgement | 84 MiB |
 | Also 5,000 unsent acknowledgements in place of 25,000, and the first 256 parts wait | 50 MiB |
+| The same at 789cc867, sampled every 10 ms from here on | 56.4 MiB |
+| Also one record for an envelope's acknowledgements, and a checkpoint after 4 MB of log in place of 16 | 27.8, 28.0 MiB |
+| The same with ten files | 192.7 MiB |
 
 I had expected the first change to suffice. But acknowledgements are sent more slowly than pages arrive, and their queue took
 40 MiB. Of the remaining peak, 20 MiB are the log and about 14 MiB acknowledgements, whatever the backlog. The file ends at 18 MiB.
-The aim of three times its length is therefore missed for one file. Storing each manifest once, and not in five
-acknowledgements, is the next step. The effect of the shorter queue on a fast link's time was not measured.
+The effect of the shorter queue on a fast link's time was not measured.
+
+The single record took the database's peak from 34.0 to 19.8 MiB, and the checkpoints the log's from 22.4 to 8.0 MiB. Their cost to a busy sender was not measured. Signatures
+are no longer stored, so a later poll signs a failed acknowledgement again.
+
+The resident memory of `receive` after its key derivation peaked at 131 MiB before, at 82 and 102 MiB afterwards, and at 101 MiB for ten files. The end of each poll had
+decrypted all partial messages at once, and now reads one at a time. Ten files took 136 s of CPU time, against 11 s for one.
 
 Letting no part wait lost a file to a recovery in two more seeds of the model-based test, so a photo's parts still do.
-Routine polls of 10 s at 4 Mbit/s now fetch a file of 10 MiB in 11 polls and 45 MB. They had not finished after 112 MB, and an
+Routine polls of 10 s at 4 Mbit/s then fetched a file of 10 MiB in 11 polls and 45 MB, [and now in 30 MB](interrupted-backlogs.md). They had not finished after 112 MB, and an
 uninterrupted download took 27 MB in 0.4.0.
 
 ## A stranger's share

@@ -1,8 +1,8 @@
-# Fixed: A refused file's chunks are reported as missing
+# A refused file's chunks were reported as missing
 
-- **Found by:** A model tester, on real processes. The cause is from reading.
+- **Found by:** A model tester, on real processes.
 - **Symptom:** One refused file of 2 MiB beyond a stranger's share prints about 106 `missing` reports. 0.4.0 prints 17.
-- **Cause:** `take_missing_messages` reports each gap without an id, and `refuse_chunks` suppresses only by id.
-- **Fix:** Open. No fix has been tried.
-- **Cost:** None.
-- **Test:** None yet.
+- **Cause:** A refused chunk left a gap in its stream, and only the reports with an id were suppressed.
+- **Fix:** Each part names its chunk's number, which the stream now records as missing only for the sender.
+- **Cost:** One more write of the stream per refused part.
+- **Test:** `a_refused_file_is_reported_only_by_its_notice`.
