@@ -525,3 +525,25 @@ async fn polls_that_each_get_25_pages_add_up_to_four_long_messages() {
     }
     assert_eq!(bob.list_received_texts().len(), 4, "the interrupted polls do not add up");
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_polls_download_a_backlog_little_more_than_once() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let file = crate::files::build_file(2 << 20);
+    let id = crate::files::save_file(&alice, "bob", &file).await;
+    let fragment_count = network.lock().nodes.count_fragments();
+    limit_link(&network, 2_000_000, 75);
+    for poll_count in 0.. {
+        assert!(poll_count < 30);
+        bob.poll(PollMode::Routine, Duration::from_secs(6)).await.unwrap();
+        bob.suspend();
+        sleep(Duration::from_secs(20)).await;
+        if network.lock().nodes.count_fragments() == 0 {
+            break;
+        }
+    }
+    assert!(bob.read_file(id).unwrap() == file.content);
+    let served_count = network.lock().nodes.storage.served_count;
+    eprintln!("RATIO {}", served_count as f64 / fragment_count as f64);
+    assert!(served_count < fragment_count * 5 / 4, "served_count={served_count}, fragment_count={fragment_count}");
+}

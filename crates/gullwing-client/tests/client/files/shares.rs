@@ -1,10 +1,12 @@
 //! The share of the store that strangers' files have, and the tokens that a file needs.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
-use gullwing_client::store::StoreError;
-use gullwing_client::{ClientError, Event, Notice, SendOptions, SendStatus};
+use gullwing_client::store::{AccessMode, StoreError};
+use gullwing_client::{ClientError, ContactLink, Event, Notice, SendOptions, SendStatus};
 use gullwing_protocol::message::CHUNK_LENGTH;
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::voucher::Voucher;
@@ -14,6 +16,7 @@ use tokio::time::timeout;
 
 use super::transit::fetch_fraction;
 use super::{build_file, count_records, save_file};
+use crate::indexes::observed_store::ObservedStore;
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -126,4 +129,25 @@ async fn a_file_that_exceeds_the_rest_of_the_allowance_waits_in_the_outbox() {
     network.lock().nodes.voucher_refusals.clear();
     network.lock().nodes.voucher_quota = 1000;
     assert_eq!(alice.retry_outbox(TIMEOUT).await.unwrap()[0].status, SendStatus::Saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_chunks_of_a_file_do_not_each_read_all_tokens_of_a_link() {
+    let (network, alice, bob) = create_conversation();
+    network.lock().nodes.voucher_quota = 10_000;
+    let voucher = Voucher::generate(&network.genesis.directory.issuers[0].node.id, &mut StdRng::seed_from_u64(0));
+    alice.add_contact("bob", &ContactLink { voucher: Some(voucher), ..bob.get_link(None).unwrap() }).unwrap();
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let counter = read_count.clone();
+    let store = ObservedStore::new(alice.store.clone(), move |mode, table, record_count| {
+        if mode == AccessMode::Read && table == "link_tokens" {
+            counter.fetch_add(record_count, Ordering::Relaxed);
+        }
+        Ok(())
+    });
+    let (alice, file) = (User::open(&network, Arc::new(store), 9), build_file(64 * CHUNK_LENGTH));
+    let reports = alice.send_file("bob", &file, &SendOptions::default(), TIMEOUT).await.unwrap();
+    assert_eq!(reports[0].result.as_ref().unwrap().status, SendStatus::Saved);
+    let read_count = read_count.load(Ordering::Relaxed);
+    assert!(read_count < 20 * 1025, "read_count={read_count}");
 }

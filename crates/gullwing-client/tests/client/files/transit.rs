@@ -487,3 +487,21 @@ async fn a_short_file_does_not_wait_for_the_chunks_of_a_list() {
         reports = send_short_file => assert_eq!(reports[0].result.as_ref().unwrap().status, SendStatus::Saved),
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an old chunk has expired")]
+async fn a_file_that_is_saved_before_its_last_renewal_lasts_as_long_as_a_message() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let id = interrupt_send(&network, &alice, &build_file(8 * CHUNK_LENGTH), Duration::from_secs(5)).await;
+    while get_last_message(&alice).is_pending {
+        skip_days(&network, 1).await;
+        refill_tokens(&network, &alice, 140);
+        network.lock().faults.byte_duration = Duration::from_micros(20);
+        timeout(Duration::from_secs(7), alice.resend_message(id, TIMEOUT)).await.ok();
+        alice.suspend();
+    }
+    network.lock().faults.byte_duration = Duration::ZERO;
+    skip_days(&network, 7).await;
+    bob.run_poll(Full).await;
+    assert!(bob.read_file(id).is_ok(), "an old chunk has expired");
+}
