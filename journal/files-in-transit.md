@@ -55,3 +55,12 @@ Only a chunk's first part names its file. Reserving a file's claimed length woul
 lowest sequence numbers fails for files that are sent concurrently. So a chunk counts from its first part, and an overflow
 refuses the stranger's longest incomplete file. The other parts are at most a quarter of a backlog, so their own share suffices for
 200 MiB from one stranger. Beyond that, any of its files can be refused.
+
+Six files of 10 MiB from a stranger gave five files and one notice in three of three runs, and a store of 97 MiB. The share counts the files' bytes, and each envelope
+adds its record until it expires.
+
+## Concurrent sends
+
+The script with 3,200 concurrent sends to one daemon held in five of six runs of a development build with the shorter log, in 12 to 20 s. In the sixth, beside a build and
+eight other jobs on a machine with a load average near 100, 1,578 were `pending` after 35 s, and all were saved after 52 s. The daemon used 28 s of CPU time, as in the others,
+so it lacked the CPU or the disk and repeated no work. The build of 789cc867 took 14 to 17 s in three alternated runs.
