@@ -190,8 +190,6 @@ fn a_middle_finds_the_holder_that_has_broken_a_chain() {
 fn a_delivery_takes_two_requests_and_pays_every_holder_even_if_its_conditional_requests_are_dropped() {
     for drops_conditional_requests in [false, true] {
         run_all_seeds(async |fixture| {
-            // An address has no conditional requests in its first 2 minutes.
-            sleep(Duration::from_mins(2)).await;
             let holders = prepare_routine_polls(&fixture).await;
             fixture.save_text("text", TIMEOUT).await;
             let log = record_cells(&fixture, move |route, cell| {
