@@ -52,6 +52,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         removals: removals.clone(),
         scope: ListScope::Part { index: 0, count: 1, requested_at: time },
         starts: Vec::new(),
+        moved_ids: Vec::new(),
     };
     let (era_start, requested_at, routes) = (time, Some(time), vec![route]);
     let report = MemberReport { membership_id, is_member: true, removals, era_start, requested_at, routes };

@@ -64,6 +64,8 @@ pub(crate) fn open_member(
         return Ok(None);
     }
     let local_end = (group.identity_id, group.mailbox_id);
+    // A message to a mailbox that may be retired would be lost, so it waits for the member's announcement.
+    let listed_peer = if party.has_moved { party.peer.without_route() } else { party.peer };
     let (mut contact, index, mut is_changed) = match (stored, index) {
         (Some(contact), Some(index)) => (contact, index, false),
         (Some(mut contact), None) => {
@@ -73,7 +75,7 @@ pub(crate) fn open_member(
             (contact, index, true)
         }
         (None, _) => {
-            let conversation = routes::create_conversation(router, transaction, (sender, party.peer), local_end)?;
+            let conversation = routes::create_conversation(router, transaction, (sender, listed_peer), local_end)?;
             let mut stranger = contacts::create_stranger(transaction, sender, conversation)?;
             let is_taken =
                 predecessor_key.map_or(Ok(None), |key| contacts::find_by_sender(transaction, key))?.is_some();
@@ -85,7 +87,7 @@ pub(crate) fn open_member(
     if !is_party(&contact, party) {
         contact.pin_successor(*party.peer.certificate(), predecessor);
     }
-    contact.merge_peer_state(index, party.peer);
+    contact.merge_peer_state(index, listed_peer);
     is_changed |= contact.conversations[index].peer != known_peer;
     if is_changed {
         save_changes(transaction, &mut contact, events)?;

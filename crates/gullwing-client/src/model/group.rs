@@ -54,6 +54,8 @@ pub(crate) enum Role {
 pub(crate) struct Party {
     pub id: MembershipId,
     pub peer: PeerState,
+    /// Whether it has left the mailbox in `peer`, so that only its own announcement gives the user a route.
+    pub has_moved: bool,
     /// What the administrator calls it. Empty for the administrator.
     pub name: String,
     pub is_joined: bool,

@@ -164,7 +164,6 @@ async fn a_new_member_is_told_the_route_that_a_block_keeps_out_of_the_list() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the message went to the retired mailbox")]
 async fn a_new_member_reaches_one_with_a_withheld_route_that_has_not_polled_since() {
     let network = TestNetwork::new();
     assert_delivery_to_bob(&network, &join_after_withheld_move(&network).await).await;

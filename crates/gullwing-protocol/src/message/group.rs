@@ -81,6 +81,9 @@ pub struct GroupUpdate {
     /// member gives no message an earlier timestamp.
     #[borsh(deserialize_with = "read_appended_field")]
     pub starts: Vec<(MembershipId, Timestamp)>,
+    /// Those of `members` that have left their listed mailbox, and have not permitted the listing of the new one.
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub moved_ids: Vec<MembershipId>,
 }
 
 impl GroupUpdate {

@@ -107,6 +107,10 @@ impl Membership {
         if is_permitted { route } else { self.listed_route }
     }
 
+    fn has_moved(&self) -> bool {
+        self.listed_route.route().mailbox != self.route.route().mailbox
+    }
+
     fn build_entry(&self, id: MembershipId) -> MemberEntry {
         MemberEntry { id, version: self.version, name: self.name.clone(), route: self.listed_route }
     }
@@ -158,6 +162,7 @@ impl Administration {
         let build_party = |(&id, membership): (_, &Membership)| Party {
             id,
             peer: membership.route.into(),
+            has_moved: false,
             name: membership.name.clone(),
             is_joined: membership.is_joined,
             is_held: membership.is_unconfirmed && witness_count > usize::from(membership.can_confirm()),
@@ -356,6 +361,7 @@ impl Administration {
             removals: vec![],
             scope: ListScope::Changes,
             starts: self.list_starts([membership_id]),
+            moved_ids: vec![],
         }
     }
 
@@ -403,6 +409,7 @@ impl Administration {
         let (count, requested_at) = (batches.clone().count() as u8, recipient.request.0);
         let build_update = |(members, index): (&[MemberEntry], u8)| GroupUpdate {
             members: members.to_vec(),
+            moved_ids: members.iter().map(|entry| entry.id).filter(|id| self.memberships[id].has_moved()).collect(),
             starts: self.list_starts(members.iter().map(|entry| entry.id).chain([id])),
             removals: std::mem::take(&mut removals),
             scope: recipient

@@ -24,6 +24,8 @@ pub(crate) struct Participation {
     removals: BTreeMap<MembershipId, Removal>,
     /// The merged [`GroupUpdate::starts`].
     starts: BTreeMap<MembershipId, Timestamp>,
+    /// The highest revision of each member's listed routes that [`GroupUpdate::moved_ids`] has declared outdated.
+    outdated_revisions: BTreeMap<MembershipId, u32>,
     answers: BTreeMap<MembershipId, Answer>,
     /// Whether the administrator's latest update ends the user's membership, so that it needs no report.
     is_dismissed: bool,
@@ -59,6 +61,7 @@ impl Participation {
             members: MemberList::default(),
             removals: BTreeMap::new(),
             starts: BTreeMap::new(),
+            outdated_revisions: BTreeMap::new(),
             answers: BTreeMap::new(),
             is_dismissed: false,
             requested_at: Some(now),
@@ -93,6 +96,12 @@ impl Participation {
     pub(crate) fn find_takeover(&self, generation: u16) -> Option<Era> {
         let mut later = self.takeovers.iter().filter(|(other, _)| **other > generation);
         later.clone().find(|(other, _)| **other > 1).or(later.next()).map(|(other, time)| (*other, *time))
+    }
+
+    fn has_moved(&self, id: MembershipId) -> bool {
+        self.members
+            .get_entry(id)
+            .is_some_and(|entry| self.outdated_revisions.get(&id) == Some(&entry.route.route().revision))
     }
 
     pub(super) fn get_start(&self, id: MembershipId) -> Option<Timestamp> {
@@ -134,6 +143,7 @@ impl Participation {
             Party {
                 id,
                 peer,
+                has_moved: self.has_moved(id),
                 name: name.to_owned(),
                 is_joined: true,
                 is_held,
@@ -172,6 +182,10 @@ impl Participation {
         self.merge_removals(generation, &update);
         self.takeovers.entry(generation).or_insert(update.era_start);
         update.members.iter().for_each(|entry| self.insert_route(entry.id, entry.route));
+        for entry in update.members.iter().filter(|entry| update.moved_ids.contains(&entry.id)) {
+            let revision = self.outdated_revisions.entry(entry.id).or_default();
+            *revision = entry.route.route().revision.max(*revision);
+        }
         if rank >= self.rank {
             if self.membership_id != update.membership_id {
                 // The user was sent no removal between its two memberships.
@@ -182,6 +196,7 @@ impl Participation {
             (self.rank, self.membership_id, self.settings) = (rank, update.membership_id, update.settings);
         }
         let answered_time = self.members.merge_entries(rank, update.scope, update.members, now);
+        self.outdated_revisions.retain(|id, _| self.members.get_entry(*id).is_some());
         self.starts.extend(update.starts);
         self.starts.retain(|id, _| *id == self.membership_id || self.members.get_entry(*id).is_some());
         self.requested_at.take_if(|time| rank.era == self.rank.era && Some(*time) <= answered_time);
