@@ -28,4 +28,4 @@ A report permits a route for all later members. Three repairs were considered, a
 | --- | --- |
 | Withhold the route while any contact is blocked | Each later member gets a retired mailbox, and its first messages are lost |
 | Report hashes of the blocked identities | The administrator can test every identity that she knows |
-| Permit the route only for the members that its owner has seen, and list it without a route to the others until its next report | Loses and discloses nothing. It needs entries without a route, a report per join, and pending copies for a newcomer while the owner is offline |
+| Permit the route only for the members that its owner has seen, and list it without a route to the others until its next report | Loses and discloses nothing. It needs entries without any route, a report per join, and pending copies for a newcomer while the owner is offline |

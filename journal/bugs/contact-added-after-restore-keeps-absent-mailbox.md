@@ -9,3 +9,5 @@
 - **Cost:** One token per contact that is added to a restored mailbox of a reporting identity. That contact's device gets the route before the user has written.
 - **Tests:** `a_contact_that_is_removed_and_added_just_after_a_restore_reaches_the_restored_mailbox`, `a_contact_that_the_backup_lacks_reaches_the_restored_mailbox_once_its_link_is_added`.
   The property test no longer writes to avoid this.
+- **Second fix:** A model tester showed the same loss with `contact accept` and `contact rename`, which now report too
+  (`a_stranger_of_the_backup_reaches_the_restored_mailbox_once_it_is_named`).
