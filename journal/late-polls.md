@@ -145,6 +145,9 @@ One run each of the kept changes, alone on 32 cores. The generator's lag was und
 | `churn.toml` | 5.8 and 10.9 s | 5.8 to 7.2 s | 3 s |
 | `return-from-shutdown.toml --relay-core-count 3` | 18.4 and 20.2 s. From 60 s on, the p99 is 0.94 s, as before the burst | 19 s in the worst period | Normal 20 s after the burst |
 
+On a shared machine, with a development build of 1af622db, `restored-slow-link.toml` had a p99 of 21 s for its slow devices in one run, which was not traced.
+The late deletion of `faults/mixed.toml` did not recur in the 20 runs whose generator lagged by under 1 s, so its cause is still unknown. In eight more, other work starved the host and the lag was 5 to 20 s. Seven of those had `lost` messages or late deletions.
+
 The regression against a67b550 is mostly the time for which a routine poll waits for a dead guard: 0.8 s there, then 1.5 s, and now 1.3 s. Less would leave a guard that is 1 s late.
 Chains add 45 ms to a delivery, and the rotation a round for devices that poll often. That follows from the code and the replays, and was not bisected. `rollover-window.toml` was not run again.
 
