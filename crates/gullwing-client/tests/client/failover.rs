@@ -548,3 +548,12 @@ async fn a_send_at_the_rollover_leaves_a_failed_class_as_soon_as_its_directory_s
         assert!(duration < Duration::from_secs(7), "survivor_index={survivor_index}: duration={duration:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the send waited for a reserved relay")]
+async fn saves_within_seconds_although_four_of_ten_relays_have_just_fallen_silent() {
+    let (route, network) = (find_route().await, TestNetwork::new());
+    network.lock().faults.silent_relays.extend([0, 1, 5, 6].map(|rank| route.preference_list[rank]));
+    let duration = save_with_retries(&Device::new(&network, 1)).await;
+    assert!(duration < Duration::from_secs(5), "the send waited for a reserved relay: duration={duration:?}");
+}
