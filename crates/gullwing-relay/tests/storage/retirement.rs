@@ -115,6 +115,26 @@ async fn holders_that_retire_together_hand_over_to_three_spare_relays() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a relay that has handed over is still running")]
+async fn a_periodic_round_does_not_delay_a_finished_hand_over() {
+    let envelopes = seal_envelopes(1, 1);
+    for seed in 0..40 {
+        let mut cluster = Cluster::start_with_seed(seed).await;
+        sleep_seconds(1).await;
+        cluster.put_envelopes(&envelopes).await;
+        sleep_seconds(61).await;
+        cluster.truncate_ranking(8).await;
+        for rank in 0..5 {
+            start_retirement(&mut cluster, rank).await;
+        }
+        let exit_count = collect_retired_disks(&mut cluster, 90).await.len();
+        assert_eq!(cluster.count_indexes(&envelopes[0], &[0, 1, 2, 3, 4]), 3, "seed={seed}");
+        assert_eq!(cluster.count_indexes(&envelopes[0], &[]), 5, "seed={seed}");
+        assert_eq!(exit_count, 3, "a relay that has handed over is still running, seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_relay_that_has_lost_its_directory_keeps_its_fragments_until_it_has_a_current_one() {
     let (mut cluster, envelopes) = Cluster::start_with_envelopes(1).await;
     for rank in 5..10 {
