@@ -34,7 +34,7 @@ A new address had no conditional requests, to save the device two key agreements
 | Poll to delivered in the whole run, p99 in ms | 1,073, 1,078, 1,065 | 1,068, 1,041, 1,081 |
 
 **The gain is 0.9% of the packets without a failure, and 1.7% with them.** I had calculated 4 to 5% for the fleet. This short run has a third more packets with the failures than without,
-much of it between middle and storage. Those are probably full polls, because a relay's start counts as a hint until its dead peers are unlisted. That was not traced. The changes in CPU time are within the noise.
+much of it between middle and storage. Those are [full polls after the unlisting](relay-window.md#full-polls-after-departures). The changes in CPU time are within the noise.
 
 ## Cost
 

@@ -46,6 +46,7 @@ A member that forges its digest to conceal a loss now delays the candidates' tim
 - With only the first two changes, `repairs_within_two_minutes_after_the_latest_detection_and_a_takeover` failed with 4 of 100 values of `GULLWING_TEST_SEED`, against none before. The probable cause is that
   the many requests for rounds had cancelled each other's jitter. With the third change, none of 200 fails.
 - `holders_that_retire_together_hand_over_to_three_spare_relays` fails with the same 15 of 100 values before and after the first two changes. [It did so earlier](anti-entropy-turns.md#what-failed), and its default seed passes.
+  The cause is [a discarded round](bugs/periodic-round-discards-finished-hand-over.md).
 
 ## Not built
 
