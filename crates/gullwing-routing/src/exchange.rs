@@ -104,10 +104,9 @@ impl Exchange {
         self.update_requests(|requests, _| requests.set_spare(request_id, relay));
     }
 
-    /// Returns the spares of the puts that were completed since the last call, and that by their middle's account have
-    /// not been sent to them.
-    pub fn take_unused_spares(&mut self) -> Vec<RelayIndex> {
-        self.update_requests(|requests, _| requests.take_unused_spares())
+    /// Returns the spares that a middle has reported as sent since the last call.
+    pub fn take_sent_spares(&mut self) -> Vec<RelayIndex> {
+        self.update_requests(|requests, _| requests.take_sent_spares())
     }
 
     /// Stops a request or subscription. No further event names it.

@@ -58,8 +58,8 @@ pub(crate) struct RequestTable {
     /// Completed fetches with a lease, at most one per destination.
     subscriptions: BTreeMap<RequestId, RequestState>,
     conditional_requests: Vec<(Destination, ConditionalRequest)>,
-    /// The spares to which a middle has not sent a completed put, until the caller takes them.
-    unused_spares: Vec<RelayIndex>,
+    /// The spares to which a middle has sent a put by its own report, until the caller takes them.
+    sent_spares: Vec<RelayIndex>,
     /// The requests whose next attempt is due, by rank and age. Some may have ended since the last scan.
     due_requests: VecDeque<RequestId>,
     events: VecDeque<Event>,
@@ -88,7 +88,7 @@ impl RequestTable {
             requests: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             conditional_requests: Vec::new(),
-            unused_spares: Vec::new(),
+            sent_spares: Vec::new(),
             due_requests: VecDeque::new(),
             events: VecDeque::new(),
             reserved_length: ReservedLength::default(),

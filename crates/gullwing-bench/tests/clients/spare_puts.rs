@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gullwing_client::PollMode;
+use gullwing_client::{PollMode, SendStatus};
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::TokenId;
 use gullwing_relay::store::Store;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::Cell;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fixture, RELAY_COUNT, TIMEOUT, run_all_seeds};
 
@@ -110,21 +110,51 @@ fn routine_polls_find_fragments_at_spares_and_every_copy_is_erased() {
     }
 }
 
+fn silence_next_relays(fixture: &mut Fixture, puts: &Arc<Mutex<BTreeMap<Machine, BTreeSet<Bytes>>>>) {
+    let (tap_puts, mut silent_machines) = (Arc::clone(puts), BTreeSet::new());
+    fixture.world.network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
+        // Each of the next five relays falls silent at its first put.
+        let puts = tap_puts.lock();
+        if (6..=10).contains(&puts.len()) && puts.len() - 5 > silent_machines.len() {
+            silent_machines.insert(route.destination);
+        }
+        transit.copy_count *= u8::from(!silent_machines.contains(&route.source));
+    });
+}
+
 /// Beside the five spares and the two reserved relays, a list of 14 has only two for such hedges.
 #[test]
 fn unused_spares_serve_the_hedges_of_other_fragments() {
     run_all_seeds(async |mut fixture| {
         let (puts, _) = delay_holders(&mut fixture, 1, TIMEOUT).await;
-        let (tap_puts, mut silent_machines) = (Arc::clone(&puts), BTreeSet::new());
-        fixture.world.network.add_tap(move |route: Route, _: Packet<'_>, transit: &mut Transit| {
-            // Each of the next five relays falls silent at its first put.
-            let puts = tap_puts.lock();
-            if (6..=10).contains(&puts.len()) && puts.len() - 5 > silent_machines.len() {
-                silent_machines.insert(route.destination);
-            }
-            transit.copy_count *= u8::from(!silent_machines.contains(&route.source));
-        });
+        silence_next_relays(&mut fixture, &puts);
         fixture.save_text("second", Duration::from_secs(4)).await;
         assert_eq!(puts.lock().len(), 11);
+    });
+}
+
+/// The first attempt ends before any response, so only the second can learn which spares are unused.
+#[test]
+fn unused_spares_of_an_interrupted_attempt_serve_the_hedges_of_the_next() {
+    run_all_seeds(async |mut fixture| {
+        let (puts, _) = delay_holders(&mut fixture, 1, TIMEOUT).await;
+        silence_next_relays(&mut fixture, &puts);
+        let report = fixture.alice.send("bob", b"second", Duration::from_millis(100)).await.unwrap();
+        assert_eq!(report.status, SendStatus::Pending);
+        let reports = fixture.alice.retry_outbox(Duration::from_secs(6)).await.unwrap();
+        assert_eq!(Vec::from_iter(reports.iter().map(|report| report.status)), [SendStatus::Saved]);
+        assert_eq!(puts.lock().len(), 11);
+        fixture.assert_delivered_once(&["first", "second"]).await;
+    });
+}
+
+#[test]
+fn unused_spares_serve_hedges_after_the_first_puts_were_lost() {
+    run_all_seeds(async |mut fixture| {
+        let (puts, _) = delay_holders(&mut fixture, 1, TIMEOUT).await;
+        silence_next_relays(&mut fixture, &puts);
+        let end_time = Instant::now() + Duration::from_millis(700);
+        fixture.impair_access_links(move |_, _, transit, _| transit.copy_count *= u8::from(Instant::now() >= end_time));
+        fixture.save_text("second", Duration::from_secs(8)).await;
     });
 }

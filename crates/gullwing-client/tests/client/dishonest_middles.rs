@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gullwing_client::PollMode;
 use itertools::Itertools as _;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::network::TestNetwork;
 use crate::possible_holders::get_placement;
@@ -40,5 +40,27 @@ async fn secret_spares_give_no_relay_a_second_index_and_leave_two_relays_for_rep
         assert_eq!(bob.list_received_texts(), ["text"], "{case}");
         let receipt_indexes = network.lock().nodes.storage.receipts.iter().map(|&(_, index, _)| index).collect_vec();
         assert_eq!(receipt_indexes, [0, 1, 2, 3, 4], "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn secret_spares_of_an_interrupted_attempt_give_no_relay_a_second_index() {
+    let (network, alice, _bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    let middle = network.lock().nodes.observations[0].middle;
+    for (mask, timeout_ms) in itertools::iproduct!(0..64, [250, 400, 600]) {
+        let (network, alice, bob) = create_conversation();
+        let relays = get_placement(&network, &bob).preference_list.clone();
+        let omitted_relays = relays.iter().enumerate().filter(|(rank, _)| mask >> rank.min(&5) & 1 == 1);
+        network.lock().faults.broken_links.extend(omitted_relays.map(|(_, &relay)| (middle, relay)));
+        network.lock().faults.spare_sending_middle = Some(middle);
+        alice.mint_tokens(1);
+        alice.send("bob", b"text", Duration::from_millis(timeout_ms)).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        alice.retry_outbox(Duration::from_secs(5)).await.unwrap();
+        let case = format!("mask={mask:06b}, timeout_ms={timeout_ms}");
+        assert!(alice.list_outbox().unwrap().is_empty(), "{case}");
+        let counts = network.lock().nodes.fragments.values().map(Vec::len).collect_vec();
+        assert!(counts.len() <= 12 && counts.iter().all(|&count| count == 1), "{case}: counts={counts:?}");
     }
 }

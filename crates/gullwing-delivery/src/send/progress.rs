@@ -11,7 +11,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_runtime::store::{StoreError, Table, Transaction};
 
 pub(super) const PROGRESS: Table<MessageId, UploadState> = Table::local("send_progress");
-/// Marks the assignment of a spare, which only a middle can have sent the fragment.
+/// Marks the assignment of a spare, which only a middle can have sent the fragment, and none has reported it.
 const SPARE_FLAG: u8 = 0x80;
 
 /// The acknowledgements of a message.
@@ -82,9 +82,30 @@ impl EnvelopeProgress {
         self.assign_fragment(fragment_index | SPARE_FLAG, relay);
     }
 
-    /// Removes the assignments of `relays` as spares, unless an attempt has since assigned them a put of their own.
-    pub(crate) fn remove_spares(&mut self, relays: &[RelayIndex]) {
-        self.assignments.retain(|(relay, index)| index & SPARE_FLAG == 0 || !relays.contains(relay));
+    pub(crate) fn has_spares(&self) -> bool {
+        self.assignments.iter().any(|(_, index)| index & SPARE_FLAG != 0)
+    }
+
+    /// Makes the assignments of `relays` permanent, because a middle has sent them their fragments as spares.
+    pub(crate) fn confirm_spares(&mut self, relays: &[RelayIndex]) {
+        let assignments = self.assignments.iter_mut().filter(|(relay, _)| relays.contains(relay));
+        assignments.for_each(|(_, index)| *index &= !SPARE_FLAG);
+    }
+
+    /// Returns the unconfirmed spares whose fragment the relay of its first put has acknowledged, in any attempt.
+    pub(crate) fn list_unused_spares(&self, directory: &DirectoryView) -> Vec<RelayIndex> {
+        // An envelope with spares starts with the assignments of its n first puts, in index order.
+        let is_at_first_relay = |index: usize| {
+            let holder = self.holders[index].and_then(|id| directory.find_relay(&id));
+            holder.is_some_and(|holder| holder.index == self.assignments[index].0)
+        };
+        let spares = self.assignments.iter().filter(|(_, index)| index & SPARE_FLAG != 0);
+        spares.filter(|(_, index)| is_at_first_relay((index & !SPARE_FLAG).into())).map(|&(relay, _)| relay).collect()
+    }
+
+    pub(crate) fn remove_unused_spares(&mut self, directory: &DirectoryView) {
+        let relays = self.list_unused_spares(directory);
+        self.assignments.retain(|(relay, _)| !relays.contains(relay));
     }
 
     pub(crate) fn assign_fragment(&mut self, fragment_index: u8, relay: RelayIndex) {

@@ -29,7 +29,7 @@ use crate::receive::visibility::{get_max_unknown_count, list_unknown_relays};
 const FIRST_RELEASE_DELAY: Duration = Duration::from_secs(25);
 /// The time until each further one may.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(15);
-/// The time from a seal's first put until an unused spare may get another index. A dishonest middle may have sent it
+/// The time from the start of an attempt until an unused spare may get another index. A dishonest middle may have sent it
 /// its own, but by then the puts that this middle has withheld have been repeated through others.
 const SPARE_RELEASE_DELAY: Duration = Duration::from_secs(2);
 /// The time between the hedges of an upload that starts after the last release, with k holders of each envelope.
@@ -84,9 +84,9 @@ pub(super) struct Upload<'a> {
     /// The envelope indexes and relays of the puts that have left no fragment: the relay refused, or the guard had
     /// reported it as silent before its first put.
     unstored_puts: BTreeSet<(usize, RelayIndex)>,
-    /// The spares that by their middle's account have not been sent their fragment.
-    unused_spares: Vec<RelayIndex>,
-    /// Until when those stay assigned.
+    /// The spares that by their middle's account have been sent their fragment in this attempt.
+    sent_spares: Vec<RelayIndex>,
+    /// Until when the unused spares stay assigned.
     spare_release_time: Option<Instant>,
     /// When each relay that is still reserved for repairs is released, the latest first.
     release_times: Vec<Instant>,
@@ -129,6 +129,7 @@ impl<'a> Upload<'a> {
             |envelope: &EnvelopeProgress| envelope.holders.iter().flatten().count() >= coding.required_count.into();
         let resumed_hedge_time = (release_times.is_empty() && progress.envelopes.iter().all(has_enough_holders))
             .then(|| Instant::now() + RESUMED_HEDGE_INTERVAL);
+        let spare_release_time = progress.envelopes[0].has_spares().then(|| Instant::now() + SPARE_RELEASE_DELAY);
         Self {
             router,
             store,
@@ -145,8 +146,8 @@ impl<'a> Upload<'a> {
             puts: BTreeMap::new(),
             failures: BTreeSet::new(),
             unstored_puts: BTreeSet::new(),
-            unused_spares: Vec::new(),
-            spare_release_time: None,
+            sent_spares: Vec::new(),
+            spare_release_time,
             release_times,
             resumed_hedge_time,
             relays_refusing_token: BTreeSet::new(),
@@ -250,11 +251,14 @@ impl<'a> Upload<'a> {
             let Some(hedge_time) = release_time.or(self.resumed_hedge_time) else {
                 return Ok(self.exchange.next_event().await);
             };
-            if let Ok(event) = timeout_at(hedge_time, self.exchange.next_event()).await {
-                return Ok(event);
+            match timeout_at(hedge_time, self.exchange.next_event()).await {
+                // Otherwise attempts that fail sooner than `SPARE_RELEASE_DELAY` would never release a spare.
+                Ok(None) if self.is_spare_release_pending() => sleep_until(hedge_time).await,
+                Ok(event) => return Ok(event),
+                Err(_) => {}
             }
             if self.spare_release_time.take().is_some() {
-                self.release_unused_spares();
+                self.update_spares();
                 self.schedule_substitutes(0);
                 continue;
             }
@@ -293,8 +297,6 @@ impl<'a> Upload<'a> {
     }
 
     fn handle_event(&mut self, Event { request_id, destination, kind }: Event) {
-        self.unused_spares.extend(self.exchange.take_unused_spares());
-        self.release_unused_spares();
         let Some(put) = self.puts.get_mut(&request_id) else { return };
         let position = put.position;
         let relay = put.spare.filter(|spare| Destination::Relay(spare.index) == destination).unwrap_or(put.relay);
@@ -308,6 +310,7 @@ impl<'a> Upload<'a> {
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
         }
+        self.update_spares();
         self.schedule_substitutes(position.envelope_index);
     }
 
@@ -378,7 +381,7 @@ impl<'a> Upload<'a> {
                 .filter(|stored| stored.get_first_manifest() == self.progress.get_first_manifest())
                 .ok_or(SendError::NotQueued)?;
             self.progress.copy_assignments(&stored);
-            self.release_unused_spares();
+            self.update_spares();
             let new_puts = self.assign_fragments(positions, &candidates);
             if stored.copy_assignments(&self.progress) {
                 PROGRESS.put(transaction, &self.message.id, &stored)?;
@@ -455,10 +458,18 @@ impl<'a> Upload<'a> {
         }
     }
 
-    fn release_unused_spares(&mut self) {
+    /// Confirms the spares that a middle has reported, and after `spare_release_time` releases the unused ones.
+    fn update_spares(&mut self) {
+        self.sent_spares.extend(self.exchange.take_sent_spares());
+        let envelope = &mut self.progress.envelopes[0];
+        envelope.confirm_spares(&self.sent_spares);
         if self.spare_release_time.is_none() {
-            self.progress.envelopes[0].remove_spares(&self.unused_spares);
+            envelope.remove_unused_spares(&self.directory);
         }
+    }
+
+    fn is_spare_release_pending(&self) -> bool {
+        self.spare_release_time.is_some() && !self.progress.envelopes[0].list_unused_spares(&self.directory).is_empty()
     }
 
     /// Returns the request of a put for `position` that no middle has forwarded. First puts take precedence.
@@ -537,7 +548,7 @@ impl<'a> Upload<'a> {
             }
             Some(stored) => {
                 self.progress.merge_progress(stored);
-                self.release_unused_spares();
+                self.update_spares();
                 PROGRESS.put(transaction, &self.message.id, &self.progress)
             }
             None => Ok(()),

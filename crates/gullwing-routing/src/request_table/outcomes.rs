@@ -220,9 +220,6 @@ impl RequestTable {
 
     fn complete_request(&mut self, request_id: RequestId, source: Destination, response: Response) {
         let Some(mut request) = self.requests.remove(&request_id) else { return };
-        if source == request.destination {
-            self.record_unused_spare(&request);
-        }
         let is_subscribed = matches!(request.kind, RequestKind::Fetch { is_subscription: true, .. })
             && matches!(response, Response::FetchEnd { .. });
         self.events.push_back(Event { request_id, destination: source, kind: EventKind::Completed(response) });

@@ -28,14 +28,8 @@ impl RequestTable {
         }
     }
 
-    pub fn take_unused_spares(&mut self) -> Vec<RelayIndex> {
-        std::mem::take(&mut self.unused_spares)
-    }
-
-    /// Records the spare of `request`, whose own relay has responded, as unused unless a middle has reported that relay.
-    pub(super) fn record_unused_spare(&mut self, request: &RequestState) {
-        let spare = request.spare.filter(|spare| matches!(spare.state, SpareState::Unsealed | SpareState::Withheld));
-        self.unused_spares.extend(spare.map(|spare| spare.relay));
+    pub fn take_sent_spares(&mut self) -> Vec<RelayIndex> {
+        std::mem::take(&mut self.sent_spares)
     }
 
     /// Applies the middle's report about `destination` to the spares on a path. Returns the puts for which one was sent.
@@ -59,6 +53,7 @@ impl RequestTable {
                 attempt.timer_started_at = attempt.timer_started_at.max(start_time.unwrap_or(now));
                 attempt.is_refused |= !matches!(failure, ForwardFailure::Late { .. });
                 request.spare = Some(Spare { state: SpareState::Sent, ..spare });
+                self.sent_spares.extend((spare.state == SpareState::Withheld).then_some(spare.relay));
                 context.circuits[self.circuit_id].failure_times.insert(Hop::Destination(destination), now);
                 context.contacts.insert(
                     &context.directory,
