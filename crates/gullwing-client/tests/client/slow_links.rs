@@ -535,10 +535,22 @@ async fn short_polls_download_a_backlog_little_more_than_once() {
     limit_link(&network, 2_000_000, 75);
     for poll_count in 0.. {
         assert!(poll_count < 30);
+        let previous_served_count = network.lock().nodes.storage.served_count;
         bob.poll(PollMode::Routine, Duration::from_secs(6)).await.unwrap();
         bob.suspend();
         sleep(Duration::from_secs(20)).await;
-        if network.lock().nodes.count_fragments() == 0 {
+        let (has_file, nodes) = (bob.read_file(id).is_ok(), &mut network.lock().nodes);
+        if has_file && nodes.storage.served_count == previous_served_count {
+            // An interrupted search acknowledges only the k or more holders that it has found. Anti-entropy erases the
+            // rest, and runs here only after the download, so that it lowers no count.
+            let receipt_counts = nodes.storage.receipts.iter().map(|&(id, ..)| id).counts();
+            let required_count = network.genesis.parameters.coding.required_count.into();
+            let is_erased = |id| receipt_counts.get(&id).is_some_and(|&count| count >= required_count);
+            for fragments in nodes.fragments.values_mut() {
+                fragments.retain(|fragment| !is_erased(fragment.manifest.public.token.compute_id()));
+            }
+        }
+        if nodes.count_fragments() == 0 {
             break;
         }
     }
