@@ -15,12 +15,14 @@ use gullwing::monitoring_client::{fetch_metric, fetch_text};
 use gullwing::ports::PortAllocator;
 use gullwing::provision::Role;
 use gullwing_protocol::signature::NodeId;
+use gullwing_protocol::time::Epoch;
+use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{CONFIG_FILE_NAME, STATE_DIRECTORY_NAME, read_toml, write_toml};
 use rustix::process::Signal;
 
 use self::observer::ChainObserver;
 use self::proxy::Partition;
-use crate::harness::{BackgroundProcess, TestNetwork, build_command, read_ledger, wait_until};
+use crate::harness::{BackgroundProcess, TestNetwork, build_command, parse_records, read_ledger, wait_until};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 /// The validators other than validator 0, which is the one that fails.
@@ -192,21 +194,32 @@ fn twins_with_one_key_equivocate_without_forking_the_ledger() {
 fn messages_flow_without_validators_and_issuer_and_no_relay_loses_its_claim_window() {
     let mut committee = TestCommittee::start("4");
     let network = &mut committee.network;
+    let carol = network.create_client_with_options("carol", &[]);
+    // A mailbox starts at epoch 0, which expires 32 s after the calendar's origin, however long the setup takes. While
+    // no directory certifies the expiry of an unread address, polls are incomplete. Bob has one, and Carol has none.
+    wait_until("Carol has read her past addresses", || carol.get_output(&["receive"]).status.success());
     let (alice, bob) = network.create_contacts();
+    alice.add_contact(&carol);
     let control_plane = [committee.ids.clone(), network.list_ids(Role::Issuer)].concat();
     network.kill_nodes(&control_plane);
-    let last_key_epoch = network.get_epoch();
+    let (last_key_epoch, parameters) = (network.get_epoch(), &network.genesis.parameters);
+    alice.send_text("carol", "hello");
+    assert_eq!(carol.receive_texts(), ["hello"]);
+    let mut may_have_skipped_address = true;
     for text in ["first", "second"] {
         alice.send_text("bob", text);
-        assert_eq!(bob.receive_texts(), [text]);
+        let output = bob.get_output(&["receive"]);
+        may_have_skipped_address &= !output.status.success();
+        let has_expiry = SystemClock.now() >= parameters.calendar.get_expiry(Epoch(0));
+        let records = parse_records(&output, if has_expiry && may_have_skipped_address { 3 } else { 0 });
+        assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), [text]);
     }
 
     // The outage lasts until, by the calendar, the claim and audit windows of every spent token are over.
-    let parameters = &network.genesis.parameters;
     let opening = parameters.calendar.get_epoch(gullwing_ledger::get_claim_opening(parameters, last_key_epoch));
     network.wait_for_epoch(opening + parameters.claim_window_epochs + parameters.audit_window_epochs + 1);
     let receipt_count = network.sum_relay_metric("stored_receipts");
-    assert_eq!(receipt_count, 10);
+    assert_eq!(receipt_count, 15);
     network.restart_nodes(&control_plane);
     wait_until("every receipt is paid", || {
         let claims = read_ledger(&network.get_network_file(), &["claims"]);
