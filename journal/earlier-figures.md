@@ -331,3 +331,36 @@ exceeded 50 ms in most runs from 300 relays up, so these runs do not measure lat
 At the fleet's load per relay (`fleet-load-N.toml`, one run each at commit 888f5f8), the largest size that was run is 120 relays with 160,000
 devices. All relay CPU divided by the polls was 1.74 ms at 60 relays and 1.80 ms at 120, and the p99 of send to saved was
 592 and 572 ms.
+
+## Version 0.4.0 against 0.3.0
+
+This section of `docs/performance.md` preceded the runs of 0.5.0. A figure with a range is the median of three alternating runs on 32 cores.
+Its packets are not comparable with the later `packet_count`.
+
+`rollover-window.toml` has the fleet's backlog and load per relay, with 80,000 devices on 60 relays. It ran alone, and the other two
+side by side. Every message was saved and delivered, without a violation. Times are in ms.
+
+| Workload | Measure | Target | a67b550 | 8e1bc8a |
+| --- | --- | --- | --- | --- |
+| `rollover-window` | Packets in the window, millions | | 7.68 (7.56–7.71) | 4.30 (4.29–4.31) |
+| | Relay CPU in it, s | | 327 (306–386) | 159 (155–161) |
+| | Device CPU in it, s | | 418 (391–466) | 188 (181–190) |
+| | Its sends, p50 | 270 | 421 (420–470) | 263 (262–263) |
+| | Its sends, p99 | 430 | 439 (434–769) | 424 (423–424) |
+| | Poll to delivered, p99 | 1,500 | 1,060 (1,042–1,212) | 1,273 (1,190–1,347) |
+| | Its p99.9 | | 1,598 (1,527–2,021) | 2,630 (2,615–2,658) |
+| `rollover-lossy`: 1% loss and 20 ms of jitter | The window's sends, p99 | 580 | 544 (543–1,320) | **Missed once:** 538 (538–592) |
+| | Their p99.9 | 900 | 713 (711–1,610) | **Missed:** 925 (916–950) |
+| | Poll to delivered, p99 | 1,500 | 2,355 (2,353–2,847) | **Missed:** 2,718 (2,531–2,806) |
+| | Bytes per device | | 18,303 (18,162–18,738) | 9,065 (9,020–9,080) |
+| `backlog`: one device returns to 5,000 messages | Poll to delivered, p99 | 3,500 | 7,754 (7,582–8,274) | **Missed:** 5,526 (5,382–5,681) |
+| | Sends, p99 | | 423 (422–498) | 568 (568–568) |
+
+The host was short of CPU in the slowest run of a67b550. The newer commit's slower sends in `backlog` were [a defect of a network's first minute](bugs/first-directory-delays-sends.md), since fixed. Its slower polls are not traced. Packets are the kernel's count, which has
+each datagram between relays twice. Part of the devices' gain is in the load generator, and [saves a phone nothing](device-cpu.md).
+
+The targets for cost are relative to version 0.2.0, and **all three are missed**. At commit fdd4589, packets were 0.78 of its count against
+a target of 0.55. Relay and device CPU were 0.97 and 0.83, against 0.70.
+
+With `rollover.toml`, `steady.toml` and `smoke.toml` side by side, commit 7ca1a2b saved the rollover's sends within 422 ms at the p99, but its polls took 2.2 s.
+That load [overloaded the baseline e680037](final-checks.md#against-the-baseline), so it gives no ratio.
