@@ -332,9 +332,9 @@ At the fleet's load per relay (`fleet-load-N.toml`, one run each at commit 888f5
 devices. All relay CPU divided by the polls was 1.74 ms at 60 relays and 1.80 ms at 120, and the p99 of send to saved was
 592 and 572 ms.
 
-## Version 0.4.0 against 0.3.0
+## Commit 8e1bc8a against version 0.3.0
 
-This section of `docs/performance.md` preceded the runs of 0.5.0. A figure with a range is the median of three alternating runs on 32 cores.
+Commit 8e1bc8a lies between version 0.4.0 and b042e5ce. A figure with a range is the median of three alternating runs on 32 cores.
 Its packets are not comparable with the later `packet_count`.
 
 `rollover-window.toml` has the fleet's backlog and load per relay, with 80,000 devices on 60 relays. It ran alone, and the other two
