@@ -206,3 +206,11 @@ No workload file, checker, bandwidth budget or CI step changed.
 | 17db332e: the scripted network drops spares, and omits them from its observations | The old hedges stay tested. `dishonest_middles.rs` and `spare_puts.rs` cover spares, but no test that reads the observations sees them |
 | `worker_tests.rs`, `operator_errors.rs`, `recovery_order/flags.rs`, and further seeds in `congestion.rs` | As strict or stricter |
 | b042e5ce: the generator's polls have the priority of its sends | Harder for sends and easier for polls on a busy machine. Latencies are not comparable across it |
+
+Another model, which wrote none of them, read these later changes:
+
+| Change | Verdict |
+| --- | --- |
+| afbbbf46: the outage test lets a recipient that has never polled exit with 3 after epoch 0 has expired | As strict. Before that expiry nothing changed. After it the old assertion contradicted the manual, and a new recipient must still get a complete poll |
+| 05b364da: the test of short polls erases envelopes with k receipts | Its limit on downloads is as strict, because nothing is erased before a poll has downloaded nothing. **It no longer requires a receipt for the last two holders** |
+| The adaptation of `timer-links-two-mailboxes` | As strict. It adds the refusal, and requires the reply to be the only record |
