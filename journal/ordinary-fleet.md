@@ -123,3 +123,8 @@ A machine still sent 21,000 packets a second, so six cores showed no gain, and t
 ## The third run
 
 The question of the main job, which only the full size answers: does `fleet.toml` hold on the final code, with machines failing in the window, and does it settle?
+
+## The fourth run
+
+The third run met its targets, so the next question is where the fleet breaks: does `fleet-window.toml` with half as many devices and messages again still deliver everything, and what gives way first?
+Only the full size has the tunnels and sparse links that decide it. It uses the same machines and build.
