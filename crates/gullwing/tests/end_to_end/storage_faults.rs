@@ -21,7 +21,7 @@ use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::disk::SystemDisk;
 use gullwing_runtime::files::STATE_DIRECTORY_NAME;
 
-use crate::harness::{BackgroundProcess, TestNetwork, build_command, wait_until};
+use crate::harness::{BackgroundProcess, TestNetwork, build_command, parse_records, wait_until};
 
 /// File contents by path.
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -134,7 +134,12 @@ fn recovers_from_an_old_backup_damaged_files_and_an_empty_disk() {
                 && count_distinct_fragments(&network, &[]) == 5
         });
     }
-    assert_eq!(bob.receive_texts(), ["new"]);
+    // Each of the three losses counts like a departure until a scan has confirmed its repair, which follows the repair.
+    let output = bob.get_output(&["receive"]);
+    let records = parse_records(&output, if output.status.success() { 0 } else { 3 });
+    assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), ["new"]);
+    wait_until("a poll is complete", || bob.get_output(&["receive"]).status.success());
+    assert_eq!(bob.list_received_texts(), ["old", "new"]);
 }
 
 #[test]
