@@ -162,7 +162,8 @@ with machines failing in the window, and does it settle? The rehearsals cannot s
 A second question followed from that run. Its build, c217a41e, let a client steer a delay that guards reported, which could reveal a victim's guard. The fix covers fewer late requests, and five more fixes changed the polls.
 Does the window still hold without that leak, and are the polls that missed a saved message gone? Only the full size showed either. The settlement has not changed, so the second run omits it.
 
-[Scaling](../docs/scaling.md) has the method and both results: a p99 of 907 and 886 ms in the window, where 0.2.0 had 58 s, and no violation. The runs took 470 and 400 core-hours, so neither was repeated.
+Both ran on 122 eight-core machines with devices, beside four that failed. They had a p99 of 907 and 886 ms in the window, where 0.2.0 had 58 s, and no violation. Before the failures it was 854 and 751 ms, and
+during them 944 and 938. The window's polls had a p99 of 6.8 and 4.0 s. Only the first settled, without a missed claim. The runs took 470 and 400 core-hours, so neither was repeated.
 
 **The gain cannot be divided among its causes.** Since the runs of `fleet-window.toml`, these changed together: [late polls](late-polls.md), [the feedback between relays](relay-feedback.md), the
 [profile-guided build](profile-guided-build.md), `--idle-polls`, leaving out the ten worst of 133 machines, and the workload. `fleet.toml` is the lighter one, and `fleet-window.toml` was not run again.

@@ -85,7 +85,7 @@ The first run's limit was each machine's tunnel, whose delay rises sixfold betwe
 
 Rehearsals with a twelfth of the fleet have mispredicted the tunnels three times, because each then has few peers. So it is `fleet-window.toml` at full size again.
 
-It ran on 162 six-core machines, for 154 core-hours. The build had the day's changes to spares, polls, chains and links up to b76d3566, but not the two small ones 7cdcb6ca and a1ce4953, and fat LTO.
+It ran on 162 six-core machines, for 154 core-hours. The build had fat LTO, and was a branch with the changes to spares, polls, chains and links up to b76d3566. It lacked 7cdcb6ca, a1ce4953 and some fixes of the client's conversations.
 Four further machines with 96 relays lost power, paused or were cut off, from 21 s into the window until its end.
 
 **All 3,061,252 messages were saved and delivered, without a violation, and no machine collapsed.** TCP sockets stayed near 1,200 per machine, and at most 1,475 after the start. **The window's p99 was 1,055 ms.**
@@ -124,7 +124,76 @@ A machine still sent 21,000 packets a second, so six cores showed no gain, and t
 
 The question of the main job, which only the full size answers: does `fleet.toml` hold on the final code, with machines failing in the window, and does it settle?
 
+It ran at 877eb222 on 122 eight-core machines and five others, for 386 core-hours. **It held: the window's p99 was 642 ms, without a violation or a missed claim.** [Scaling](../docs/scaling.md) has the results.
+0.92% of the window's sends took over 650 ms, so 400 more would have missed the target. The machines were the first that came, and the run was not repeated.
+
+| How long | Measured | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| Send to saved, typical and slowest 1% | 319 and 642 ms | 250 and 400 ms | As above |
+| Poll to delivered, likewise | 0.63 and 2.1 s | 0.25 and 0.4 s | |
+| Until the window's last operation ended | 89 s | 60 s | |
+| The CPU time of relays and devices, spread over all cores | 20 s | about 6 s | |
+| Packets a second | 2.9 million | 2.6 million | |
+
+| Seconds from the rollover until a machine's | Half of the machines | 90% | The last | Long tail |
+| --- | --- | --- | --- | --- |
+| Polls had all started | 60 | 60 | 61 | 1 |
+| Polls had all ended | 82 | 86 | 89 | 3 |
+| Sends were all saved | 61 | 61 | 62 | 1 |
+
+| Phase, ms | Lag | Link | First request | First response | Result | Total |
+| --- | --- | --- | --- | --- | --- | --- |
+| Send, typical | 2 | 0 | 2 | 305 | 11 | 320 |
+| Send, slowest 1% | 5 | 142 | 29 | 526 | 85 | 786 |
+| Delivering poll, typical | 7 | 162 | 2 | 425 | 29 | 624 |
+| Delivering poll, slowest 1% | 288 | 95 | 21 | 1,617 | 793 | 2,814 |
+
+| Percent of a machine's cores, until 90% had finished | Mean | Maximum |
+| --- | --- | --- |
+| Computing: relays | 10 | 24 |
+| Computing: devices | 12 | 18 |
+| Sending: the kernel time of both | 6 | at most 14 |
+| Sending: the tunnel, interrupts and the emulated delay | 22 | at most 38 |
+| Withheld by the hypervisor | 5 | 41 |
+| Idle, waiting for the disk | 1 | 2 |
+| Idle, waiting for requests or responses | 45 | 78 |
+
+The last machines had the same load and speed as the first. Every machine had a few polls that ran for over 20 s, probably on paths through the failed relays.
+Of the 4,805 sends over 650 ms, 28% came from the devices of four machines. Of the 444 traced ones, 52% began with a handshake, 32% waited for one holder, and a fifth had a guard on a failing machine.
+
+**The gain cannot be divided between the code and the machines.** The tunnels' round trip in the window was 7 ms where the first run had 17, and no machine saturated for long. The workload is also the lighter one.
+By themselves, [spares](send-tail.md) took 10% off a simulated p99 and 2% off a real one, and fat LTO 5 to 10% off the CPU time. On one machine [the whole day's changes](../docs/performance.md) gained no CPU time beyond the noise.
+
 ## The fourth run
 
 The third run met its targets, so the next question is where the fleet breaks: does `fleet-window.toml` with half as many devices and messages again still deliver everything, and what gives way first?
 Only the full size has the tunnels and sparse links that decide it. It uses the same machines and build.
+
+It took 117 core-hours. [Scaling](../docs/scaling.md#the-limit) has the results. **The CPU gives way first, and then the tunnels of the slowest machines.**
+
+| In the window | Half of the machines | 90% | The last |
+| --- | --- | --- | --- |
+| Seconds until a machine's polls had all started | 61 | 66 | 94 |
+| Until they had all ended | 90 | 94 | Not by 120 |
+| Until its sends were all saved | 61 | 63 | 115, and 38 never |
+
+| Phase, ms | Lag | Link | First request | First response | Result | Total |
+| --- | --- | --- | --- | --- | --- | --- |
+| Send, typical | 3 | 4 | 5 | 396 | 58 | 465 |
+| Send, slowest 1% | 52 | 769 | 281 | 4,136 | 621 | 5,858 |
+| Delivering poll, typical | 147 | 283 | 18 | 757 | 305 | 1,510 |
+| Delivering poll, slowest 1% | 18,530 | 7,852 | 347 | 4,779 | 1,755 | 33,263 |
+
+Until 90% had finished, the cores were 37% computing, 35% sending, 5% withheld, 1% waiting for the disk and 22% idle. Packets were 5.2 million a second, or 1.77 times the third run's for 1.5 times the load,
+and guards refused 3.6 million connections. The last two machines had no more work, but lost 31 and 37% of their CPU time.
+
+- **A saturated machine can still stay saturated.** Its tunnel's round trip was 20 s a minute after the window, with up to 20,000 TCP sockets. That is a fifth of the first run's, but no recovery. The other machine recovered after 30 s.
+- **Seven devices on other machines got nothing from the drain's polls.** [That](bugs/fleet-message-undelivered.md) may be the first run's undelivered message again.
+
+## What stands in the way
+
+1. The margin is 8 ms. Whether the target holds depends on how much CPU time the hosts withhold, which ranged from 3 to 13% in these runs.
+2. A late guard or middle still costs a second round trip, and [a third of the sends](send-handshakes.md) first need a handshake. A [spare middle](send-tail.md) gained another 10% in simulation, but exceeds a phone's byte budget.
+3. [Packets and relay CPU](relay-window.md) miss their targets, and [late polls](late-polls.md) still cost 1.7 times a timely one.
+
+Not tried: loads between 1 and 1.5 times the fleet's, a second run of `fleet.toml`, and `fleet-window.toml` on the final code.

@@ -57,4 +57,4 @@ refused. The check is right: the owner has written to that name as one identity,
 [has done that](bugs/contact-switches-reply-identity.md). A source that writes only to the tip line is never refused.
 
 A model developer adapted the script. It requires the refusal, runs `contact add NAME LINK --mailbox tips` as the error says, and then checks that the stranger gets only the
-reply, from `tips` and without a timer. It holds, also with `--control`. Nobody else has checked the adaptation. That choice also names the stranger, which then gets confirmations.
+reply, from `tips` and without a timer. It holds, also with `--control`. Another model read the adaptation and found it as strict. That choice also names the stranger, which then gets confirmations.

@@ -211,6 +211,9 @@ Another model, which wrote none of them, read these later changes:
 
 | Change | Verdict |
 | --- | --- |
-| afbbbf46: the outage test lets a recipient that has never polled exit with 3 after epoch 0 has expired | As strict. Before that expiry nothing changed. After it the old assertion contradicted the manual, and a new recipient must still get a complete poll |
+| afbbbf46: the outage test lets a recipient that has never polled exit with 3 after epoch 0 has expired | Before that expiry nothing changed, and after it the old assertion contradicted the manual. A second reviewer calls it **narrower**: only one poll of the outage, just after its start, must then be complete |
 | 05b364da: the test of short polls erases envelopes with k receipts | Its limit on downloads is as strict, because nothing is erased before a poll has downloaded nothing. **It no longer requires a receipt for the last two holders** |
 | The adaptation of `timer-links-two-mailboxes` | As strict. It adds the refusal, and requires the reply to be the only record |
+| fb5a0d91: the new test of short polls allows 1.5 times the downloads, for 1.25 | **Looser**, without a measured reason. It is the required factor |
+| 1af622db, 5a8afd9e, 9d07c433, 6cc6e5ab | Stricter |
+| 174f700b: the storage test's first poll may exit with 3 | The old assertion was wrong, and the new one is as strict on what is promised. **Open:** it should also check the warning, the record's status, and that the later polls print nothing. `delivers_after_every_original_holder_has_left…` may have the same race |

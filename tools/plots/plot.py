@@ -17,7 +17,7 @@ POLL_STAGE, FIRST_MESSAGE_STAGE, MESSAGE_STAGE = range(10, 30), range(30, 40), r
 DRAIN_END = 120
 MAX_COST_RATIO = 1.5
 # The stages of workloads/fleet.toml, and the machine faults of its run, in seconds.
-WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (480, 540), (503, 538), 900
+WARMUP_END, ROLLOVER_WINDOW, FAULT_INTERVAL, LOAD_END = 60, (480, 540), (502, 539), 900
 FLEET_TARGET_P99_MS = 650
 # The same for workloads/rollover.toml.
 SMALL_WARMUP_END, SMALL_ROLLOVER_WINDOW = 15, (50, 110)
