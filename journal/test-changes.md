@@ -211,7 +211,7 @@ Another model, which wrote none of them, read these later changes:
 
 | Change | Verdict |
 | --- | --- |
-| afbbbf46: the outage test lets a recipient that has never polled exit with 3 after epoch 0 has expired | Before that expiry nothing changed, and after it the old assertion contradicted the manual. A second reviewer calls it **narrower**: only one poll of the outage, just after its start, must then be complete |
+| afbbbf46: the outage test lets a recipient that has never polled exit with 3 after epoch 0 has expired | Before that expiry nothing changed, and after it the old assertion contradicted the manual. A second model calls it **narrower**: only one poll of the outage, just after its start, must then be complete |
 | 05b364da: the test of short polls erases envelopes with k receipts | Its limit on downloads is as strict, because nothing is erased before a poll has downloaded nothing. **It no longer requires a receipt for the last two holders** |
 | The adaptation of `timer-links-two-mailboxes` | As strict. It adds the refusal, and requires the reply to be the only record |
 | fb5a0d91: the new test of short polls allows 1.5 times the downloads, for 1.25 | **Looser**, without a measured reason. It is the required factor |
