@@ -266,14 +266,14 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([entry.cursor for entry in alice.read_event_log(cursor, 10).events], [1, 2])
 
     @unittest.skipUnless(sys.platform == "linux", "reads /proc")
-    async def test_opens_with_a_key_and_polls_in_under_15_mb(self) -> None:
+    async def test_opens_with_a_key_and_polls_in_under_1_mb_besides_its_code(self) -> None:
         await self.save_message(self.alice, "bob", b"hello")
         directory = str(self.directory / "bob")
         arguments = [sys.executable, "-B", "notification_extension.py", directory]
         output = subprocess.check_output(arguments, input=await export_store_key(directory, PASSPHRASE))
         delivered_count, memory_size = map(int, output.split())
         self.assertEqual(delivered_count, 1)
-        self.assertLess(memory_size, 15_000_000)
+        self.assertLess(memory_size, 1_000_000)
 
     async def test_raises_typed_errors(self) -> None:
         # UniFFI attaches the subclasses at run time, where mypy cannot see them.
