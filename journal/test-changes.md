@@ -217,3 +217,4 @@ Another model, which wrote none of them, read these later changes:
 | fb5a0d91: the new test of short polls allows 1.5 times the downloads, for 1.25 | **Looser**, without a measured reason. It is the required factor |
 | 1af622db, 5a8afd9e, 9d07c433, 6cc6e5ab | Stricter |
 | 174f700b: the storage test's first poll may exit with 3 | The old assertion was wrong, and the new one is as strict on what is promised. **Open:** it should also check the warning, the record's status, and that the later polls print nothing. `delivers_after_every_original_holder_has_left…` may have the same race |
+| The bindings' memory test omits the pages of mapped files, and allows 1 MB for the rest | The old test was wrong, but **the new one is not as strict**: nothing bounds the code or the total. **Open:** also assert the former 15 MB on a release build |
