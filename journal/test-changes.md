@@ -218,3 +218,17 @@ Another model, which wrote none of them, read these later changes:
 | 1af622db, 5a8afd9e, 9d07c433, 6cc6e5ab | Stricter |
 | 174f700b: the storage test's first poll may exit with 3 | The old assertion was wrong, and the new one is as strict on what is promised. **Open:** it should also check the warning, the record's status, and that the later polls print nothing. `delivers_after_every_original_holder_has_left…` may have the same race |
 | The bindings' memory test omits the pages of mapped files, and allows 1 MB for the rest | The old test was wrong, but **the new one is not as strict**: nothing bounds the code or the total. **Open:** also assert the former 15 MB on a release build |
+
+## Promises and checkers since 0.4.0
+
+Two models that wrote none of it read the changes since f4fde224 to `docs/promises.md`, the checker, the simulator, `tools/promise-check` and `workloads/FORMAT.md`. They ran nothing, and did not read the new team checks.
+
+| Change | Verdict |
+| --- | --- |
+| P1 to P7 | The same wording. The note on P5 had lost its bound of 10 minutes for a deferred deletion, which is restored |
+| The page names 14 tests, for 119 | The others still exist, except one stale name. **Open:** the other pages' promises have no list of tests, and the table of adverse conditions is gone, with "a send without a network spends nothing" |
+| `replication.md` admits two more cases of a complete poll without a message | **Weaker.** They are now a known issue |
+| `completeness` counts fetches of closed addresses from the age of 4 epochs as relistings | **Weaker, and open:** nothing bounds them per address and poll |
+| The simulator excuses a damaged slot also after its detection | It concerns only a new fault. **Open**, as above |
+| Claim windows of 60 s at 3,000 relays, for 4 s | Looser, and set after missed claims. The product allows 48 hours. The fleet's "no missed claim" is with these windows |
+| The checker, the rest of the simulator, and the modified files of `tools/promise-check` | As strict or stricter |
