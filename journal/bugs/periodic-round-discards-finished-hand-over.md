@@ -1,7 +1,5 @@
 # A periodic round discards a finished hand-over
 
-**Open.** `experiments/hand-over-rounds.patch` has a fix.
-
 **Found by** a model developer: `holders_that_retire_together_hand_over_to_three_spare_relays` fails with 15 of 100 values of `GULLWING_TEST_SEED`. It was shown on simulated time only.
 
 **Symptom.** The third retiring relay exits after 102 to 348 s, where the test allows 90. With the other 85 seeds it takes 46 to 77 s. **The defect is the product's, but no fragment is lost or unrepaired.**
@@ -11,7 +9,7 @@ With every seed the three spare relays had their indexes after 1 s, and all five
 `finish_round` takes the result for that of a round from before the retirement, and discards it. The count of unfinished rounds is reset all the same. The next four rounds take about one round interval, so the collision
 can repeat: seed 54 has five. Exactly the 15 failing seeds have a discarded round.
 
-**Fix, not applied.** The periodic tick schedules no successor for a running round of a hand-over. An unfinished round schedules its own, and a change of members or a peer's request still discards the result.
+**Fix.** The periodic tick schedules no successor for a running round of a hand-over. An unfinished round schedules its own, and a change of members or a peer's request still discards the result.
 
 | Variant | Seeds | Over 90 s | The third exit, s |
 | --- | --- | --- | --- |
@@ -19,6 +17,4 @@ can repeat: seed 54 has five. Exactly the 15 failing seeds have a discarded roun
 | No periodic round during a hand-over | 100 | 0 | 47 to 88, median 76 |
 | **None while its round runs** | 400 | 0 | 44 to 89, median 70 |
 
-The relay's storage tests pass with the patch. The simulator has not run with it, and no tester has read it.
-
-**Test.** `a_periodic_round_does_not_delay_a_finished_hand_over` is expected to fail, and passes with the patch.
+**Test.** `a_periodic_round_does_not_delay_a_finished_hand_over` fails without the fix.

@@ -208,15 +208,24 @@ impl<'a> Scheduler<'a> {
             let may_skip = node.turns.may_skip_round(node, group)
                 && !(tick_count + u64::from(group.group.0)).is_multiple_of(UNSKIPPED_ROUND_PERIOD);
             if is_due && !may_skip {
-                self.schedule_round(group, Duration::ZERO);
+                self.schedule_periodic_round(group);
             } else if is_due {
                 schedule.history.skipped_round_count += 1;
             }
         }
         for group in self.list_member_groups(&directory) {
             if self.can_confirm_repairs(&directory, group) {
-                self.schedule_round(group, Duration::ZERO);
+                self.schedule_periodic_round(group);
             }
+        }
+    }
+
+    /// Schedules no successor for a running round of a hand-over, because [`Self::finish_round`] would discard its result.
+    /// An unfinished round schedules its own.
+    fn schedule_periodic_round(&mut self, group: GroupId) {
+        let is_handing_over = self.hand_over_groups.as_ref().is_some_and(|groups| groups.contains(&group));
+        if !(is_handing_over && self.groups.get(&group).is_some_and(|schedule| schedule.is_running)) {
+            self.schedule_round(group, Duration::ZERO);
         }
     }
 

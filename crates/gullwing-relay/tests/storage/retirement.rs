@@ -115,7 +115,6 @@ async fn holders_that_retire_together_hand_over_to_three_spare_relays() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a relay that has handed over is still running")]
 async fn a_periodic_round_does_not_delay_a_finished_hand_over() {
     let envelopes = seal_envelopes(1, 1);
     for seed in 0..40 {
