@@ -242,6 +242,11 @@ impl TrafficBudget {
         }
     }
 
+    /// Returns whether the repair window limits requests.
+    pub fn is_repair_limited(&self) -> bool {
+        self.state.lock().update_repair_window(Instant::now()).is_some()
+    }
+
     fn try_start_repair(&self, length: usize) -> bool {
         match self.state.lock().update_repair_window(Instant::now()) {
             Some(window) if window.balance < 0.0 => return false,

@@ -62,9 +62,10 @@ impl HelperState {
 
 /// Probes an envelope while other relays' probes see `grant`. If a requester asks two disjoint sets of helpers for
 /// different indexes at once, the helper that starts last therefore sees the other set's grants, and refuses.
-async fn probe_with_tentative_grant(node: &Node, group: GroupId, key: EnvelopeKey, grant: Grant) -> Probe {
+async fn probe_with_tentative_grant(node: &Node, group: GroupId, request: &TermRequest, grant: Grant) -> Probe {
+    let key = request.key;
     node.helper.tentative_grants.lock().entry(key).or_default().push(grant);
-    let probe = probe_envelope_as_helper(node, group, key).await;
+    let probe = probe_envelope_as_helper(node, group, request).await;
     let mut tentative_grants = node.helper.tentative_grants.lock();
     let grants = tentative_grants.entry(key).or_default();
     let position = grants.iter().position(|other| *other == grant);
@@ -104,7 +105,7 @@ pub(super) async fn compute_term(
     }
 
     let grant = Grant::new(key.prefix, &requester.operator, missing_index);
-    let probe = probe_with_tentative_grant(node, group, key, grant).await;
+    let probe = probe_with_tentative_grant(node, group, request, grant).await;
     // Nothing is awaited from the end of the probe until the grant is stored, so no other request can interleave.
     let HeldFragment { fragment, grants: stored_grants, .. } = node.replica().read_held_fragment(group, key).ok()??;
     let is_new_grant = !stored_grants.contains(&grant);

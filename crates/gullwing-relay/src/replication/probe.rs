@@ -8,8 +8,9 @@ use gullwing_protocol::signature::AccountId;
 use tokio::time::Instant;
 
 use super::node::Node;
+use super::rpc::RequestOptions;
 use super::tombstones::apply_tombstones;
-use super::wire::{Gap, Request, Response};
+use super::wire::{Gap, Request, Response, TermRequest};
 use crate::store::{EnvelopeKey, Grant, GroupId, MAX_GRANT_COUNT};
 
 /// The number of operators that must report a grant or a suspect before a relay believes it. One is too few, because
@@ -46,6 +47,8 @@ pub(super) struct Probe {
     pub holders: Vec<Holder>,
     /// Whether this relay may be cut off from a larger side of the group, whose grants it cannot see.
     pub is_in_minority: bool,
+    /// Whether a peer that is not known to be silent gave no response in time.
+    pub has_late_peer: bool,
     fragment_count: u8,
     /// The index of this relay's own fragment.
     local_index: Option<u8>,
@@ -58,16 +61,31 @@ pub(super) struct Probe {
 
 /// Asks the other members of `group` about an envelope, and stores the tombstones that they return.
 pub(super) async fn probe_envelope(node: &Node, group: GroupId, key: EnvelopeKey) -> Probe {
-    collect_probe(node, group, key, true).await
+    collect_probe(node, group, key, |_| RequestOptions { is_paced: true, is_peer_required: false }).await
+}
+
+/// The same with the grace period, for a repair that otherwise lacks k helpers.
+pub(super) async fn probe_envelope_with_grace(node: &Node, group: GroupId, key: EnvelopeKey) -> Probe {
+    collect_probe(node, group, key, |_| RequestOptions { is_paced: true, is_peer_required: true }).await
 }
 
 /// The same for a peer's request, whose own repair window has paced it. A helper that waited for its window too would
-/// miss the requester's timeout, and so fail audits.
-pub(super) async fn probe_envelope_as_helper(node: &Node, group: GroupId, key: EnvelopeKey) -> Probe {
-    collect_probe(node, group, key, false).await
+/// miss the requester's timeout, and so fail audits. Only the request's helpers get the grace period.
+pub(super) async fn probe_envelope_as_helper(node: &Node, group: GroupId, request: &TermRequest) -> Probe {
+    let is_helper = |peer| request.helpers.iter().any(|&(helper, _)| helper == peer);
+    collect_probe(node, group, request.key, |peer| RequestOptions {
+        is_paced: false,
+        is_peer_required: is_helper(peer),
+    })
+    .await
 }
 
-async fn collect_probe(node: &Node, group: GroupId, key: EnvelopeKey, is_paced: bool) -> Probe {
+async fn collect_probe(
+    node: &Node,
+    group: GroupId,
+    key: EnvelopeKey,
+    get_options: impl Fn(RelayIndex) -> RequestOptions,
+) -> Probe {
     let directory = node.get_directory();
     let mut peers = node.list_members(&directory, group);
     let member_operators = peers.iter().map(|relay| relay.operator).collect();
@@ -76,10 +94,13 @@ async fn collect_probe(node: &Node, group: GroupId, key: EnvelopeKey, is_paced: 
     peers.retain(|relay| relay.node.id != node.id);
     let active_peer_count = peers.iter().filter(|relay| relay.is_active()).count();
     let mut absent_peers: Vec<_> = peers.extract_if(.., |relay| get_silence_start(relay).is_some()).collect();
-    let responses = join_all(
-        peers.iter().map(|peer| node.rpc.send_request(peer.index, group, Request::ProbeEnvelope(key), is_paced)),
-    )
-    .await;
+    let responses =
+        join_all(peers.iter().map(|peer| {
+            node.rpc.send_request(peer.index, group, Request::ProbeEnvelope(key), get_options(peer.index))
+        }))
+        .await;
+    let has_late_peer = std::iter::zip(&peers, &responses)
+        .any(|(peer, response)| response.is_none() && get_silence_start(peer).is_none());
     let erased_count = node.metrics.erased_stale_fragments.get();
     for (peer, response) in std::iter::zip(&peers, &responses) {
         apply_tombstones(node, group, peer.index, response.as_ref());
@@ -124,6 +145,7 @@ async fn collect_probe(node: &Node, group: GroupId, key: EnvelopeKey, is_paced: 
         key,
         holders,
         is_in_minority,
+        has_late_peer,
         fragment_count,
         local_index: local_fragment.map(|fragment| fragment.index),
         reserved_mask,

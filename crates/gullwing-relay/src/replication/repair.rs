@@ -18,7 +18,8 @@ use super::group_view::GroupView;
 use super::index_scan::Defect;
 use super::index_selection::{is_repair_in_progress, is_takeover, select_index};
 use super::node::Node;
-use super::probe::{Holder, Probe, probe_envelope};
+use super::probe::{Holder, Probe, probe_envelope, probe_envelope_with_grace};
+use super::rpc::RequestOptions;
 use super::wire::{Request, Response, TermRequest};
 use crate::store::{EnvelopeKey, GroupId, PutOutcome, StoreError};
 
@@ -147,6 +148,10 @@ impl RepairBatch<'_> {
         let may_wait = delay < node.timers.round_interval * MAX_DEFERRAL_ROUNDS;
         let overrides_claims = delay >= node.timers.retry_interval * CLAIM_OVERRIDE_RETRIES;
         let mut probe = probe_envelope(node, group, key).await;
+        let needs_late_peer = probe.has_late_peer && list_helper_sets(&probe.holders, node.required_count()).is_empty();
+        if needs_late_peer {
+            probe = probe_envelope_with_grace(node, group, key).await;
+        }
         let Some(grants) = probe.merge_grants(Vec::new()) else { return Ok(()) };
         let Some(index) = select_index(self.group_view, &probe, &grants) else { return Ok(()) };
         if node.has_fragment(group, key) || (may_wait && is_repair_in_progress(self.group_view, &probe, &grants, index))
@@ -170,7 +175,8 @@ impl RepairBatch<'_> {
         });
         // With a grant of one index and a fragment of another, this relay could never be a helper.
         node.replica().reserve_index(group, key.prefix, index).await;
-        if let Some(fragment) = self.rebuild_fragment(&probe, index, overrides_claims, needs_dry_run).await
+        if let Some(fragment) =
+            self.rebuild_fragment(&probe, index, overrides_claims, needs_dry_run, needs_late_peer).await
             && node.replica().put_repaired_fragment(&fragment)? == PutOutcome::Stored
         {
             node.replica().set_grants(group, key, &grants)?;
@@ -186,6 +192,7 @@ impl RepairBatch<'_> {
         index: u8,
         overrides_claims: bool,
         needs_dry_run: bool,
+        needs_late_peer: bool,
     ) -> Option<Fragment> {
         let GroupView { node, group, .. } = *self.group_view;
         let mut unavailable_helpers = BTreeSet::new();
@@ -206,8 +213,9 @@ impl RepairBatch<'_> {
             if needs_dry_run && shard.is_ok() {
                 shard = send_requests(false).await;
             }
+            let options = RequestOptions { is_paced: true, is_peer_required: needs_late_peer };
             let manifest = match shard {
-                Ok(_) => node.rpc.call_peer(manifest_source, group, Request::GetManifest(probe.key)).await,
+                Ok(_) => node.rpc.send_request(manifest_source, group, Request::GetManifest(probe.key), options).await,
                 Err(_) => None,
             };
             match (manifest, shard) {

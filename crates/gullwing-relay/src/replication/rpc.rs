@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ReplicationMetrics;
 use super::wire::{Header, Message, Request, Response, encode_packets};
-use crate::store::GroupId;
+use crate::store::{GroupId, Inventory};
 
 /// How long a message waits for others to the same peer.
 const BATCH_DELAY: Duration = Duration::from_millis(3);
@@ -32,6 +32,17 @@ pub(super) const MIN_REQUEST_TIMEOUT: Duration = MIN_RETRANSMISSION_INTERVAL.sat
 const SILENCE_BACKOFF: Duration = Duration::from_secs(2);
 /// The expected length of the responses that one peer may have outstanding, in bytes: about 48 cells.
 const WINDOW_LENGTH: usize = 64_000;
+/// The upper bound of [`RpcState::erasure_credit`].
+const MAX_ERASURE_CREDIT: usize = 128;
+
+/// How long a request waits, before and after it is sent.
+#[derive(Clone, Copy)]
+pub(super) struct RequestOptions {
+    /// Whether it waits for the repair window.
+    pub is_paced: bool,
+    /// Whether a request of [`TrafficClass::Repair`] gets the grace period, because the repair needs this peer.
+    pub is_peer_required: bool,
+}
 
 /// The kind of traffic, for the metrics.
 #[derive(Clone, Copy)]
@@ -46,6 +57,10 @@ impl Request {
             Self::ProbeEnvelope(_) | Self::GetManifest(_) | Self::GetTerm(_) => TrafficClass::Repair,
             _ => TrafficClass::AntiEntropy,
         }
+    }
+
+    fn is_tombstone_query(&self) -> bool {
+        matches!(self, Self::SplitRange(Inventory::Tombstones, _) | Self::ListTombstones(_) | Self::FindTombstones(_))
     }
 
     fn estimate_response_length(&self) -> u32 {
@@ -122,6 +137,9 @@ struct RpcState {
     peers: BTreeMap<RelayIndex, Peer>,
     pending_requests: HashMap<(RelayIndex, u32), oneshot::Sender<Response>>,
     outbox: BTreeMap<RelayIndex, Vec<Vec<u8>>>,
+    /// The number of tombstone queries that may bypass the repair window: one for each fragment that a peer's tombstone
+    /// has erased. A long path is indistinguishable from congestion, and must not stop deletion.
+    erasure_credit: usize,
 }
 
 pub(super) struct Rpc {
@@ -176,17 +194,35 @@ impl Rpc {
     /// Returns the response of `peer` to `request`, or `None` after a timeout.
     pub(crate) async fn call_peer(&self, peer: RelayIndex, group: GroupId, request: Request) -> Option<Response> {
         // A hint completes a send.
-        let is_paced = !matches!(request, Request::AddHint(_));
-        self.send_request(peer, group, request, is_paced).await
+        let is_exempt =
+            matches!(request, Request::AddHint(_)) || (request.is_tombstone_query() && self.spend_erasure_credit());
+        self.send_request(peer, group, request, RequestOptions { is_paced: !is_exempt, is_peer_required: false }).await
     }
 
-    /// Like [`Self::call_peer`], but waits for the repair window only if `is_paced`.
+    pub(crate) fn add_erasure_credit(&self) {
+        let credit = &mut self.state.lock().erasure_credit;
+        *credit = MAX_ERASURE_CREDIT.min(*credit + 1);
+    }
+
+    fn spend_erasure_credit(&self) -> bool {
+        let (is_limited, credit) = (self.budget.is_repair_limited(), &mut self.state.lock().erasure_credit);
+        let is_spent = is_limited && *credit > 0;
+        *credit -= usize::from(is_spent);
+        is_spent
+    }
+
+    /// Returns how many tombstone queries can start without waiting for the repair window.
+    pub(crate) fn count_unpaced_tombstone_queries(&self) -> usize {
+        if self.budget.is_repair_limited() { self.state.lock().erasure_credit } else { usize::MAX }
+    }
+
+    /// Like [`Self::call_peer`], with explicit options.
     pub(crate) async fn send_request(
         &self,
         peer: RelayIndex,
         group: GroupId,
         request: Request,
-        is_paced: bool,
+        RequestOptions { is_paced, is_peer_required }: RequestOptions,
     ) -> Option<Response> {
         let is_term = matches!(request, Request::GetTerm(_));
         let window = {
@@ -217,8 +253,9 @@ impl Rpc {
             && status.silence.is_none()
             && status.overdue_since.is_none_or(|time| started_at < time + self.grace_period)
             && started_at >= self.started_at + self.grace_period;
-        // A repair cannot wait that long, since another candidate would take it over.
-        let grace_period = self.grace_period * (has_grace && matches!(traffic_class, TrafficClass::AntiEntropy)).into();
+        // A repair that can use other peers does not wait that long, since another candidate would take it over.
+        let may_wait = is_peer_required || matches!(traffic_class, TrafficClass::AntiEntropy);
+        let grace_period = self.grace_period * (has_grace && may_wait).into();
         for transmission_number in 1..=TRANSMISSION_COUNT {
             if transmission_number == 1 || self.admit_retry(peer) {
                 self.queue_message(peer, &message, traffic_class);

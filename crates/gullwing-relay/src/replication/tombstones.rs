@@ -30,7 +30,10 @@ pub(super) fn apply_tombstones(node: &Node, group: GroupId, peer: RelayIndex, re
     let mut is_complete = true;
     for tombstone in tombstones {
         match node.store.add_tombstone(group.epoch, group.group, tombstone, source) {
-            Ok(Some(_)) => _ = node.metrics.erased_stale_fragments.inc(),
+            Ok(Some(_)) => {
+                node.metrics.erased_stale_fragments.inc();
+                node.rpc.add_erasure_credit();
+            }
             Ok(None) | Err(StoreError::ForeignTombstone) => {}
             Err(_) => is_complete = false,
         }
@@ -100,7 +103,10 @@ async fn reconcile_with_peer(group_view: &GroupView<'_>, peer: &Member) -> bool 
     let mut ranges = vec![(KeyRange::ALL, peer.summary.tombstones)];
     let (mut range_count, mut is_complete) = (0, true);
     while !ranges.is_empty() && range_count < MAX_RANGE_COUNT && tokio::time::Instant::now() < deadline {
-        let batch = ranges.split_off(ranges.len().saturating_sub(CONCURRENT_REQUEST_COUNT));
+        // Paced queries descend depth-first, to reach an erasure before `deadline`. Two peers share the credit.
+        let batch_length =
+            (group_view.node.rpc.count_unpaced_tombstone_queries() / 2).clamp(1, CONCURRENT_REQUEST_COUNT);
+        let batch = ranges.split_off(ranges.len().saturating_sub(batch_length));
         range_count += batch.len();
         for parts in
             join_all(batch.into_iter().map(|(range, digest)| reconcile_range(group_view, peer, range, digest))).await
