@@ -54,6 +54,8 @@ pub(crate) enum Change {
     Recovery(VoucherState),
     /// A voucher with an allowance makes its first debit of the calendar's `epoch`.
     AllowanceStart { voucher_id: VoucherId, epoch: Epoch },
+    /// The validators' debit log shows that the voucher had spent `spent_count` tokens before its allowance of `epoch`.
+    AllowanceRecovery { voucher_id: VoucherId, epoch: Epoch, spent_count: u64 },
 }
 
 /// What is known of one voucher. Neither field ever decreases, so two states merge in any order.
@@ -187,6 +189,9 @@ impl Accounts {
             }
             Change::AllowanceStart { voucher_id, epoch } => {
                 self.allowances.insert(*voucher_id, (*epoch, self.get_spent_count(voucher_id)));
+            }
+            Change::AllowanceRecovery { voucher_id, epoch, spent_count } => {
+                self.allowances.insert(*voucher_id, (*epoch, *spent_count));
             }
             Change::WriteOff => {
                 let lost_count = self.spent_counts.remove(&LOST_ID).unwrap_or(0);

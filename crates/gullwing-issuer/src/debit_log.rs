@@ -1,4 +1,4 @@
-//! The copy of each voucher's spent count and changed terms that the validators hold, which a restored issuer recovers.
+//! The copy of each voucher's spent count, allowance and changed terms that the validators hold, which a restored issuer recovers.
 //!
 //! A signature leaves only after a quorum holds its debit, or has failed to respond. Records are encrypted, and are sent
 //! at a constant rate and size, because the time of a redemption would tell a guard which issuer sponsors its client.
@@ -19,6 +19,7 @@ use gullwing_ledger::api::{Request, Response};
 use gullwing_protocol::genesis::NetworkId;
 use gullwing_protocol::hash::{compute_hash, encode_value};
 use gullwing_protocol::signature::SigningKey;
+use gullwing_protocol::time::Epoch;
 use gullwing_transport::ledger_client::{LedgerClient, ValidatorConnection};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -44,6 +45,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 /// For how long a validator gets no record after a failure.
 const FAILURE_PENALTY: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const NO_ALLOWANCE: (Epoch, u64) = (Epoch(0), u64::MAX);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Record {
@@ -51,7 +53,16 @@ struct Record {
     attributed_count: u64,
     /// A revocation may debit nothing, so `attributed_count` does not show that one is missing.
     revocations: RevocationSummary,
-    entries: Vec<(VoucherState, TermsRevision)>,
+    entries: Vec<Entry>,
+}
+
+/// One voucher, in an encoding of constant length.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Entry {
+    state: VoucherState,
+    /// The voucher's value in [`crate::accounts::Accounts::allowances`], or [`NO_ALLOWANCE`].
+    allowance: (Epoch, u64),
+    revision: TermsRevision,
 }
 
 /// Identifies a set of revoked vouchers in an encoding of constant length.
@@ -186,7 +197,8 @@ impl DebitLog {
         }
         let get_state = |id| {
             let state = accounts.get_voucher_state(id);
-            VoucherState { is_revoked: state.is_revoked || queue.revoked_ids.contains(&id), ..state }
+            let allowance = accounts.allowances.get(&id).copied().unwrap_or(NO_ALLOWANCE);
+            (VoucherState { is_revoked: state.is_revoked || queue.revoked_ids.contains(&id), ..state }, allowance)
         };
         let (states, attributed_count) =
             (Vec::from_iter(ids.into_iter().map(get_state)), accounts.count_attributed_debits());
@@ -198,7 +210,9 @@ impl DebitLog {
 
         // The terms are read last, so they are at least as new as those under which the debits were made.
         let find_revision = |id| self.credentials.find_revision(&id).ok().flatten().unwrap_or_default();
-        let entries = states.into_iter().map(|state| (state, find_revision(state.id))).collect();
+        let build_entry =
+            |(state, allowance): (VoucherState, _)| Entry { state, allowance, revision: find_revision(state.id) };
+        let entries = states.into_iter().map(build_entry).collect();
         let mut bytes = encode_value(&Record { attributed_count, revocations, entries });
         let nonce = Nonce::try_assume_unique_for_key(&prefix).expect("the prefix has 12 bytes");
         self.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).expect("the record is short");

@@ -16,6 +16,7 @@ use gullwing_runtime::disk::{Disk, File, read_file, replace_file};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::archive;
+use crate::VoucherId;
 use crate::accounts::{Accounts, AccountsV1, Change, TokenDigest, VoucherState};
 
 pub(crate) const FILE_NAME: &str = "accounts";
@@ -63,6 +64,15 @@ impl JournalState {
         let known = self.accounts.get_voucher_state(state.id);
         if state.spent_count > known.spent_count || (state.is_revoked && !known.is_revoked) {
             self.record_change(Change::Recovery(state));
+        }
+    }
+
+    /// Records a [`Change::AllowanceRecovery`] if the accounts have an earlier allowance, or a later start of this one.
+    pub(crate) fn recover_allowance(&mut self, voucher_id: VoucherId, (epoch, spent_count): (Epoch, u64)) {
+        let is_outdated =
+            |&(known_epoch, known_count): &(Epoch, u64)| (known_epoch, spent_count) < (epoch, known_count);
+        if self.accounts.allowances.get(&voucher_id).is_none_or(is_outdated) {
+            self.record_change(Change::AllowanceRecovery { voucher_id, epoch, spent_count });
         }
     }
 }

@@ -1,9 +1,10 @@
-//! The newest encrypted records of each issuer's debits. They are in memory only, and are no part of the ledger.
+//! The newest encrypted records of each issuer's debits. They are no part of the ledger.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use gullwing_ledger::api::{DEBIT_LOG_PAGE_LENGTH, DebitLogPage, MAX_DEBIT_LOG_LENGTH};
 use gullwing_protocol::signature::NodeId;
+use tokio::sync::mpsc;
 
 /// What a record counts as at least, so that empty ones cannot fill the memory.
 const MIN_RECORD_COST: usize = 128;
@@ -17,16 +18,23 @@ struct DebitLog {
 }
 
 #[derive(Default)]
-pub(crate) struct DebitLogs(BTreeMap<NodeId, DebitLog>);
+pub(crate) struct DebitLogs {
+    logs: BTreeMap<NodeId, DebitLog>,
+    /// `None` for a service without a data directory.
+    pub(crate) file_sender: Option<mpsc::Sender<(NodeId, Vec<u8>)>>,
+}
 
-fn get_cost(record: &[u8]) -> usize {
+pub(crate) fn get_cost(record: &[u8]) -> usize {
     record.len().max(MIN_RECORD_COST)
 }
 
 impl DebitLogs {
     /// Appends `record`, and drops the oldest records of `issuer` beyond [`MAX_DEBIT_LOG_LENGTH`].
     pub(crate) fn append_record(&mut self, issuer: NodeId, record: Vec<u8>) {
-        let log = self.0.entry(issuer).or_default();
+        if let Some(sender) = &self.file_sender {
+            let _ = sender.try_send((issuer, record.clone()));
+        }
+        let log = self.logs.entry(issuer).or_default();
         log.total_cost += get_cost(&record);
         log.records.push_back(record);
         while log.total_cost > MAX_DEBIT_LOG_LENGTH
@@ -39,7 +47,7 @@ impl DebitLogs {
 
     /// Returns the newest records of `issuer` that precede `end_position`.
     pub(crate) fn read_page(&self, issuer: &NodeId, end_position: u64) -> DebitLogPage {
-        let Some(log) = self.0.get(issuer) else { return DebitLogPage::default() };
+        let Some(log) = self.logs.get(issuer) else { return DebitLogPage::default() };
         let end_index = end_position.saturating_sub(log.first_position).min(log.records.len() as u64) as usize;
         let (mut records, mut page_cost) = (Vec::new(), 0);
         for record in log.records.range(..end_index).rev() {

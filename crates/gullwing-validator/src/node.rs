@@ -1,6 +1,7 @@
 //! Runs the service on the consensus engine of one term after another.
 
 mod credits;
+mod debit_log_file;
 mod handover;
 mod history;
 mod monitor;
@@ -39,6 +40,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use self::credits::CreditsFile;
+use self::debit_log_file::open_debit_logs;
 pub(crate) use self::handover::ChainNumber;
 use self::handover::{Handover, HandoverHeader};
 use self::history::HistoryUpdate;
@@ -167,7 +169,9 @@ impl Node {
             executor: Arc::new(ThreadExecutor::default()),
         };
         let current_term = Arc::<CurrentTerm>::default();
-        let (service, mut tasks) = start_service(inputs, current_term.clone(), MAX_PROPOSAL_DELAY).await?;
+        let (debit_logs, debit_log_writer) = open_debit_logs(data_directory)?;
+        let (service, mut tasks) = start_service(inputs, current_term.clone(), MAX_PROPOSAL_DELAY, debit_logs).await?;
+        tasks.spawn(debit_log_writer);
         let node = Arc::new(Node {
             data_directory: data_directory.to_owned(),
             config,

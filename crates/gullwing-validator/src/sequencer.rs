@@ -60,7 +60,7 @@ impl Sequencer {
     /// only validator.
     pub async fn run(&self, inputs: ServiceInputs) -> Result<(), ValidatorError> {
         let max_block_delay = Duration::from_millis(inputs.genesis.parameters.directory_interval_ms / 4);
-        let (service, _tasks) = start_service(inputs, self.key.clone(), max_block_delay).await?;
+        let (service, _tasks) = start_service(inputs, self.key.clone(), max_block_delay, Default::default()).await?;
         let mut parent = Bytes::new();
         let mut height = 0;
         loop {

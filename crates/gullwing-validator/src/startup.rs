@@ -13,6 +13,7 @@ use tokio::sync::{Notify, RwLock, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::certification::certify_checkpoints;
+use crate::debit_logs::DebitLogs;
 use crate::metrics::Metrics;
 use crate::reachability::{RelayTable, attest_reachability, test_forwarding};
 use crate::service::{Service, ServiceInputs};
@@ -28,6 +29,7 @@ pub(crate) async fn start_service(
     inputs: ServiceInputs,
     committee: Arc<dyn Committee>,
     max_block_delay: Duration,
+    debit_logs: DebitLogs,
 ) -> Result<(Arc<Service>, JoinSet<()>), ValidatorError> {
     let address = &inputs.listen_address;
     let links = inputs.network.listen(address, LinkProtocol::Ledger, None).await.map_err(ValidatorError::Listen)?;
@@ -54,7 +56,7 @@ pub(crate) async fn start_service(
         certified_directory: watch::Sender::new(Arc::clone(ledger.directory())),
         certified_state: watch::Sender::default(),
         relays: Mutex::new(relays),
-        debit_logs: Mutex::default(),
+        debit_logs: Mutex::new(debit_logs),
         metrics: Metrics::register(&mut registry),
         registry,
         ledger: RwLock::new(ledger),

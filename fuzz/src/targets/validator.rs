@@ -31,7 +31,8 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
             probes: ProbeInputs { resolver: None, client_network: Arc::new(OfflineNetwork), seed: [0; 32] },
             executor: Arc::new(SerialExecutor),
         };
-        let (service, mut tasks) = start_service(inputs, GROUP_KEY.clone(), Duration::from_secs(1)).await.unwrap();
+        let (service, mut tasks) =
+            start_service(inputs, GROUP_KEY.clone(), Duration::from_secs(1), Default::default()).await.unwrap();
         let message = Bytes::copy_from_slice(bytes);
         service.handle_message(message.clone());
         let is_payload = service.verify_payload(&Bytes::new(), &message).await;

@@ -10,7 +10,7 @@ use gullwing_transport::ledger_client::{LedgerClient, ValidatorConnection};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{DebitLog, REQUEST_TIMEOUT, RevocationSummary};
+use super::{DebitLog, Entry, NO_ALLOWANCE, REQUEST_TIMEOUT, RevocationSummary};
 use crate::accounts::RunId;
 use crate::journal::Journal;
 use crate::{TermsRevision, VoucherId};
@@ -107,8 +107,11 @@ impl Reader<'_> {
     fn apply_record(&self, record: super::Record) {
         let (mut state, mut revisions) = (self.journal.lock_state(), self.revisions.lock());
         let previous_count = state.accounts().count_attributed_debits();
-        for (voucher, revision) in record.entries {
+        for Entry { state: voucher, allowance, revision } in record.entries {
             state.recover_voucher(voucher);
+            if allowance != NO_ALLOWANCE {
+                state.recover_allowance(voucher.id, allowance);
+            }
             if revision > revisions.get(&voucher.id).copied().unwrap_or_default() {
                 revisions.insert(voucher.id, revision);
             }

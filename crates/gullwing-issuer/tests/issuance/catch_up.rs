@@ -57,6 +57,24 @@ async fn recovers_the_terms_of_each_vouchers_last_debit_and_keeps_later_ones() {
     assert_eq!(vouchers.map(|voucher| inspect_voucher(path, (&voucher).into()).unwrap().settings.terms), expected);
 }
 
+#[tokio::test]
+async fn a_restore_does_not_renew_the_days_allowance() {
+    let issuer = TestIssuer::new();
+    let (_validator, node, path) = (issuer.start_validator(5_000), issuer.start_node(), issuer.directory.path());
+    let terms = VoucherTerms { daily_token_count: Some(4), ..VoucherTerms::from_quota(50) };
+    let voucher = gullwing_issuer::create_voucher_with_terms(path, terms, None).unwrap();
+    issuer.wait_for_checkpoint().await;
+    let (path, tokens) = (path.join("vouchers/accounts"), issuer.blind_tokens(5));
+    let copy = std::fs::read(&path).unwrap();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[..3]).await, Ok(1));
+    stop_node(node).await;
+
+    std::fs::write(path, copy).unwrap();
+    let _node = issuer.start_node();
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[3..]).await, Err(Refusal::AllowanceExhausted));
+    assert_eq!(issuer.redeem_voucher(voucher, &tokens[3..4]).await, Ok(0));
+}
+
 /// A client repeats an overloaded batch before any other, also one that it began before the issuer's restore.
 #[tokio::test]
 async fn finally_refuses_a_batch_for_a_replaced_key_whose_escrow_is_used() {

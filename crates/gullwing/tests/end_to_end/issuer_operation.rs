@@ -35,10 +35,13 @@ fn wait_for_fault(network: &TestNetwork, expected_text: &str) {
     wait_until(expected_text, || issuer.check_health().is_err_and(|error| error.to_string().contains(expected_text)));
 }
 
-/// Restarts the validators, which leaves a restored issuer only its checkpoint.
+/// Restarts the validators without their debit logs, which leaves a restored issuer only its checkpoint.
 fn erase_debit_logs(network: &mut TestNetwork) {
     let validators = network.list_ids(Role::Validator);
     network.kill_nodes(&validators);
+    for &id in &validators {
+        fs::remove_dir_all(network.get_node(id).node.data_directory.join("debit-logs")).unwrap();
+    }
     network.restart_nodes(&validators);
 }
 
@@ -131,6 +134,28 @@ fn recovers_each_debit_and_revocation_after_a_crash_and_a_restore_while_a_valida
     assert_error(&bob.get_output(&["voucher", "add", &revoked_voucher]), "unknown to its issuer");
     assert!(redeem_voucher(&bob, &unused_voucher) > 0);
     assert!(fetch_status(&network).contains(r#""lost_debit_count":0,"#));
+}
+
+#[test]
+fn withholds_nothing_after_a_restore_that_follows_a_crash_of_every_validator() {
+    let mut network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let (issuer, validators) = (network.list_ids(Role::Issuer), network.list_ids(Role::Validator));
+    let path = network.get_node(issuer[0]).node.data_directory.join("vouchers/accounts");
+    let ([spent_voucher, unused_voucher], copy) = ([8, 8].map(|count| network.create_voucher(count)), fs::read(&path));
+    let [alice, bob] = ["alice", "bob"].map(|name| network.create_client_with_options(name, &[]));
+    assert!(redeem_voucher(&alice, &spent_voucher) > 0);
+    alice.add_contact(&bob);
+    (0..8).for_each(|_| drop(alice.send_text("bob", "text")));
+    wait_for_checkpoint(&network);
+
+    network.kill_nodes(&[&issuer[..], &validators].concat());
+    fs::write(path, copy.unwrap()).unwrap();
+    network.restart_nodes(&validators);
+    network.restart_nodes(&issuer);
+    wait_for_checkpoint(&network);
+    assert!(fetch_status(&network).contains(r#""lost_debit_count":0,"#));
+    assert_error(&bob.get_output(&["voucher", "add", &spent_voucher]), "exhausted");
+    assert!(redeem_voucher(&bob, &unused_voucher) > 0);
 }
 
 fn vote_with_quorum(network: &TestNetwork, arguments: &[&str]) {
