@@ -17,7 +17,7 @@ with an exhausted voucher pending, and undelivered, for good. Reporting it as sa
 state of a crash before its record and needs no new one, and the file stays `pending` while it can already arrive.
 
 For a link that never carries the file within a day, no design keeps the promise at a bounded cost: staying `pending` would pay again each day unless the recipient confirms,
-which a tip line does not. That file is saved on the fourth day, and its old chunks follow from the outbox.
+which a tip line does not. That file was saved on the fourth day, which [could lose it](bugs/file-saved-before-last-renewal.md). It now stays `pending`, and its renewals stop.
 
 The seeded test found, at seed 132 of 200, that completing a chunk at one identity erased its parts at another.
 

@@ -23,9 +23,9 @@ use crate::{files, history};
 /// For each pending descriptor, the epochs in which an old chunk was saved again.
 const RENEWAL_EPOCHS: Table<MessageId, Vec<Epoch>> = Table::local("chunk_renewal_epochs");
 
-/// After renewals in this many epochs, the link or the allowance evidently cannot carry the file within one. It is then saved
-/// before the last renewal, because it would otherwise never be.
-const MAX_RENEWAL_COUNT: usize = 3;
+/// After renewals in this many epochs, the link or the allowance evidently cannot carry the file within one. It then stays
+/// pending until the recipient confirms it or the user sends it again, because each further epoch would cost its tokens.
+const MAX_RENEWAL_COUNT: usize = 4;
 
 #[derive(PartialEq)]
 enum ChunkState {
@@ -74,7 +74,7 @@ fn get_open_epoch(router: &Router) -> Epoch {
     calendar.get_epoch(router.now() - calendar.grace())
 }
 
-/// Returns whether the descriptor `id` may be saved before its old chunks are renewed.
+/// Returns whether the descriptor `id` has had [`MAX_RENEWAL_COUNT`] renewals that did not complete.
 pub(crate) fn has_exhausted_renewals(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -118,23 +118,7 @@ pub(crate) fn count_renewal_tokens(
     Ok(token_count)
 }
 
-/// Queues repeats of the old chunks with `indexes`, which outlast the save of the descriptor with `seed`. Returns their ids.
-pub(crate) fn queue_renewals(
-    router: &Router,
-    transaction: &mut dyn Transaction,
-    seed: MessageSeed,
-    indexes: &[u32],
-) -> Result<Vec<MessageId>, StoreError> {
-    let ids = Vec::from_iter(indexes.iter().map(|&index| seed.derive_chunk_seed(index).derive_id()));
-    for &id in &ids {
-        SentMessage::load(transaction, id)?
-            .map(|chunk| queue_repeat(router, transaction, &chunk, false))
-            .transpose()?;
-    }
-    Ok(ids)
-}
-
-/// Forgets the renewals of the descriptor `id`, which leaves the outbox.
+/// Forgets the renewals of the descriptor `id`, which leaves the outbox or is sent again by the user.
 pub(super) fn delete_renewals(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
     RENEWAL_EPOCHS.delete(transaction, &id).map(drop)
 }

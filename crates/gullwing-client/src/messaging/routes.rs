@@ -97,6 +97,11 @@ pub(crate) enum Hold {
          group, have that member removed, or unblock it"
     )]
     BlockedMember(String),
+    #[error(
+        "the connection has not carried the whole file within a day, so its first chunks expire early: the recipient may \
+         get it, and otherwise resend it on a faster connection"
+    )]
+    ExhaustedRenewals,
     /// An attempt of the message sends that instruction first.
     #[error("an earlier change of a group is not saved for the contact yet")]
     QueuedInstruction(MessageId),

@@ -6,7 +6,7 @@ use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
 
 use super::drafts::Draft;
-use super::file_sending::{list_unconfirmed_chunks, restart_transfer};
+use super::file_sending::{delete_renewals, list_unconfirmed_chunks, restart_transfer};
 use super::lifecycle::confirm_conversation;
 use super::members::has_ended_membership;
 use super::outbox::shared_values::reconcile_values;
@@ -178,6 +178,7 @@ pub(crate) fn queue_message(
         }
     }
     confirm_conversation(transaction, message.conversation_id)?;
+    delete_renewals(transaction, id)?;
     if message.last_save.is_some()
         && !record.as_ref().is_some_and(|other| matches!(other.payload, Payload::Content { .. }))
     {

@@ -59,7 +59,6 @@ pub(super) enum OldChunkPolicy {
     Return,
     /// It puts the descriptor, and leaves it in the outbox.
     Put,
-    Save,
 }
 
 /// Connects to the guards that the messages which are due now would use. Sends nothing, and returns

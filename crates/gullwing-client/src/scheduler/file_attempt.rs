@@ -11,8 +11,9 @@ use super::attempt::{AttemptOutcome, OldChunkPolicy, UnsentChunks, attempt_messa
 use crate::messaging::active_sends::MAX_CHUNK_WINDOW_LENGTH;
 use crate::messaging::compose::PreparedMessage;
 use crate::messaging::file_sending::{
-    count_renewal_tokens, find_file_key, has_exhausted_renewals, queue_chunk, queue_renewals, record_renewal,
+    count_renewal_tokens, find_file_key, has_exhausted_renewals, queue_chunk, record_renewal,
 };
+use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::routes::Hold;
 use crate::model::ids::FileKey;
 use crate::send::SendError;
@@ -39,18 +40,16 @@ pub(super) async fn attempt_file(
     let file_key = store.read(|transaction| find_file_key(transaction, id))?;
     let attempt = FileAttempt { client, file_key, record_progress, announcement_id: Mutex::default() };
     loop {
+        if store.read(|transaction| has_exhausted_renewals(router, transaction, id))? {
+            return Ok(AttemptOutcome::Held(record_hold(client, id, Hold::ExhaustedRenewals)?));
+        }
         let UnsentChunks { message, indexes, old_indexes } = chunks;
         let version = message.destination.version;
         let queue_index = |index| store.write(|transaction| queue_chunk(router, transaction, (id, index), version));
         if let Some(hold) = attempt.attempt_chunks(indexes, queue_index, || Ok(())).await? {
             return Ok(AttemptOutcome::Held(hold));
         }
-        let (mut policy, mut renewal_ids) = (OldChunkPolicy::Return, Vec::new());
-        if !old_indexes.is_empty() && store.read(|transaction| has_exhausted_renewals(router, transaction, id))? {
-            policy = OldChunkPolicy::Save;
-            renewal_ids =
-                store.write(|transaction| queue_renewals(router, transaction, message.record.seed, &old_indexes))?;
-        } else if !old_indexes.is_empty() {
+        if !old_indexes.is_empty() {
             if let Break(held @ AttemptOutcome::Held(_)) =
                 attempt_with_policy(client, id, OldChunkPolicy::Put, record_progress).await?
             {
@@ -63,11 +62,9 @@ pub(super) async fn attempt_file(
             }
         }
         // A recipient that has changed its device or mailbox meanwhile needs the chunks again.
-        match attempt_with_policy(client, id, policy, record_progress).await? {
+        match attempt_message(client, id, record_progress).await? {
             Continue(unsent_chunks) => chunks = unsent_chunks,
             Break(AttemptOutcome::Saved { report, announcement_id }) => {
-                // Those that fail stay in the outbox.
-                attempt.attempt_chunks(renewal_ids, |id| Ok(Some(id)), || Ok(())).await.ok();
                 let announcement_id = announcement_id.or(attempt.announcement_id.into_inner());
                 return Ok(AttemptOutcome::Saved { report, announcement_id });
             }
@@ -77,25 +74,25 @@ pub(super) async fn attempt_file(
 }
 
 impl FileAttempt<'_> {
-    /// Attempts the message that `queue_chunk` returns for each of `chunks`, and calls `record_save` after each save. Returns
+    /// Attempts the message that `queue_chunk` returns for each of `indexes`, and calls `record_save` after each save. Returns
     /// early with the hold of one.
-    async fn attempt_chunks<T>(
+    async fn attempt_chunks(
         &self,
-        chunks: Vec<T>,
-        queue_chunk: impl Fn(T) -> Result<Option<MessageId>, StoreError>,
+        indexes: Vec<u32>,
+        queue_chunk: impl Fn(u32) -> Result<Option<MessageId>, StoreError>,
         record_save: impl Fn() -> Result<(), StoreError>,
     ) -> Result<Option<Hold>, ClientError> {
         let (client, queue_chunk) = (self.client, &queue_chunk);
-        let attempt_chunk = |chunk| async move {
+        let attempt_chunk = |index| async move {
             let slot = client.active_sends().chunk_window.acquire_slot(self.file_key).await;
-            let Some(chunk_id) = queue_chunk(chunk)? else { return Ok(None) };
+            let Some(chunk_id) = queue_chunk(index)? else { return Ok(None) };
             let outcome = Box::pin(attempt_message(client, chunk_id, self.record_progress)).await?.break_value();
             if let Some(AttemptOutcome::Saved { .. }) = outcome {
                 slot.record_save();
             }
             Ok::<_, ClientError>(outcome)
         };
-        let mut outcomes = futures::stream::iter(chunks).map(attempt_chunk).buffer_unordered(MAX_CHUNK_WINDOW_LENGTH);
+        let mut outcomes = futures::stream::iter(indexes).map(attempt_chunk).buffer_unordered(MAX_CHUNK_WINDOW_LENGTH);
         while let Some(outcome) = outcomes.try_next().await? {
             match outcome {
                 Some(AttemptOutcome::Saved { announcement_id, .. }) => {
@@ -110,6 +107,17 @@ impl FileAttempt<'_> {
         }
         Ok(None)
     }
+}
+
+/// Makes `hold` the reason that the outbox lists for the descriptor `id`, and returns it.
+fn record_hold(client: &Client, id: MessageId, hold: Hold) -> Result<Hold, StoreError> {
+    let pending_reason = Some(hold.to_string());
+    client.store().write(|transaction| match OutboxRecord::load(transaction, id)? {
+        Some(record) if record.pending_reason != pending_reason => {
+            OutboxRecord { pending_reason, ..record }.save(transaction).map(|()| hold)
+        }
+        _ => Ok(hold),
+    })
 }
 
 /// Fails, and redeems nothing, if the vouchers cannot pay today for all the old chunks with `indexes` of the descriptor

@@ -152,22 +152,23 @@ async fn a_resumed_file_is_deliverable_for_the_whole_retention_after_its_save() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_file_that_needs_more_than_a_day_is_saved_at_a_bounded_cost() {
+async fn a_file_that_needs_more_than_a_day_arrives_and_is_saved_at_its_confirmation() {
     let (network, alice, bob) = create_mutual_contacts();
-    let (file, mut day_count) = (build_file(8 * CHUNK_LENGTH), 0);
+    let file = build_file(8 * CHUNK_LENGTH);
     let id = interrupt_send(&network, &alice, &file, Duration::from_secs(5)).await;
-    while get_last_message(&alice).is_pending {
-        assert!(day_count < 6);
+    for _ in 0..6 {
         skip_days(&network, 1).await;
         refill_tokens(&network, &alice, 140);
         network.lock().faults.byte_duration = Duration::from_micros(20);
-        timeout(Duration::from_secs(7), alice.resend_message(id, TIMEOUT)).await.ok();
+        timeout(Duration::from_secs(7), alice.retry_outbox(TIMEOUT)).await.ok();
         alice.suspend();
-        day_count += 1;
     }
     network.lock().faults.byte_duration = Duration::ZERO;
     bob.run_poll(Full).await;
-    assert!(day_count > 1 && bob.read_file(id).unwrap() == file.content, "day_count={day_count}");
+    assert!(get_last_message(&alice).is_pending && bob.read_file(id).unwrap() == file.content);
+    assert_eq!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed);
+    alice.retry_outbox(TIMEOUT).await.unwrap();
+    assert_eq!(alice.list_outbox().unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -430,7 +431,7 @@ async fn a_good_link_renews_every_chunk_after_days_of_partial_renewals() {
         skip_days(&network, 1).await;
         refill_tokens(&network, &alice, 140);
         network.lock().faults.byte_duration = Duration::from_micros(20);
-        timeout(Duration::from_secs(5), alice.resend_message(id, TIMEOUT)).await.ok();
+        timeout(Duration::from_secs(5), alice.retry_outbox(TIMEOUT)).await.ok();
         alice.suspend();
         let renewal_epochs = alice.store.read(|transaction| transaction.list_records("chunk_renewal_epochs", 1));
         if renewal_epochs.unwrap().first().is_some_and(|(_, epochs)| epochs[0] == 3) {
@@ -489,19 +490,26 @@ async fn a_short_file_does_not_wait_for_the_chunks_of_a_list() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an old chunk has expired")]
-async fn a_file_that_is_saved_before_its_last_renewal_lasts_as_long_as_a_message() {
+async fn a_file_whose_renewals_never_complete_is_not_saved_and_stops_costing_tokens() {
     let (network, alice, bob) = create_mutual_contacts();
-    let id = interrupt_send(&network, &alice, &build_file(8 * CHUNK_LENGTH), Duration::from_secs(5)).await;
-    while get_last_message(&alice).is_pending {
+    let file = build_file(8 * CHUNK_LENGTH);
+    let id = interrupt_send(&network, &alice, &file, Duration::from_secs(5)).await;
+    let mut daily_costs = Vec::new();
+    for _ in 0..16 {
         skip_days(&network, 1).await;
         refill_tokens(&network, &alice, 140);
+        let token_count = alice.count_tokens().unwrap();
         network.lock().faults.byte_duration = Duration::from_micros(20);
-        timeout(Duration::from_secs(7), alice.resend_message(id, TIMEOUT)).await.ok();
+        timeout(Duration::from_secs(7), alice.retry_outbox(TIMEOUT)).await.ok();
         alice.suspend();
+        assert!(get_last_message(&alice).is_pending, "it is saved with an old chunk: daily_costs={daily_costs:?}");
+        daily_costs.push(token_count - alice.count_tokens().unwrap());
     }
+    assert_eq!(daily_costs[8..], [0; 8], "daily_costs={daily_costs:?}");
+    assert!(alice.list_outbox().unwrap()[0].pending_reason.as_ref().unwrap().contains("resend it"));
     network.lock().faults.byte_duration = Duration::ZERO;
+    resend_file(&network, &alice, id).await;
     skip_days(&network, 7).await;
     bob.run_poll(Full).await;
-    assert!(bob.read_file(id).is_ok(), "an old chunk has expired");
+    assert!(bob.read_file(id).is_ok_and(|content| content == file.content));
 }
