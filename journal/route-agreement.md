@@ -40,9 +40,7 @@ both revisions changed between two messages.
 
 ## What stays
 
-- A peer that holds only a retired link, and first writes after that mailbox has stopped receiving, reaches nobody. That
-  includes a peer that was restored to before the move. The owner's next message or current link repairs it. The owner's state is the same whether or not the
-  peer is restored, and the peer has no other route. So a fix must poll each retired mailbox forever, write to each moved contact every week forever, or publish
-  retirements. The first undoes a retirement, the second shows when the owner is online, and the third relates a link to a date.
+- A peer that holds only a retired link, and first writes after that mailbox has stopped receiving, reaches nobody. The owner's next message or current link repairs it.
+  A peer that was moved, and is restored to before that, [is told again](bugs/restored-contact-writes-to-retired-mailbox.md).
 - After the restore of a backup from before the code, an old link of generation 1 can still select a mailbox that the
   backup lacks. The owner's next message then shows the conflict.

@@ -4,13 +4,15 @@ use std::cmp::Reverse;
 
 use gullwing_protocol::time::Epoch;
 
-use super::announcements::schedule_repeat_check;
+use super::announcements::{delete_refresh_epoch, schedule_repeat_check};
+use super::consent::has_consent;
 use super::content::delete_unlisted_messages;
 use super::outbox::shared_values::{delete_blocked_timer, reconcile_timer};
 use super::outbox::{
-    OutboxRecord, Payload, fork_stream, list_conversation_records, open_stream, postpone_reactions, queue_control,
-    withdraw_message,
+    ControlPurpose, OutboxRecord, Payload, find_control_record, fork_stream, list_conversation_records, open_stream,
+    postpone_reactions, queue_control, withdraw_message,
 };
+use super::repeats::redirect_restored_messages;
 use super::reports::{defer_former_mailbox_events, is_reporting, queue_report};
 use super::routes::get_local_identity;
 use super::submission::assign_position;
@@ -25,6 +27,8 @@ use crate::{contacts, groups, timers};
 
 /// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
 const UNCHECKED_IDS: Index<(), ConversationId> = Index::local("unchecked_conversations");
+/// The conversations whose control message a block has withdrawn.
+const WITHDRAWN_CONTROLS: Index<(), ConversationId> = Index::backed_up("withdrawn_controls");
 
 /// Returns the queued messages of `log`, with the user's in the order in which they were written.
 fn list_queued_messages(
@@ -49,6 +53,9 @@ pub(crate) fn withdraw_conversation_messages(
     id: ConversationId,
 ) -> Result<(), StoreError> {
     let log = ConversationLog::load(transaction, id)?;
+    if find_control_record(transaction, &log)?.is_some() {
+        WITHDRAWN_CONTROLS.insert(transaction, &(), &id)?;
+    }
     for id in list_queued_messages(transaction, &log)?.into_iter().rev().map(|(record, _)| record.seed.derive_id()) {
         if !UnlistedMessage::load(transaction, id)?.is_some_and(|message| message.ends_membership()) {
             withdraw_message(transaction, id)?;
@@ -60,6 +67,20 @@ pub(crate) fn withdraw_conversation_messages(
     Ok(())
 }
 
+/// Queues the control message of the conversation `id` that its block has withdrawn, if there was one.
+pub(crate) fn requeue_withdrawn_control(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    if !WITHDRAWN_CONTROLS.remove(transaction, &(), &id)? || !has_consent(transaction, id)? {
+        return Ok(());
+    }
+    let mut log = ConversationLog::load(transaction, id)?;
+    queue_control(router, transaction, &mut log, ControlPurpose::default(), true)?;
+    log.save(transaction)
+}
+
 /// Deletes the streams and the outbox of the conversation `id`, whose contact must still exist.
 pub(crate) fn delete_conversation(
     router: &Router,
@@ -69,6 +90,8 @@ pub(crate) fn delete_conversation(
     delete_unlisted_messages(router, transaction, id)?;
     withdraw_conversation_messages(transaction, id)?;
     UNCHECKED_IDS.remove(transaction, &(), &id)?;
+    WITHDRAWN_CONTROLS.remove(transaction, &(), &id)?;
+    delete_refresh_epoch(transaction, id)?;
     timers::delete_setting(transaction, id)?;
     let identity_id = get_local_identity(transaction, id)?;
     let log = ConversationLog::load(transaction, id)?;
@@ -84,6 +107,7 @@ pub(crate) fn delete_conversation(
 pub(crate) fn record_peer_change(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
     let log = ConversationLog::load(transaction, id)?;
     schedule_repeat_check(transaction, &log, Epoch(0))?;
+    redirect_restored_messages(transaction, &log)?;
     match log.sent.iter().any(|sent| sent.stream.list_repeatable_messages().next().is_some()) {
         true => defer_former_mailbox_events(transaction, id),
         false => Ok(()),

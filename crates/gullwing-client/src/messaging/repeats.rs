@@ -83,3 +83,42 @@ pub(super) fn queue_final_repeats(
     }
     Ok(())
 }
+
+/// Makes the messages that a restored store has saved in `log` before any acknowledgement repeatable at the peer's current
+/// mailbox, if its device is the same. The backup's route may have been to a mailbox that no longer received.
+pub(super) fn redirect_restored_messages(
+    transaction: &mut dyn Transaction,
+    log: &ConversationLog,
+) -> Result<(), StoreError> {
+    for sent in log.sent.iter().filter(|sent| sent.stream.is_unanswered_restore()) {
+        let Some(version) = get_peer_version(transaction, log.id)? else { break };
+        for (sequence, _) in sent.stream.list_repeatable_messages() {
+            if let Some((id, mut message)) = sent.load_message(transaction, sequence)?
+                && let Some(saved_version) = message.last_save.as_mut().and_then(|save| save.peer_version.as_mut())
+                && saved_version.generation == version.generation
+            {
+                *saved_version = version;
+                message.save(transaction, id)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Queues the messages of [`redirect_restored_messages`] in the conversation `id`, if the peer has acknowledged none.
+pub(super) fn repeat_redirected_messages(
+    router: &Router,
+    transaction: &mut dyn Transaction,
+    id: ConversationId,
+) -> Result<(), StoreError> {
+    let mut log = ConversationLog::load(transaction, id)?;
+    if !log.sent.iter().any(|sent| sent.stream.is_unanswered_restore()) {
+        return Ok(());
+    }
+    for sent in log.sent.iter_mut().filter(|sent| sent.stream.is_unanswered_restore()) {
+        let window = compute_repeat_window(router, transaction, sent)?;
+        let sequences = sent.stream.take_all_repeats(window);
+        queue_repeats(router, transaction, (id, sent), &sequences, false)?;
+    }
+    log.save(transaction)
+}

@@ -7,9 +7,9 @@ use gullwing_protocol::message::StreamId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use itertools::Itertools as _;
 
-use super::announcements::{list_due_checks, repeat_announcements};
+use super::announcements::{list_due_checks, queue_route_refreshes, repeat_announcements};
 use super::outbox::{ControlPurpose, get_oldest_retained_epoch, queue_control};
-use super::repeats::queue_final_repeats;
+use super::repeats::{queue_final_repeats, repeat_redirected_messages};
 use super::routes::{get_local_identity, get_peer_version, is_accepted, is_default_identity};
 use super::sent_messages::build_delivery_event;
 use crate::conversations::{Confirmation, ConversationLog, SentMessage, list_due_searches, list_expired_requests};
@@ -110,7 +110,9 @@ pub(crate) fn queue_automatic_messages(
     if start_time.is_some() && old_epoch < new_epoch {
         // The reports of a return may have been queued by an incomplete poll just before.
         let is_return = old_epoch <= get_oldest_retained_epoch(router);
-        queue_final_repeats(router, transaction, |transaction, id| Ok(!is_return || is_reporting(transaction, id)?))?;
+        let is_allowed = |transaction: &mut dyn Transaction, id| Ok(!is_return || is_reporting(transaction, id)?);
+        queue_final_repeats(router, transaction, is_allowed)?;
+        queue_route_refreshes(router, transaction, is_allowed)?;
     }
     set_unsearched_epoch(transaction, new_epoch)?;
     repeat_announcements(router, transaction)
@@ -154,6 +156,7 @@ pub(crate) fn record_search(
                 }
             }
         }
+        repeat_redirected_messages(router, transaction, conversation_id)?;
     }
     for id in list_expired_requests(transaction, oldest_epoch)? {
         if let Some(message) = SentMessage::load(transaction, id)? {

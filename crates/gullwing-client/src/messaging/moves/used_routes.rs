@@ -8,6 +8,7 @@ use gullwing_protocol::time::Timestamp;
 use super::replace_route;
 use crate::contacts::{Conversation, RouteStatus};
 use crate::identities::{self, ProvenRoute};
+use crate::messaging::announcements::record_acknowledgement;
 use crate::messaging::consent::has_consent;
 use crate::model::attribution::AttributedEnvelope;
 use crate::routing::Router;
@@ -59,6 +60,7 @@ pub(in crate::messaging) fn record_used_route(
         _ if mailbox_id == conversation.mailbox_id && has_current_certificate => {
             conversation.route_status = RouteStatus::Acknowledged;
             conversation.acknowledged_at = conversation.acknowledged_at.max(written_at);
+            record_acknowledgement(router, transaction, conversation)?;
             false
         }
         RouteStatus::Moved(time) => is_outranked || may_have_lost_move(time),

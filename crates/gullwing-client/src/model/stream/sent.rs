@@ -98,6 +98,11 @@ impl SentStream {
         !self.confirmed.is_empty()
     }
 
+    /// Returns whether it has messages, continues the stream of another copy of the store, and has no acknowledgement.
+    pub(crate) fn is_unanswered_restore(&self) -> bool {
+        self.length > 0 && self.predecessor.is_some() && !self.is_acknowledged()
+    }
+
     pub(crate) fn is_saved(&self, sequence: u32) -> bool {
         self.saved.contains_key(&sequence)
     }
@@ -194,6 +199,11 @@ impl SentStream {
         let due_ranges = self.repeatable.iter().filter(|(_, saves)| saves.is_final_repeat_due(window));
         let due_sequences = SequenceSet::from_iter(due_ranges.map(|(range, _)| range.clone()));
         self.take_repeats(window, &due_sequences, |_| false)
+    }
+
+    /// Returns all the messages that may be repeated.
+    pub(crate) fn take_all_repeats(&mut self, window: RepeatWindow) -> Vec<u32> {
+        self.take_repeats(window, &self.saved.clone(), |_| false)
     }
 
     /// Returns the messages that are `missing`, or that expired and for which `is_unreceived` holds. The recipient

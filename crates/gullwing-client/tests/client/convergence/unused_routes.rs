@@ -1,6 +1,7 @@
 //! The cases in which a contact can keep a route at which the user no longer receives.
 
-use super::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens};
+use super::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens, run_poll};
+use crate::absences::skip_days;
 use crate::moves::{find_sender, retire_mailbox, writes_to};
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
@@ -14,19 +15,56 @@ async fn assert_delivery(network: &TestNetwork, alice: &User, bob: &User) {
     assert!(find_sender(bob, "probe").is_some(), "the message went to an unused route");
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the message went to an unused route")]
-async fn a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox() {
-    let (network, lost_device, bob) = create_mutual_contacts();
-    let backup = lost_device.copy_identity(20);
+/// Returns a backup of Alice, her device and that of Bob, who has since retired his mailbox and moved her.
+async fn create_moved_contacts() -> (TestNetwork, User, User, User) {
+    let (network, alice, bob) = create_mutual_contacts();
+    let backup = alice.copy_identity(20);
     let link = retire_mailbox(&bob, "default", "new").await;
-    exchange_automatic_messages(&network, &[&lost_device, &bob]).await;
-    assert!(writes_to(&lost_device, "bob", &link));
-    lost_device.save_text("bob", "confirms the move").await;
-    pass_retirements(&network, &[&bob, &lost_device]).await;
-    let alice = backup.restore_identity(21);
-    alice.confirm_contact_list().unwrap();
-    assert_delivery(&network, &alice, &bob).await;
+    exchange_automatic_messages(&network, &[&alice, &bob]).await;
+    assert!(writes_to(&alice, "bob", &link));
+    alice.save_text("bob", "confirms the move").await;
+    pass_retirements(&network, &[&bob, &alice]).await;
+    (network, backup, alice, bob)
+}
+
+/// Lets `users` poll on each of `day_count` days. Returns the number of messages that the first has queued by itself.
+async fn poll_daily(network: &TestNetwork, users: &[&User], day_count: u32) -> usize {
+    let mut message_count = 0;
+    for _ in 0..day_count {
+        skip_days(network, 1).await;
+        for user in users {
+            run_poll(network, user).await;
+        }
+        message_count += users[0].list_outbox().unwrap().len();
+    }
+    message_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox() {
+    for day_count in [0, 10, 17, 24, 55] {
+        let (network, backup, lost_device, bob) = create_moved_contacts().await;
+        poll_daily(&network, &[&bob, &lost_device], day_count).await;
+        let alice = backup.restore_identity(21);
+        alice.confirm_contact_list().unwrap();
+        exchange_automatic_messages(&network, &[&alice]).await;
+        alice.save_text("bob", "probe").await;
+        poll_daily(&network, &[&bob, &alice], 31).await;
+        assert!(find_sender(&bob, "probe").is_some(), "the message went to an unused route: day_count={day_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_moved_contact_that_is_silent_and_unblocked_is_sent_the_route_again() {
+    let (network, _backup, alice, bob) = create_moved_contacts().await;
+    for _ in 0..2 {
+        refill_tokens(&network, &alice);
+        alice.save_text("bob", "text").await;
+        assert_eq!(poll_daily(&network, &[&bob], 20).await, 0);
+    }
+    assert_eq!(poll_daily(&network, &[&bob], 21).await, 1);
+    bob.block_contact("alice").unwrap();
+    assert_eq!(poll_daily(&network, &[&bob], 30).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -63,8 +63,8 @@ impl Scenario {
         }
     }
 
-    /// Runs `resend` for each file of which the recipient has erased a part, because nothing else repeats that part.
-    /// The expected-to-fail test `erased_chunks_are_repeated_without_a_resend` shows that known issue.
+    /// Runs `resend` for each file of which the recipient has erased a part, because nothing repeats that part after a
+    /// recovery or a restore that has lost its descriptor.
     async fn resend_erased_files(&mut self) {
         for (id, copy) in self.oracle.copies.iter_mut().filter(|(_, copy)| copy.may_be_erased) {
             if self.oracle.shown_labels[copy.recipient].contains(&copy.label) {
@@ -76,6 +76,10 @@ impl Scenario {
             // The sender has cleared its history too, or its backup lacks the file.
             if matches!(result, Err(ClientError::UnknownMessage(_))) {
                 copy.excuse.get_or_insert("erased at both ends");
+            }
+            let is_member = |user| self.oracle.members.contains(user);
+            if matches!(result, Err(ClientError::EndedMembership(_))) && !is_member(&copy.sender) {
+                copy.excuse.get_or_insert("erased after its sender's membership");
             }
         }
     }

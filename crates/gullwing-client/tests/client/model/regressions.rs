@@ -184,3 +184,19 @@ async fn the_timer_of_a_blocked_contact_does_not_apply_to_the_link_that_replaces
     gusta.unblock_contact("bob").unwrap();
     assert_eq!(get_contact(&gusta, "bob").timer_seconds, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_block_only_delays_the_message_that_tells_a_member_which_route_is_used() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    bob.add_contact("carol", &carol.get_link(None).unwrap()).unwrap();
+    carol.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    bob.create_mailbox("work").unwrap();
+    bob.move_contact("gusta", "work").unwrap();
+    poll_users(&[&bob, &gusta, &carol]).await;
+    carol.block_contact("bob").unwrap();
+    assert_eq!(carol.list_outbox().unwrap(), []);
+    carol.unblock_contact("bob").unwrap();
+    exchange_automatic_messages(&network, &[&carol, &bob]).await;
+    assert_eq!(carol.get_safety_number("bob").unwrap(), bob.get_safety_number("carol").unwrap());
+}
