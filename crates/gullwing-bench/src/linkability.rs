@@ -44,7 +44,7 @@ pub struct LinkabilityOptions {
     /// The length of each run.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(8..=40))]
     pub epoch_count: u32,
-    /// Run only these populations [default: all].
+    /// Run only these populations [default: all but `absent-immediate`, which needs a large network].
     #[arg(long = "population")]
     pub populations: Vec<Population>,
     /// Every message requests a confirmation.
@@ -183,6 +183,7 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         (None, Population::Absent, false),
         (None, Population::Absent, true),
         (None, Population::AbsentExplicit, false),
+        (None, Population::AbsentImmediate, false),
         (None, Population::AbsentFollowing, false),
         (None, Population::Mailboxes, false),
         (None, Population::MailboxesFollowing, false),
@@ -202,7 +203,10 @@ fn list_experiments(options: &LinkabilityOptions) -> Vec<Experiment> {
         .map(|(removed_rule, population, is_active)| Experiment { removed_rule, population, is_active })
         .into_iter()
         .filter(|experiment| !options.skip_controls || experiment.removed_rule.is_none())
-        .filter(|experiment| options.populations.is_empty() || options.populations.contains(&experiment.population))
+        .filter(|experiment| match options.populations.is_empty() {
+            true => experiment.population != Population::AbsentImmediate,
+            false => options.populations.contains(&experiment.population),
+        })
         .collect()
 }
 

@@ -22,6 +22,7 @@ mod deferral;
 mod departures;
 mod failures;
 mod key_cache;
+mod matching;
 mod old_epochs;
 mod poll_gate;
 mod preparation;

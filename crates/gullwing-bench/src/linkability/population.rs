@@ -61,6 +61,8 @@ pub enum Population {
     Absent,
     /// Like `absent`, with full polls.
     AbsentExplicit,
+    /// Like `absent`, with the polls of `gullwing receive --no-wait`. Only a large network keeps their addresses apart.
+    AbsentImmediate,
     /// Like `absent`, with clients that stay connected for pushes.
     AbsentFollowing,
     /// Like `polling`, with two mailboxes per client that both get messages.
@@ -87,12 +89,16 @@ impl Population {
     }
 
     fn get_poll_mode(self) -> PollMode {
-        if matches!(self, Self::Explicit | Self::AbsentExplicit) { PollMode::Full } else { PollMode::Routine }
+        match self {
+            Self::Explicit | Self::AbsentExplicit => PollMode::Full,
+            Self::AbsentImmediate => PollMode::Immediate,
+            _ => PollMode::Routine,
+        }
     }
 
     /// Returns whether the clients make no poll during [`ABSENCE`]. They still send, so that no one else is needed to.
     pub(super) fn has_absence(self) -> bool {
-        matches!(self, Self::Absent | Self::AbsentExplicit | Self::AbsentFollowing)
+        matches!(self, Self::Absent | Self::AbsentExplicit | Self::AbsentImmediate | Self::AbsentFollowing)
     }
 
     /// Returns a client's offline periods, in epochs.

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::assignments::assert_acknowledged_by_asked_holders;
 use crate::delivery::lose_text;
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::{assert_acknowledged, save_daily_texts};
@@ -162,7 +163,11 @@ async fn an_interrupted_catch_up_is_completed_after_a_restart() {
         }
         assert!(mode != Some(Immediate) || start.elapsed() < Duration::from_secs(5));
         assert_eq!(bob.list_received_texts(), texts, "mode={mode:?}, pause={pause:?}");
-        assert_acknowledged(&network, texts.len());
+        if mode == Some(Immediate) {
+            assert_acknowledged_by_asked_holders(&network, texts.len());
+        } else {
+            assert_acknowledged(&network, texts.len());
+        }
     }
 }
 
@@ -287,6 +292,7 @@ async fn a_reply_from_another_process_prefers_a_middle_that_the_catch_up_did_not
     check_reply_middles(true).await;
 }
 
+/// Three complete listings need 24 of a phase's 20 relays.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "one relay was asked for the addresses of two epochs")]
 async fn an_immediate_poll_shows_each_relay_one_address() {

@@ -3,6 +3,7 @@
 mod absences;
 mod acknowledgements;
 mod arrival_order;
+mod assignments;
 mod blocks;
 mod catch_up;
 mod chains;

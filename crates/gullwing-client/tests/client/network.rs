@@ -172,8 +172,11 @@ pub fn certify_successor(
     current.verify_successor(CertifiedDirectory { directory, signature }).unwrap()
 }
 
-fn build_node(seed: u8) -> (NodeDescriptor, OnionSecret) {
-    let identity = SigningKey::from_seed(&[seed; 32]);
+fn build_node(seed: u16) -> (NodeDescriptor, OnionSecret) {
+    let [low_byte, high_byte] = seed.to_le_bytes();
+    let mut key_seed = [low_byte; 32];
+    key_seed[0] ^= high_byte;
+    let identity = SigningKey::from_seed(&key_seed);
     let secret = OnionSecret::derive(&identity);
     let address = format!("node-{seed}.test:1");
     (NodeDescriptor { id: NodeId(identity.public_key()), onion_key: secret.public_key(), address }, secret)
@@ -187,8 +190,13 @@ impl TestNetwork {
 
     /// Like [`Self::new`], after `change_parameters` got the default parameters.
     pub fn with_parameters(change_parameters: impl FnOnce(&mut Parameters)) -> Self {
-        let (relays, relay_secrets): (Vec<_>, Vec<_>) = (0..RELAY_COUNT).map(build_node).unzip();
-        let ((issuer, issuer_secret), (validator, _)) = (build_node(RELAY_COUNT), build_node(RELAY_COUNT + 1));
+        Self::with_relay_count(RELAY_COUNT.into(), change_parameters)
+    }
+
+    /// Like [`Self::with_parameters`], with `relay_count` relays.
+    pub fn with_relay_count(relay_count: u16, change_parameters: impl FnOnce(&mut Parameters)) -> Self {
+        let (relays, relay_secrets): (Vec<_>, Vec<_>) = (0..relay_count).map(build_node).unzip();
+        let ((issuer, issuer_secret), (validator, _)) = (build_node(relay_count), build_node(relay_count + 1));
         let calendar = Calendar::new(Timestamp(0), DAY.as_millis() as u64);
         let keys = vec![TOKEN_SIGNER.public_key().clone()];
         let mut parameters = Parameters { group_count: 128, preference_list_length: 10, ..Parameters::new(calendar) };

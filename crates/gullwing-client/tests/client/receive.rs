@@ -10,6 +10,7 @@ use gullwing_client::{Event, MissingMessage, PollReport};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::assignments::assert_acknowledged_by_asked_holders;
 use crate::network::DatagramDelivery::{Complete, Unsupported};
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::storage::StorageFault;
@@ -234,7 +235,10 @@ async fn receives_seven_epochs_in_one_poll_and_then_asks_only_for_the_current_on
             network.publish_directory(&[]);
         }
         assert_eq!(bob.receive_texts(mode).await, texts);
-        assert_acknowledged(&network, texts.len());
+        match mode {
+            Routine => assert_acknowledged_by_asked_holders(&network, texts.len()),
+            _ => assert_acknowledged(&network, texts.len()),
+        }
         // The current epoch may have deferred the relays that it shares with past ones.
         network.lock().nodes.storage.fetched_epochs.clear();
         sleep(HOUR / 6).await;

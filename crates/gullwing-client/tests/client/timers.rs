@@ -173,8 +173,9 @@ async fn the_timer_of_a_group_starts_once_no_copy_is_pending() {
         } else {
             let carol = lost_device.recover_identity(&get_code(2), 21).await;
             carol.mint_tokens(10);
-            poll_users(&[&gusta, &carol]).await;
-            assert_eq!(list_team_texts(&carol), ["secret"]);
+            poll_users(&[&gusta]).await;
+            // The timer can end while the poll waits to acknowledge the message.
+            assert_eq!(carol.receive_texts(Full).await, ["secret"]);
             sleep(Duration::from_secs(60)).await;
         }
         assert_eq!(list_texts(&gusta), [""; 0], "is_withdrawn={is_withdrawn}");

@@ -1,17 +1,20 @@
 //! Gives each operator one role among the addresses of a round. Everything here is a pure function.
 //!
 //! The phases do that for two consecutive epochs of one mailbox. With more addresses, each storage relay is assigned to
-//! at most one of them, and to none if it forwards for the client. The others defer it.
+//! at most one of them, and to none if it forwards for the client. The others defer it. A [`Matching`] lets as many
+//! addresses as possible deliver their messages, and then complete their listings, without a deferred relay.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Calendar, Epoch, Phase, Timestamp};
 use gullwing_routing::Overlap;
 use itertools::Itertools as _;
 
+use super::matching::Matching;
 use super::plan::{Plan, Purpose, Scope};
 
 /// Why an address gets its relays before the others, in descending order of precedence.
@@ -65,15 +68,15 @@ pub(super) struct Schedule {
     pub needs_assignment: bool,
 }
 
-/// Selects which of `plans` are fetched at `now`, and through which phases. If `is_immediate`, nothing is deferred.
+/// Selects which of `plans` are fetched at `now`, and through which phases. If `allows_overlaps`, nothing is deferred.
 pub(super) fn schedule_plans(
     mut plans: Vec<Plan>,
     purpose: Purpose,
-    is_immediate: bool,
+    allows_overlaps: bool,
     calendar: Calendar,
     now: Timestamp,
 ) -> Schedule {
-    if is_immediate {
+    if allows_overlaps {
         plans.iter_mut().for_each(Plan::end_deferral);
     }
     plans.retain(|plan| !plan.is_awaiting_deferred_fetch());
@@ -87,7 +90,7 @@ pub(super) fn schedule_plans(
     // A guard that stores the current epoch could see the client poll and its reply arrive. Such a fetch stays
     // deferred.
     plans.retain(|plan| {
-        is_immediate
+        allows_overlaps
             || !plan.needs_deferred_fetch()
             || select_phase(plan.address.epoch) != Some(calendar.get_epoch(now).phase())
     });
@@ -99,7 +102,7 @@ pub(super) fn schedule_plans(
     Schedule {
         plans: plans.into_iter().zip(phases).collect(),
         due_epoch,
-        needs_assignment: !is_immediate && !are_phases_distinct,
+        needs_assignment: !allows_overlaps && !are_phases_distinct,
     }
 }
 
@@ -120,26 +123,72 @@ pub(super) fn assign_relays(plans: &[&Plan], roles: &RecentRelayRoles, is_first_
     if is_first_due {
         forwarders[0].clear();
     }
-    let mut requests = Vec::new();
+    let mut claims = Vec::new();
     for (index, plan) in plans.iter().enumerate().filter(|(_, plan)| !plan.predates_mailbox()) {
-        let needs_all = plan.scope == Scope::All && get_priority(plan) != FetchPriority::None;
+        let has_priority = get_priority(plan) != FetchPriority::None;
         for relay in list_destinations(plan) {
+            let Some(operator) = plan.directory.get_operator(relay) else { continue };
             let has_acknowledgement = plan.acknowledgements.iter().any(|entry| entry.relay == relay);
-            let is_needed = needs_all || plan.is_first_choice(relay) || has_acknowledgement;
-            requests.push(((plan.has_low_priority(relay) && !has_acknowledgement, !is_needed), index, relay));
+            let is_needed =
+                (has_priority && plan.scope == Scope::All) || plan.is_first_choice(relay) || has_acknowledgement;
+            let is_repeated = plan.has_low_priority(relay) && !has_acknowledgement;
+            let is_exclusive = has_priority && is_needed && !is_repeated;
+            claims.push(Claim { is_repeated, is_optional: !is_needed, index, relay, operator, is_exclusive });
         }
     }
     // Every address gets its likely holders before any gets the rest of its list. Repeated queries come last.
-    requests.sort_unstable();
-    let (mut assignments, mut deferred_relays) = (BTreeMap::new(), vec![Vec::new(); plans.len()]);
-    for (_, index, relay) in requests {
-        if let Some(entry) = plans[index].directory.get_relay(relay)
-            && (forwarders[index].contains(&relay) || *assignments.entry(entry.operator).or_insert(index) != index)
-        {
-            deferred_relays[index].push(relay);
-        }
+    claims.sort_unstable();
+    let is_forwarder = |claim: &Claim| forwarders[claim.index].contains(&claim.relay);
+    let owners = match_operators(plans, &claims.iter().filter(|claim| !is_forwarder(claim)).collect_vec());
+    let mut deferred_relays = vec![Vec::new(); plans.len()];
+    for claim in claims.iter().filter(|claim| is_forwarder(claim) || owners[&claim.operator] != claim.index) {
+        deferred_relays[claim.index].push(claim.relay);
     }
     deferred_relays
+}
+
+/// The request of the plan at `index` for a relay. The least one of an operator has precedence.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Claim {
+    is_repeated: bool,
+    is_optional: bool,
+    index: usize,
+    relay: RelayIndex,
+    operator: AccountId,
+    /// Whether no other plan may take the operator if this claim has precedence.
+    is_exclusive: bool,
+}
+
+/// Returns the index of the plan that gets each operator of the sorted `claims`. That is the plan with precedence,
+/// unless another one needs the operator more.
+fn match_operators(plans: &[&Plan], claims: &[&Claim]) -> BTreeMap<AccountId, usize> {
+    let first_claims: BTreeMap<_, _> = claims.iter().rev().map(|&claim| (claim.operator, claim)).collect();
+    // A plan takes its own operators first, and then those that other plans need least.
+    let list_operators = |index: usize, is_accepted: &dyn Fn(RelayIndex) -> bool| {
+        let claims = claims.iter().filter(|claim| claim.index == index && !claim.is_repeated);
+        let claims = claims.filter(|claim| is_accepted(claim.relay) && !plans[index].is_deferred(claim.relay));
+        let rivals = claims.map(|claim| first_claims[&claim.operator]);
+        let rivals = rivals.filter(|rival| rival.index == index || !rival.is_exclusive);
+        let rivals = rivals.sorted_by_key(|&rival| (rival.index != index).then_some(Reverse(rival)));
+        rivals.map(|rival| rival.operator).unique().collect_vec()
+    };
+    let (mut matching, mut matched_counts) = (Matching::new(), vec![0; plans.len()]);
+    for (index, plan) in plans.iter().enumerate().filter(|(_, plan)| plan.scope != Scope::Top(0)) {
+        let Coding { required_count, fragment_count } = plan.coding();
+        // So many first choices include an honest holder of each envelope, and rebuild it if none lies.
+        let count = required_count.max(fragment_count - required_count + 1).into();
+        if matching.add_demand(index, &list_operators(index, &|relay| plan.is_first_choice(relay)), count) {
+            matched_counts[index] = count;
+        }
+    }
+    for (index, plan) in plans.iter().enumerate().filter(|(_, plan)| plan.scope == Scope::All) {
+        let is_candidate = |relay| plan.is_unread_candidate(relay) && !plan.has_low_priority(relay);
+        let candidate_count = plan.list_relays().into_iter().filter(|&relay| is_candidate(relay)).count();
+        let count = candidate_count.saturating_sub(plan.count_deferrable_candidates() + matched_counts[index]);
+        matching.add_demand(index, &list_operators(index, &is_candidate), count);
+    }
+    let find_owner = |(operator, claim): (_, &Claim)| (operator, matching.find_owner(operator).unwrap_or(claim.index));
+    first_claims.into_iter().map(find_owner).collect()
 }
 
 /// Returns the relays of `plan` whose operator is a guard or a middle of the client. Near expiry these are at most k-1

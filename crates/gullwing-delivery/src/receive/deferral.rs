@@ -77,6 +77,14 @@ pub(super) fn defer_acknowledgements(
     DEFERRALS.put(transaction, &address, &Deferral { withholds_acknowledgements: true, ..deferral })
 }
 
+/// Records that the withheld acknowledgements of `address` were sent. Its relays stay deferred.
+pub(super) fn end_withholding(receiver: &Receiver<'_>, address: AddressId) -> Result<(), StoreError> {
+    receiver.store().write(|transaction| match DEFERRALS.get(transaction, &address)? {
+        Some(stored) => DEFERRALS.put(transaction, &address, &Deferral { withholds_acknowledgements: false, ..stored }),
+        None => Ok(()),
+    })
+}
+
 /// Gives each deferral that is due a new delay, before a round that directly follows another. That round would
 /// otherwise ask the deferred relays just after they have met the client in another role.
 pub(super) fn resample_due_times(receiver: &Receiver<'_>) -> Result<(), StoreError> {

@@ -48,7 +48,15 @@ pub(super) struct DeferredFetch {
     /// The time until it is due, or a new random delay if that has passed: it must not coincide with another fetch.
     pub delay: Duration,
     is_overdue: bool,
+    /// Whether it starts without its delay, so that its relays could link it to the round before it.
+    is_expedited: bool,
     pub may_hide_messages: bool,
+}
+
+impl DeferredFetch {
+    fn skip_delay(&mut self) {
+        (self.delay, self.is_expedited) = (Duration::ZERO, true);
+    }
 }
 
 /// What the rounds of one attempt share with its deferred fetches.
@@ -90,6 +98,7 @@ impl Receiver<'_> {
             address,
             delay: sample_delay(self, address.epoch),
             is_overdue: false,
+            is_expedited: false,
             may_hide_messages,
         };
         Ok(fetches.into_iter().map(build_fetch).collect())
@@ -160,7 +169,13 @@ impl Receiver<'_> {
             let remaining_delay = deferral.get_remaining_delay(self);
             let is_overdue = remaining_delay.is_zero();
             let delay = if is_overdue { sample_delay(self, address.epoch) } else { remaining_delay };
-            DeferredFetch { address, delay, is_overdue, may_hide_messages: deferral.may_hide_messages }
+            DeferredFetch {
+                address,
+                delay,
+                is_overdue,
+                is_expedited: false,
+                may_hide_messages: deferral.may_hide_messages,
+            }
         });
         Ok(fetches.collect())
     }
@@ -216,7 +231,7 @@ impl Receiver<'_> {
             (is_urgent(fetch) && epoch < calendar.get_epoch(now))
                 || (fetch.may_hide_messages && calendar.expires_within(epoch, EXPIRY_MARGIN_EPOCHS, now))
         });
-        fetches.iter_mut().for_each(|fetch| fetch.delay = Duration::ZERO);
+        fetches.iter_mut().for_each(DeferredFetch::skip_delay);
         self.run_fetches(&fetches, PollMode::Routine, timeout).await
     }
 
@@ -245,7 +260,7 @@ impl Receiver<'_> {
         let (mut fetches, later_fetches): (Vec<_>, Vec<_>) =
             fetches.into_iter().partition(|fetch| fetch.delay < max_delay);
         if mode == PollMode::Immediate {
-            fetches.iter_mut().for_each(|fetch| fetch.delay = Duration::ZERO);
+            fetches.iter_mut().for_each(DeferredFetch::skip_delay);
         } else if let Some(duration) = fetches.iter().map(|fetch| fetch.delay).max() {
             let may_deliver_messages = fetches.iter().any(|fetch| fetch.may_hide_messages);
             self.inbox.handle_event(ReceiveEvent::Waiting(OverlapWait { duration, may_deliver_messages }))?;
@@ -300,7 +315,8 @@ impl Receiver<'_> {
             Box::pin(self.synchronize_router(limit.get_remaining_time() / 2)).await;
         }
         let (start_time, is_time_checked) = (self.router().now(), self.router().get_checked_time().is_some());
-        let mut report = FetchRound::open_deferred(self, mode, address)?.fetch_messages(limit).await?;
+        let prefers_release = fetch.is_expedited && !fetch.may_hide_messages;
+        let mut report = FetchRound::open_deferred(self, mode, address, prefers_release)?.fetch_messages(limit).await?;
         let has_expired_in_sleep = self.router().get_checked_time_at(&scheduled_at).is_none()
             && address.epoch < self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
         report = report.merge(FetchReport::new(!fetch.may_hide_messages || (is_time_checked && !has_expired_in_sleep)));

@@ -11,6 +11,7 @@ use gullwing_protocol::placement::{Placement, REPAIR_DURATION, compute_placement
 use gullwing_protocol::time::{Calendar, Epoch, Timestamp};
 use gullwing_routing::Priority;
 use gullwing_runtime::store::{StoreError, Transaction};
+use itertools::Itertools as _;
 use rand::RngExt as _;
 
 use super::acknowledgement::Acknowledgement;
@@ -172,6 +173,8 @@ pub(crate) struct Plan {
     has_due_search: bool,
     /// Whether the guards of a reply are deferred, so that it needs no others.
     pub avoids_reply_guards: bool,
+    /// Whether it sends the acknowledgements that its deferral has withheld.
+    pub releases_acknowledgements: bool,
     /// The relays that this fetch must not ask.
     pub deferral: Option<Deferral>,
     /// The stored deferral, if it no longer applies. This fetch completes what it left undone.
@@ -330,6 +333,40 @@ impl Plan {
         self.ended_deferral = Some(deferral);
     }
 
+    /// Reduces a deferred fetch that cannot wait to the acknowledgements of the relays that are not deferred, unless the
+    /// others may hide a message or keep one. A deferred holder then gets its tombstone from its peers, and no receipt.
+    pub(super) fn release_acknowledgements(&mut self) {
+        let deferral = self.deferral.as_ref().or(self.ended_deferral.as_ref());
+        let Some(deferral) = deferral.filter(|deferral| self.can_omit_relays(deferral)).cloned() else {
+            return self.end_deferral();
+        };
+        self.ended_deferral = None;
+        self.deferral = Some(Deferral { withholds_acknowledgements: false, ..deferral });
+        (self.scope, self.departures) = (Scope::Top(0), Departures::default());
+        (self.releases_acknowledgements, self.is_exhaustive) = (true, false);
+    }
+
+    /// Returns whether no message needs the relays of `deferral`, for its delivery or for its deletion.
+    fn can_omit_relays(&self, deferral: &Deferral) -> bool {
+        let is_holder = |relay: &&RelayIndex| {
+            self.is_first_choice(**relay) || self.acknowledgements.iter().any(|entry| entry.relay == **relay)
+        };
+        let envelopes = self.acknowledgements.iter().into_group_map_by(|entry| entry.envelope_id);
+        !deferral.may_hide_messages
+            && deferral.relays.iter().filter(is_holder).count() < self.coding().required_count.into()
+            && envelopes.values().all(|entries| entries.iter().any(|entry| !deferral.relays.contains(&entry.relay)))
+    }
+
+    /// Returns whether `relay` is an active member without a final response.
+    pub(super) fn is_unread_candidate(&self, relay: RelayIndex) -> bool {
+        is_relay_active(&self.directory, relay) && !self.has_final_response(relay)
+    }
+
+    /// Returns how many unread candidates a complete listing may omit.
+    pub(super) fn count_deferrable_candidates(&self) -> usize {
+        usize::from(self.coding().required_count) - 1 - self.departures.unconfirmed_count
+    }
+
     pub(crate) fn is_deferred(&self, relay: RelayIndex) -> bool {
         self.deferral.as_ref().is_some_and(|deferral| deferral.relays.contains(&relay))
     }
@@ -388,6 +425,7 @@ impl Plan {
             has_due_search: false,
             ended_deferral: None,
             avoids_reply_guards: false,
+            releases_acknowledgements: false,
             scope: Scope::Top(0),
             deferral,
             address,

@@ -15,8 +15,9 @@ pub enum PollMode {
     /// Every relay that may hold a fragment, after updating the clock and the directory. It waits for the deferred
     /// relays, which can take 10 minutes, and reports that with a `Waiting` event.
     Full,
-    /// As `Full`, but nothing is deferred. A relay that has two roles can then link the addresses to each other or to
-    /// the device. It is for a device that is about to lose its connection for days.
+    /// As `Full`, but it does not wait. It asks the deferred relays at once if they may hide a message, which lets them
+    /// link the addresses to each other or to the device, and otherwise omits them. It is for a device that is about to
+    /// lose its connection for days.
     Immediate,
 }
 

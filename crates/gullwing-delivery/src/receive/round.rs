@@ -69,30 +69,40 @@ impl<'a> FetchRound<'a> {
         let (mut round, mut plans) = Self::load(receiver, purpose, is_selected)?;
         plans.iter_mut().for_each(edit_plan);
         let avoids_overlaps = receiver.router().options().avoids_overlaps;
-        let is_immediate = !avoids_overlaps || purpose == Purpose::Poll(PollMode::Immediate);
         let Schedule { plans, due_epoch, mut needs_assignment } =
-            schedule_plans(plans, purpose, is_immediate, receiver.parameters().calendar, round.planned_at);
+            schedule_plans(plans, purpose, !avoids_overlaps, receiver.parameters().calendar, round.planned_at);
         let reply_phase = ReplyPhase::default();
         // Opening a fetch records its guard and its middle as contacts.
         for (plan, phase) in plans {
             let phase = if avoids_overlaps { phase } else { Some((plan.address.epoch + 1).phase()) };
             let substitute = phase.and_then(|phase| receiver.router().find_substitute_phase(phase, plan.address.epoch));
             // The substitute may store another address of the round.
-            needs_assignment |= substitute.is_some() && !is_immediate;
+            needs_assignment |= substitute.is_some() && avoids_overlaps;
             round.fetches.push(AddressFetch::open(receiver, plan, substitute.or(phase), reply_phase.clone()));
         }
         if needs_assignment {
             let list_overlaps = |fetch: &AddressFetch<'_>| {
                 list_destinations(&fetch.plan).filter_map(|relay| Some((relay, fetch.get_overlap(relay)?))).collect()
             };
+            // An immediate poll may ask any relay of some addresses, so its reply must be able to use either phase.
+            let is_immediate = purpose == Purpose::Poll(PollMode::Immediate);
+            let forwarding_epoch = receiver.parameters().calendar.get_newest_open_epoch(round.planned_at) + 1;
+            let delivery_epoch = if is_immediate { Some(forwarding_epoch) } else { due_epoch };
             let roles = RecentRelayRoles {
                 overlaps: round.fetches.iter().map(list_overlaps).collect(),
-                reply_guard_operators: receiver.router().list_reply_guard_operators(due_epoch),
+                reply_guard_operators: receiver.router().list_reply_guard_operators(delivery_epoch),
             };
             let plans: Vec<_> = round.fetches.iter().map(|fetch| &fetch.plan).collect();
             let deferred_relays = assign_relays(&plans, &roles, due_epoch.is_some());
             for (index, (fetch, relays)) in round.fetches.iter_mut().zip(deferred_relays).enumerate() {
-                let may_ask_reply_guards = (index == 0 && due_epoch.is_some()) || fetch.plan.is_near_expiry();
+                // A deferred fetch would follow at once, and only add a round trip.
+                let candidate_count = relays.iter().filter(|&&relay| fetch.plan.is_unread_candidate(relay)).count();
+                if is_immediate && candidate_count > fetch.plan.count_deferrable_candidates() {
+                    fetch.plan.end_deferral();
+                    continue;
+                }
+                let may_ask_reply_guards =
+                    is_immediate || (index == 0 && due_epoch.is_some()) || fetch.plan.is_near_expiry();
                 fetch.plan.avoids_reply_guards = !may_ask_reply_guards;
                 defer_relays(receiver, &mut fetch.plan, relays)?;
             }
@@ -122,15 +132,21 @@ impl<'a> FetchRound<'a> {
         Ok(())
     }
 
-    /// Plans a fetch to `address` alone, which asks its deferred relays.
+    /// Plans a fetch to `address` alone, which asks its deferred relays. If `prefers_release`, it asks them only if they
+    /// may hide a message.
     pub(super) fn open_deferred(
         receiver: &'a Receiver<'a>,
         mode: PollMode,
         address: AddressId,
+        prefers_release: bool,
     ) -> Result<Self, StoreError> {
         let (mut round, plans) = Self::load(receiver, Purpose::Poll(mode), |other| *other == address)?;
         for mut plan in plans {
-            plan.end_deferral();
+            if prefers_release {
+                plan.release_acknowledgements()
+            } else {
+                plan.end_deferral()
+            }
             round.fetches.push(AddressFetch::open(receiver, plan, None, ReplyPhase::default()));
         }
         Ok(round)

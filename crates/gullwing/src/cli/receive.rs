@@ -42,7 +42,7 @@ pub(super) struct ReceiveArguments {
     /// Keep running, and print messages as they arrive
     #[arg(long)]
     follow: bool,
-    /// Ask every relay at once, even one that can then link your addresses to each other or to this device
+    /// Do not wait. A relay that a message needs is asked at once, even if it can then link your addresses or this device
     #[arg(long, conflicts_with = "follow")]
     no_wait: bool,
     /// Poll only this mailbox, without waiting for the sake of the others. Poll those minutes apart
@@ -365,7 +365,7 @@ fn describe_wait(OverlapWait { duration, may_deliver_messages }: OverlapWait) ->
     format!(
         "Waiting {} min {} s to ask relays that could otherwise link your addresses by timing. {remainder}\n\
          If you interrupt, the next `receive` continues with all that has not expired.\n\
-         `receive --no-wait` gives up this protection.",
+         `receive --no-wait` gives up this protection where a message needs that.",
         duration_s / 60,
         duration_s % 60
     )

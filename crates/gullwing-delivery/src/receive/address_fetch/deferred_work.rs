@@ -7,7 +7,7 @@ use super::AddressFetch;
 use super::source::FetchSource;
 use crate::receive::acknowledgement::Acknowledgement;
 use crate::receive::assembler::Assembly;
-use crate::receive::deferral::DEFERRALS;
+use crate::receive::deferral::{DEFERRALS, end_withholding};
 use crate::receive::plan::Scope;
 use crate::receive::retry_schedule::RetrySchedule;
 
@@ -45,7 +45,9 @@ impl AddressFetch<'_> {
     }
 
     fn withhold_acknowledgements(&mut self) {
-        self.plan.deferral.iter_mut().for_each(|deferral| deferral.withholds_acknowledgements = true);
+        if let Some(deferral) = &mut self.plan.deferral {
+            deferral.withholds_acknowledgements |= !self.plan.releases_acknowledgements;
+        }
     }
 
     /// Those of `entries` that must wait stay in the store. One of a cover envelope leaves no tombstone.
@@ -93,12 +95,15 @@ impl AddressFetch<'_> {
     /// Stores what is left for the deferred fetch, or deletes the deferral that this fetch has completed.
     pub(super) fn save_deferral(&mut self) -> Result<(), StoreError> {
         let (may_hide_messages, address) = (self.may_have_hidden_messages(), self.plan.address);
+        // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
+        let is_offline = self.has_failure && !self.has_response();
+        if self.plan.releases_acknowledgements && !is_offline {
+            return end_withholding(self.receiver, address);
+        }
         if let Some(deferral) = &mut self.plan.deferral {
             deferral.may_hide_messages |= may_hide_messages;
             return if deferral.needs_fetch() { deferral.save(self.receiver, address) } else { Ok(()) };
         }
-        // Withheld acknowledgements have holders that answered before, so silence means that the device is offline.
-        let is_offline = self.has_failure && !self.has_response();
         match self.plan.ended_deferral.take_if(|deferral| !(is_offline && deferral.withholds_acknowledgements)) {
             Some(_) => self.receiver.store().write(|transaction| DEFERRALS.delete(transaction, &address).map(drop)),
             None => Ok(()),

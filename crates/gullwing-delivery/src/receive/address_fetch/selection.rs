@@ -1,7 +1,7 @@
 //! Which relays a fetch asks next.
 //!
 //! Deferred relays are never asked. A relay that *overlaps* without being deferred, as after a failover or in an
-//! immediate poll, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
+//! immediate poll that needs it, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
 //! would tell it the time of the deletion anyway.
 
 use gullwing_routing::Overlap;
