@@ -31,10 +31,13 @@ pub(super) fn check_input(bytes: &[u8]) -> bool {
     });
     let invitation = Invitation::parse(&checksummed_text.unwrap_or_else(|| String::from_utf8_lossy(bytes).into()))
         .inspect(|invitation| assert!(invitation.link.route.is_valid()));
-    // An instruction of release 0.4.0 lacks the last fields, which decode as zeros.
+    // An update or report of release 0.4.0 lacks the last fields, which decode as zeros.
     let instruction = borsh::from_slice::<Instruction>(bytes).inspect(|instruction| {
         let encoding = encode_value(instruction);
-        assert!(encoding.strip_prefix(bytes).is_some_and(|rest| rest.iter().all(|byte| *byte == 0)));
+        let rest = encoding.strip_prefix(bytes).expect("the encoding starts with the input");
+        let has_appended_fields = matches!(instruction, Instruction::GroupUpdate(_) | Instruction::MemberReport(_));
+        assert!(rest.iter().all(|byte| has_appended_fields && *byte == 0));
+        assert!(decode_canonical::<Instruction>(&encoding).is_some());
     });
     descriptor.is_some() || chunk.is_some() || invitation.is_ok() || instruction.is_ok()
 }
