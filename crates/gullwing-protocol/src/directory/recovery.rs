@@ -1,6 +1,7 @@
 //! The verification of a directory's recoveries, and the group key that they leave valid.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::{Directory, DirectoryView};
 use crate::certificate::GroupKey;
@@ -73,6 +74,14 @@ impl DirectoryView {
     /// Returns the key that certifies this version, and the beacons and ledger state of its time. No other is valid.
     pub fn group_key(&self) -> &GroupKey {
         self.directory().recoveries().last().map_or(self.founding_group_key(), |recovery| &recovery.request.group_key)
+    }
+
+    /// Returns each key that a recovery has replaced, oldest first, and the time before which that recovery was invalid.
+    pub fn list_replaced_keys(&self) -> impl Iterator<Item = (&GroupKey, Timestamp)> {
+        let requests = self.directory().recoveries().iter().map(|recovery| &recovery.request);
+        let keys = [self.founding_group_key()].into_iter().chain(requests.clone().map(|request| &request.group_key));
+        let get_delay = |basis: &RecoveryBasis| Duration::from_secs(basis.quorum().delay_s.into());
+        keys.zip(requests.map(move |request| request.basis.timestamp() + get_delay(&request.basis)))
     }
 
     /// Returns those of `recoveries` that follow this version's.

@@ -12,10 +12,15 @@ use parking_lot::Mutex;
 const FILE_NAME: &str = "credits";
 const FILE_PREFIX: [u8; 20] = *b"gullwing-credits-v1:";
 
-/// Returns `None` unless `bytes` are well-formed and certified with the group key of `view`.
+/// Returns `None` unless `bytes` are well-formed and certified with a key of `view`. A recovery raises the height to
+/// its time in milliseconds, so a replaced key, which may be stolen, counts only for a state from before its replacement.
 pub(super) fn decode_credits(bytes: &[u8], view: &DirectoryView) -> Option<CertifiedCredits> {
     let credits = borsh::from_slice::<CertifiedCredits>(bytes).ok()?;
-    credits.verify(view.network_id(), view.group_key()).is_ok().then_some(credits)
+    let replaced_keys = view.list_replaced_keys().filter(|(_, replaced_at)| credits.summary().height < replaced_at.0);
+    let mut keys = [view.group_key()].into_iter().chain(replaced_keys.map(|(key, _)| key));
+    let is_certified = keys.any(|key| credits.verify(view.network_id(), key).is_ok());
+    drop(keys);
+    is_certified.then_some(credits)
 }
 
 pub(super) struct CreditsFile {
@@ -31,7 +36,7 @@ impl CreditsFile {
         Self { path: data_directory.join(FILE_NAME), credits: Mutex::default(), write_lock: Mutex::default() }
     }
 
-    /// Reads the file. The next certified state replaces one that is missing, damaged or of another key than `view`.
+    /// Reads the file. The next certified state replaces one that is missing, damaged or of a key that `view` lacks.
     pub(super) fn load_credits(&self, view: &DirectoryView) -> Result<(), FileError> {
         let (_guard, path) = (self.write_lock.lock(), &self.path);
         let bytes = std::fs::read(path).unwrap_or_default();

@@ -331,19 +331,37 @@ async fn a_participant_with_the_greatest_restart_number_can_only_abort_a_recover
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_second_recovery_needs_only_identity_keys_and_the_directory() {
+    assert_eq!(recover_twice(false).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_recovery_keeps_the_balances_of_credits_from_before_the_first() {
+    assert_eq!(recover_twice(true).await, 1);
+}
+
+/// Grants a unit, and loses nearly every file between two recoveries. Returns the units that stay granted.
+async fn recover_twice(restores_credits: bool) -> u64 {
     let mut committee = TestCommittee::start_with_quorum().await;
+    let initial_treasury = committee.fetch_summary().await.treasury;
+    committee.grant_unit(&ALL[..3], 1).await;
+    committee.wait_for_field(ALL, "height", committee.fetch_summary().await.height + 2).await;
     committee.lose_validators(&ALL[2..], &ALL[..2]).await;
+    let credits = fs::read(committee.get_path(0, "credits")).unwrap();
     committee.recover_ledger(ALL).await;
     let view = committee.wait_for_directory(|view| view.directory().recoveries().len() == 1).await;
     committee.lose_validators(&ALL[2..], &ALL[..2]).await;
     committee.erase_states(&ALL[..2]);
     for index in 0..2 {
+        fs::remove_dir_all(committee.get_path(index, "debit-logs")).unwrap();
         for entry in fs::read_dir(committee.validators[index].path()).unwrap().map(Result::unwrap) {
             if !["identity.key", "config.toml", "network.toml"].iter().any(|name| entry.file_name() == *name) {
                 fs::remove_file(entry.path()).unwrap();
             }
         }
         fs::write(committee.get_path(index, "network.directory"), view.encode_file()).unwrap();
+    }
+    if restores_credits {
+        fs::write(committee.get_path(0, "credits"), credits).unwrap();
     }
     let members = [0, 1, committee.add_candidate(), committee.add_candidate()];
     let prepared = committee.prepare_request(&members, Some(0)).await;
@@ -352,8 +370,12 @@ async fn a_second_recovery_needs_only_identity_keys_and_the_directory() {
     let new_view = committee.wait_for_directory(|view| view.directory().recoveries().len() == 2).await;
     assert!(new_view.version() > view.version() && new_view.directory().relays.len() == view.directory().relays.len());
     view.check_successor(&new_view, Timestamp(u64::MAX / 2)).unwrap();
+    let ledger = LedgerClient::without_identity(committee.genesis.clone(), Host::default());
+    ledger.adopt_directory(&new_view);
+    let treasury = ledger.query_state(Query::Summary).await.unwrap().summary.treasury;
     committee.grant_unit(&members[1..], 0).await;
     committee.stop_validators(&members).await;
+    initial_treasury - treasury
 }
 
 /// Only validator 0 had saved the handover when a new validator was lost.
