@@ -8,6 +8,8 @@ use crate::store::{Index, StoreError, Table, Transaction};
 
 const UNLISTED_MESSAGES: Table<MessageId, UnlistedMessage> = Table::backed_up("unlisted_messages");
 const IDS_BY_PARENT: Index<MessageId, MessageId> = Index::backed_up("unlisted_ids_by_parent");
+/// The copies that their recipients may acknowledge without showing them.
+const UNCONFIRMABLE_IDS: Table<MessageId, ()> = Table::backed_up("unconfirmable_copy_ids");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnlistedMessage {
@@ -65,8 +67,21 @@ impl UnlistedMessage {
     pub(crate) fn delete(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
         let parent_id = Self::load(transaction, id)?.and_then(|message| message.get_parent_id());
         parent_id.map(|parent_id| IDS_BY_PARENT.remove(transaction, &parent_id, &id)).transpose()?;
+        UNCONFIRMABLE_IDS.delete(transaction, &id)?;
         UNLISTED_MESSAGES.delete(transaction, &id).map(drop)
     }
+
+    pub(crate) fn list_all(transaction: &mut dyn Transaction) -> Result<Vec<(MessageId, Self)>, StoreError> {
+        UNLISTED_MESSAGES.list(transaction)
+    }
+}
+
+pub(crate) fn mark_unconfirmable(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    UNCONFIRMABLE_IDS.put(transaction, &id, &())
+}
+
+pub(crate) fn is_unconfirmable(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    UNCONFIRMABLE_IDS.contains(transaction, &id)
 }
 
 pub(crate) fn list_child_ids(transaction: &mut dyn Transaction, id: MessageId) -> Result<Vec<MessageId>, StoreError> {

@@ -72,6 +72,9 @@ fn describe_copy(
     let recipient =
         copy.get_membership().map_or(Ok(None), |membership| groups::find_recipient(transaction, membership))?;
     let mut delivery = compute_whole_delivery(router, transaction, entry, id, &sent)?;
+    if delivery == DeliveryState::Confirmed && unlisted::is_unconfirmable(transaction, id)? {
+        delivery = DeliveryState::Unconfirmed;
+    }
     // An invitee's device acknowledged at once under 0.4.0, also what it never showed.
     if delivery == DeliveryState::Confirmed
         && !recipient.is_some_and(|other| other.is_joined)

@@ -18,6 +18,7 @@ const CONVERSIONS: &[Conversion] = &[
     issued_routes::write_issued_routes,
     groups::record_sent_reports,
     confirmations::convert_immediate_confirmations,
+    confirmations::mark_former_members_copies,
     files::revoke_descriptor_acknowledgements,
 ];
 

@@ -78,6 +78,12 @@ fn check_upgrade(is_restored: bool) {
     let reply = gusta.run_command(&["history"]).into_iter().find(|record| record["text"] == "still disappearing");
     assert!(reply.unwrap()["expires_at_ms"].is_u64());
 
+    // Dave was removed under 0.4.0, so he cannot tell whether Gusta showed the text that she now acknowledges.
+    gusta.send_text("dave", "goodbye");
+    assert_eq!(dave.receive_texts(), ["goodbye"]);
+    let text = dave.run_command(&["history"]).into_iter().find(|record| record["text"] == "settled from dave");
+    assert_eq!(text.unwrap()["confirmed_count"], 0);
+
     let frank = get_client(&network, "frank");
     let invitation = std::fs::read_to_string(network.path().join("invitation-frank")).unwrap();
     frank.run_command(&["join", &invitation, "--name", "gusta"]);
