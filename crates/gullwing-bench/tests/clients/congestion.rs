@@ -8,7 +8,6 @@ mod validator_probes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use gullwing_bench::simulate::world::{World, WorldPlan, run_simulation};
@@ -249,15 +248,17 @@ fn relays_that_respond_late_from_their_start_accumulate_no_links() {
             let parameters = Parameters { group_count: 36, ..Parameters::new(calendar) };
             let mut world = World::new(&WorldPlan::new(0, parameters, RELAY_COUNT, 0)).unwrap();
             let routes = Arc::new(Mutex::new(BTreeMap::new()));
-            let has_dial = Arc::new(AtomicBool::new(false));
-            let tap_has_dial = Arc::clone(&has_dial);
+            let dial_times = Arc::new(Mutex::new(BTreeMap::new()));
+            let tap_dial_times = Arc::clone(&dial_times);
             let (tap_routes, end_time) = (Arc::clone(&routes), Instant::now() + 5 * MINUTE);
             world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
                 if matches!([route.source, route.destination], [Machine::Relay(_), Machine::Relay(_)]) {
                     transit.delay += Duration::from_millis(delay_ms) * (Instant::now() < end_time).into();
                     match packet {
                         Packet::Frame(_) => _ = tap_routes.lock().entry(route.link_id).or_insert(Some(route)),
-                        Packet::Handshake => tap_has_dial.store(true, Ordering::Relaxed),
+                        Packet::Handshake => {
+                            _ = tap_dial_times.lock().entry(route.link_id).or_insert((route, Instant::now()))
+                        }
                         Packet::Close => _ = tap_routes.lock().insert(route.link_id, None),
                         _ => {}
                     }
@@ -272,7 +273,18 @@ fn relays_that_respond_late_from_their_start_accumulate_no_links() {
                 // Both ends of a pair may dial.
                 assert!(link_count < 2 * RELAY_COUNT as usize, "delay_ms={delay_ms}: link_count={link_count}");
             }
-            assert!(has_dial.load(Ordering::Relaxed), "no relay has dialed: delay_ms={delay_ms}");
+            // A dial that never carries a frame costs a socket too, so the same limit applies to each minute's dials.
+            let dials = Vec::from_iter(dial_times.lock().values().copied());
+            let get_minute = |time: Instant| end_time.saturating_duration_since(time).as_secs() / 60;
+            let ends = dials
+                .iter()
+                .flat_map(|(route, time)| [route.source, route.destination].map(|end| (end, get_minute(*time))));
+            let dial_count = ends.counts().into_values().max().unwrap_or(0);
+            println!("dial_count={dial_count}");
+            assert!(
+                (1..2 * RELAY_COUNT as usize).contains(&dial_count),
+                "delay_ms={delay_ms}: dial_count={dial_count}"
+            );
             // A session may take 10 minutes to replace a link, which closes after 10 idle minutes.
             sleep(21 * MINUTE).await;
             let link_count = routes.lock().values().flatten().count();

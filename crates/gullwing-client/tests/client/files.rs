@@ -103,6 +103,15 @@ async fn a_file_is_delivered_with_its_last_envelope_in_any_order_and_confirmed_o
 
 #[tokio::test(start_paused = true)]
 async fn a_transfer_resumes_in_another_process_after_a_rollover_and_pays_once_for_each_confirmed_chunk() {
+    check_resumed_transfer(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_resumes_after_a_rollover_pays_at_most_twice_for_each_unconfirmed_chunk() {
+    check_resumed_transfer(false).await;
+}
+
+async fn check_resumed_transfer(is_confirmed: bool) {
     let (network, alice, bob) = create_mutual_contacts();
     let (file, options) = (build_file(40 * CHUNK_LENGTH), SendOptions::default());
     let cost = alice.compute_file_cost("bob", file.content.len()).unwrap();
@@ -120,11 +129,15 @@ async fn a_transfer_resumes_in_another_process_after_a_rollover_and_pays_once_fo
     assert_eq!(bob.run_poll(Full).await.delivered, []);
 
     network.lock().faults.byte_duration = Duration::ZERO;
-    bob.save_text("alice", "reply").await;
+    if is_confirmed {
+        bob.save_text("alice", "reply").await;
+    }
     skip_days(&network, 1).await;
     poll_users(&[&alice, &bob]).await;
     assert!(alice.list_outbox().unwrap().is_empty() && bob.read_file(message.id).unwrap() == file.content);
-    assert!(alice.count_tokens().unwrap() >= cost - 3 * 16, "token_count={:?}", alice.count_tokens());
+    let renewed_count = if is_confirmed { 0 } else { message.saved_length.unwrap() as usize / CHUNK_LENGTH };
+    let token_count = alice.count_tokens().unwrap();
+    assert!(token_count + 16 * (3 + renewed_count) >= cost, "token_count={token_count} renewed_count={renewed_count}");
 }
 
 #[tokio::test(start_paused = true)]

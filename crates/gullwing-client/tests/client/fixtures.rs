@@ -100,8 +100,10 @@ async fn opens_a_version_1_backup_with_an_nfd_passphrase_and_names() {
         let names = client.list_contacts().unwrap().into_iter().map(|contact| contact.name);
         assert_eq!(Vec::from_iter(names), ["Jos\u{e9}-2", "Jos\u{e9}"]);
         // A restore gives the mailbox's link a new revision.
-        let keys = *client.get_link(Some("buz\u{f3}n")).unwrap().mailbox();
-        assert_eq!(client.list_recipients("Jos\u{e9}-2").unwrap()[0].link, Some(ContactLink::from_mailbox(&keys)));
+        let link = client.get_link(Some("buz\u{f3}n")).unwrap();
+        let original = ContactLink::from_mailbox(link.mailbox());
+        assert_eq!(client.list_recipients("Jos\u{e9}-2").unwrap()[0].link, Some(original));
+        assert!(link.certificate() == original.certificate() && link.voucher.is_none() && !link.is_published);
         SqliteStore::open(directory.path(), "contrase\u{f1}a").unwrap();
     }
 }

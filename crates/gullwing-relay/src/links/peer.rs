@@ -403,7 +403,9 @@ pub(super) mod tests {
             peer.admit_request();
             let ticks =
                 (0..900).map(|_| peer.handle_tick((Instant::now() + TICK, TICK), || timeouts, &mut rand::rng()));
-            let actions = &ticks.collect::<Vec<_>>()[300..];
+            let actions = ticks.collect::<Vec<_>>();
+            assert!(actions.contains(&Some(Reconnect)), "no redial with relay_count={relay_count}");
+            let actions = &actions[300..];
             let counts =
                 [RepeatProbe, Reconnect].map(|kind| actions.iter().flatten().filter(|&action| *action == kind).count());
             assert!(expected_probes.contains(&counts[0]) && expected_redials.contains(&counts[1]), "counts={counts:?}");

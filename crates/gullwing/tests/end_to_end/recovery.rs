@@ -4,6 +4,7 @@ use std::process::Output;
 use std::time::Duration;
 
 use gullwing::provision::Role;
+use gullwing_protocol::contact_link::ContactLink;
 use serde_json::{Value, json};
 
 use crate::daemon::start_daemon;
@@ -203,6 +204,10 @@ fn a_wrong_code_changes_nothing() {
     let (bob, empty_device) = (restore_backup(&network, "new-phone"), get_empty_device(&network, "empty"));
     let (network_file, voucher) = (network.get_network_file(), network.read_voucher());
     let link = bob.get_link();
+    // A restore changes only the revision.
+    let [restored, original] =
+        [&link, &phone.get_link()].map(|text| ContactLink::parse(text, &network.genesis.compute_network_id()).unwrap());
+    assert!(restored.certificate() == original.certificate() && restored.mailbox() == original.mailbox());
     let (first_words, _) = code.rsplit_once(' ').unwrap();
     let options = ["--network", network_file.to_str().unwrap(), "--voucher", &voucher];
     for (text, expected_error) in [

@@ -137,8 +137,19 @@ fn recovers_from_an_old_backup_damaged_files_and_an_empty_disk() {
     // Each of the three losses counts like a departure until a scan has confirmed its repair, which follows the repair.
     let output = bob.get_output(&["receive"]);
     let records = parse_records(&output, if output.status.success() { 0 } else { 3 });
-    assert_eq!(Vec::from_iter(records.iter().filter_map(|record| record["text"].as_str())), ["new"]);
-    wait_until("a poll is complete", || bob.get_output(&["receive"]).status.success());
+    let [record] = records.try_into().unwrap();
+    assert_eq!((&record["status"], &record["text"]), (&"delivered".into(), &"new".into()));
+    let mut output = Some(output);
+    wait_until("a poll is complete", || {
+        let output = output.take().unwrap_or_else(|| {
+            let output = bob.get_output(&["receive"]);
+            assert!(parse_records(&output, if output.status.success() { 0 } else { 3 }).is_empty());
+            output
+        });
+        let has_warning = String::from_utf8_lossy(&output.stderr).contains("more messages may be waiting");
+        assert_eq!(has_warning, !output.status.success(), "{output:?}");
+        output.status.success()
+    });
     assert_eq!(bob.list_received_texts(), ["old", "new"]);
 }
 

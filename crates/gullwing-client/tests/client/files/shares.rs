@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use super::transit::fetch_fraction;
 use super::{build_file, count_records, save_file};
 use crate::indexes::observed_store::ObservedStore;
+use crate::moves::{deliver_envelopes, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -62,6 +63,33 @@ async fn the_files_that_fit_the_share_arrive_in_any_order_and_the_others_leave_n
         alice.resend_message(*id, TIMEOUT).await.unwrap();
         bob.run_poll(Full).await;
         assert!(bob.read_file(*id).unwrap() == file.content, "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parts_that_precede_their_chunks_first_part_have_a_share_per_stranger_and_in_total() {
+    // The index of the counter, its length, and whether a further part is kept.
+    for (index, length, is_kept) in
+        [(1, 49_u64 << 20, true), (1, 51 << 20, false), (0, 249 << 20, true), (0, 251 << 20, false)]
+    {
+        let (network, alice, bob) = create_stranger(SHARE_CHUNK_COUNT - 1).await;
+        let mut later_parts = Vec::new();
+        for difference in 0..2 {
+            save_file(&alice, "bob", &build_file(CHUNK_LENGTH - difference)).await;
+            later_parts.push(take_envelopes(&network).remove(8));
+        }
+        deliver_envelopes(&network, &bob, &later_parts[..1]).await;
+        let result = bob.store.write(|transaction| {
+            let (key, _) = transaction.list_records("unidentified_part_lengths", 2)?.remove(index);
+            transaction.put_record("unidentified_part_lengths", &key, &length.to_le_bytes())
+        });
+        result.unwrap();
+        deliver_envelopes(&network, &bob, &later_parts[1..]).await;
+        assert_eq!(
+            count_records(&bob, "partial_messages_v4"),
+            1 + usize::from(is_kept),
+            "index={index} length={length}"
+        );
     }
 }
 
