@@ -7,7 +7,7 @@ use std::time::Duration;
 use gullwing_client::PollMode::Full;
 use gullwing_client::store::{AccessMode, StoreError};
 use gullwing_client::{ClientError, ContactLink, Event, Notice, SendOptions, SendStatus};
-use gullwing_protocol::message::CHUNK_LENGTH;
+use gullwing_protocol::message::{CHUNK_LENGTH, MessageKind, MessageSeed, split_message};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::voucher::Voucher;
 use rand::SeedableRng as _;
@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use super::transit::fetch_fraction;
 use super::{build_file, count_records, save_file};
+use crate::identity::store_part;
 use crate::indexes::observed_store::ObservedStore;
-use crate::moves::{deliver_envelopes, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -68,28 +68,26 @@ async fn the_files_that_fit_the_share_arrive_in_any_order_and_the_others_leave_n
 
 #[tokio::test(start_paused = true)]
 async fn the_parts_that_precede_their_chunks_first_part_have_a_share_per_stranger_and_in_total() {
-    // The index of the counter, its length, and whether a further part is kept.
-    for (index, length, is_kept) in
-        [(1, 49_u64 << 20, true), (1, 51 << 20, false), (0, 249 << 20, true), (0, 251 << 20, false)]
+    for (is_total, length_mib, is_kept) in
+        [(false, 49_u64, true), (false, 50, false), (true, 249, true), (true, 250, false)]
     {
         let (network, alice, bob) = create_stranger(SHARE_CHUNK_COUNT - 1).await;
-        let mut later_parts = Vec::new();
-        for difference in 0..2 {
-            save_file(&alice, "bob", &build_file(CHUNK_LENGTH - difference)).await;
-            later_parts.push(take_envelopes(&network).remove(8));
-        }
-        deliver_envelopes(&network, &bob, &later_parts[..1]).await;
+        let deliver_second_part = async |number| {
+            let (seed, coding) = (MessageSeed([number; 16]), network.genesis.parameters.coding);
+            let parts = split_message(seed, MessageKind::FILE_CHUNK, network.get_time(), &[0; CHUNK_LENGTH], coding);
+            store_part(&network, &alice, &bob, "default", &parts.unwrap()[1], 5);
+            bob.run_poll(Full).await;
+        };
+        deliver_second_part(1).await;
         let result = bob.store.write(|transaction| {
-            let (key, _) = transaction.list_records("unidentified_part_lengths", 2)?.remove(index);
-            transaction.put_record("unidentified_part_lengths", &key, &length.to_le_bytes())
+            let records = transaction.list_records("unidentified_part_lengths", 2)?;
+            let (key, _) = records.iter().find(|(key, _)| (key.len() == 1) == is_total).unwrap();
+            transaction.put_record("unidentified_part_lengths", key, &(length_mib << 20).to_le_bytes())
         });
         result.unwrap();
-        deliver_envelopes(&network, &bob, &later_parts[1..]).await;
-        assert_eq!(
-            count_records(&bob, "partial_messages_v4"),
-            1 + usize::from(is_kept),
-            "index={index} length={length}"
-        );
+        deliver_second_part(2).await;
+        let record_count = count_records(&bob, "partial_messages_v4");
+        assert_eq!(record_count, 1 + usize::from(is_kept), "is_total={is_total} length_mib={length_mib}");
     }
 }
 
