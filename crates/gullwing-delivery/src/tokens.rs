@@ -12,7 +12,7 @@ use gullwing_protocol::directory::{Direction, DirectoryView};
 use gullwing_protocol::request::Refusal;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{self, SpendableToken, TokenId, is_token_valid};
-use gullwing_protocol::voucher::{IssuerFingerprint, Voucher};
+use gullwing_protocol::voucher::{Audience, IssuerFingerprint, Voucher};
 use gullwing_routing::{Router, RoutingError};
 use gullwing_runtime::store::{Record, Store, StoreError, Table, Transaction};
 use gullwing_transport::cell::ForwardFailure;
@@ -43,7 +43,7 @@ pub enum TokenError {
         /// The number of tokens needed beyond those held.
         missing_count: usize,
     },
-    /// The vouchers cannot cover the need. Nothing was redeemed.
+    /// The vouchers cannot cover the need. Nothing was redeemed, unless an issuer had reported only a bound.
     #[error("the voucher is exhausted: {missing_count} more token(s) are needed, and {remaining_count} remain")]
     VoucherExhausted {
         /// The number of tokens needed beyond those held.
@@ -260,7 +260,12 @@ impl TokenWallet {
             Ok(_) | Err(TokenError::Refused(Refusal::AllowanceExhausted)) => {}
             Err(error) => return Err(error),
         }
-        retry_during_overload(&self.router, || self.fetch_allowance(voucher, true)).await.map(drop)
+        self.announce_audience(voucher, Audience::Public).await
+    }
+
+    /// Tells the issuer who can obtain `voucher`, so that it conceals each draw from them.
+    pub async fn announce_audience(&self, voucher: Voucher, audience: Audience) -> Result<(), TokenError> {
+        retry_during_overload(&self.router, || self.fetch_allowance(voucher, audience)).await.map(drop)
     }
 
     /// Returns whether `voucher` is stored.
@@ -430,7 +435,7 @@ impl TokenWallet {
         for (voucher, quota) in
             Vec::from_iter(quotas.iter().copied().filter(|&(_, quota)| quota > 0).chain(waiting_quotas))
         {
-            let allowance = match self.fetch_allowance(voucher, false).await {
+            let allowance = match self.fetch_allowance(voucher, Audience::Private).await {
                 Ok(allowance) => allowance,
                 Err(error) => return Some(error),
             };

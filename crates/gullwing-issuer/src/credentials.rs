@@ -9,7 +9,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::VoucherSecret;
 use gullwing_protocol::token_signer::TokenSigner;
-use gullwing_protocol::voucher::Voucher;
+use gullwing_protocol::voucher::{Audience, Voucher};
 use serde::{Deserialize, Serialize};
 
 use crate::IssuerError;
@@ -40,6 +40,9 @@ pub struct VoucherTerms {
     pub daily_token_count: Option<u64>,
     /// The time from which it draws no token.
     pub expires_at: Option<Timestamp>,
+    /// The widest audience that a holder has announced.
+    #[serde(default)]
+    pub audience: Audience,
 }
 
 impl VoucherTerms {
@@ -62,6 +65,7 @@ pub struct TermsRevision {
     pub(crate) daily_token_count: u64,
     pub(crate) expires_at: u64,
     pub(crate) is_allowance_decided: bool,
+    pub(crate) audience: Audience,
 }
 
 /// Token keys and voucher quotas. Other processes may add to them while the issuer runs.
@@ -69,8 +73,8 @@ pub struct TermsRevision {
 pub trait Credentials: Send + Sync + 'static {
     /// Returns the terms of the voucher, if it exists.
     fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError>;
-    /// Gives an existing voucher the allowance of a published one, unless its sponsor has decided on an allowance.
-    fn record_publication(&self, _voucher_id: &VoucherId, _spent_count: u64) -> Result<(), IssuerError> {
+    /// Widens the audience of an existing voucher. A public one gets an allowance, unless its sponsor has decided on one.
+    fn widen_audience(&self, _voucher_id: &VoucherId, _audience: Audience, _spent_count: u64) -> Result<(), IssuerError> {
         Ok(())
     }
     /// Returns the last change of the voucher's terms, if it exists and they have changed since its creation.

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use gullwing_protocol::directory::NodeDescriptor;
 use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::IssuerKey;
+use gullwing_protocol::voucher::Audience;
 use gullwing_protocol::token_signer::TokenSigner;
 use gullwing_runtime::config::NodeAddresses;
 use gullwing_runtime::disk::SystemDisk;
@@ -159,8 +160,8 @@ impl Credentials for CredentialFiles {
         Ok(read_settings(&self.data_directory, voucher_id)?.map(|settings| settings.terms))
     }
 
-    fn record_publication(&self, voucher_id: &VoucherId, spent_count: u64) -> Result<(), IssuerError> {
-        crate::vouchers::record_publication(&self.data_directory, voucher_id, spent_count)
+    fn widen_audience(&self, voucher_id: &VoucherId, audience: Audience, spent_count: u64) -> Result<(), IssuerError> {
+        crate::vouchers::widen_audience(&self.data_directory, voucher_id, audience, spent_count)
     }
 
     fn find_revision(&self, voucher_id: &VoucherId) -> Result<Option<TermsRevision>, IssuerError> {

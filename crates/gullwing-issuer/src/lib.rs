@@ -16,6 +16,7 @@ mod journal;
 mod links;
 mod monitor;
 mod node;
+mod quota;
 mod service;
 mod vouchers;
 

@@ -11,6 +11,7 @@ use gullwing_protocol::signature::SigningKey;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::{BlindedToken, IssuerKey, IssuerKeyId};
 use gullwing_protocol::token_signer::TokenSigner;
+use gullwing_protocol::voucher::Audience;
 use gullwing_runtime::clock::Clock as _;
 use gullwing_runtime::ledger_health::LedgerMetrics;
 use gullwing_transport::corrected_clock::CorrectedClock;
@@ -23,6 +24,7 @@ use crate::checkpoint::{RevocationChecksum, compute_revocation_checksum};
 use crate::debit_log::DebitLog;
 use crate::journal::Journal;
 use crate::monitor::{Metrics, describe_loss};
+use crate::quota::Quota;
 use crate::{Credentials, IssuerError, IssuerInputs, VoucherId, VoucherTerms};
 
 /// The most tokens that one revocation debits, so that unlimited vouchers do not saturate the checkpoint.
@@ -246,8 +248,8 @@ impl Service {
             Request::IssueTokens { voucher, issuer_key_id, blinded_tokens } => {
                 self.issue_tokens((&voucher).into(), issuer_key_id, &blinded_tokens).await
             }
-            Request::GetAllowance { voucher, is_published } => {
-                self.get_allowance((&voucher).into(), is_published).await
+            Request::GetAllowance { voucher, audience } => {
+                self.get_allowance((&voucher).into(), audience).await
             }
             _ => Err(Refusal::Invalid),
         };
@@ -267,22 +269,18 @@ impl Service {
         Ok(terms)
     }
 
-    async fn get_allowance(&self, voucher_id: VoucherId, is_published: bool) -> Result<Response, Refusal> {
+    async fn get_allowance(&self, voucher_id: VoucherId, audience: Audience) -> Result<Response, Refusal> {
         let mut terms = self.find_terms(voucher_id).await?;
-        if is_published {
+        if audience != Audience::Private {
             let credentials = Arc::clone(&self.credentials);
             let spent_count = self.journal.lock_state().accounts().get_spent_count(&voucher_id);
             let result =
-                tokio::task::spawn_blocking(move || credentials.record_publication(&voucher_id, spent_count)).await;
+                tokio::task::spawn_blocking(move || credentials.widen_audience(&voucher_id, audience, spent_count)).await;
             result.map_err(report_storage_failure)?.map_err(report_storage_failure)?;
             terms = self.find_terms(voucher_id).await?;
         }
-        let state = self.journal.lock_state();
-        let (_, refusal) =
-            self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, self.clock.get_steady_time());
-        let unspent_count = terms.token_count.saturating_sub(state.accounts().get_spent_count(&voucher_id));
-        let daily_count = terms.daily_token_count.filter(|_| refusal == Refusal::AllowanceExhausted);
-        Ok(Response::Allowance(daily_count.map(|count| count.min(unspent_count))))
+        let quota = self.compute_quota(self.journal.lock_state().accounts(), &voucher_id, &terms);
+        Ok(Response::Allowance(quota.report_allowance()))
     }
 
     async fn issue_tokens(
@@ -293,13 +291,12 @@ impl Service {
     ) -> Result<Response, Refusal> {
         let terms = self.find_terms(voucher_id).await?;
         if blinded_tokens.is_empty() {
-            let (state, now) = (self.journal.lock_state(), self.clock.get_steady_time());
-            let remaining_count = match self.count_drawable_tokens(state.accounts(), &voucher_id, &terms, now) {
-                (0, Refusal::VoucherExhausted) => 0,
-                (0, refusal) => return Err(refusal),
-                (count, _) => count,
-            };
-            return Ok(Response::Tokens { signatures: Vec::new(), remaining_count });
+            let quota = self.compute_quota(self.journal.lock_state().accounts(), &voucher_id, &terms);
+            if quota.drawable_count == 0 && quota.refusal != Refusal::VoucherExhausted {
+                return Err(quota.refusal);
+            }
+            let (remaining_count, bound_epoch) = quota.report_remaining_count(0);
+            return Ok(Response::Tokens { signatures: Vec::new(), remaining_count, bound_epoch });
         }
         if self.is_suspended() {
             return Err(Refusal::IssuerSuspended);
@@ -313,7 +310,7 @@ impl Service {
         {
             return Err(Refusal::Invalid);
         }
-        let remaining_count = self.debit_voucher(voucher_id, &terms, key.epoch, blinded_tokens)?;
+        let (remaining_count, bound_epoch) = self.debit_voucher(voucher_id, &terms, key.epoch, blinded_tokens)?;
         // A retry also waits here, because the debit of its first attempt may not be durable yet.
         self.journal.commit_changes().await.map_err(report_storage_failure)?;
         self.debit_log.replicate_voucher(voucher_id).await.map_err(|_| Refusal::StorageFailure)?;
@@ -321,44 +318,33 @@ impl Service {
         let _permit = self.signing_permits.acquire().await;
         tokio::task::yield_now().await;
         let signatures = blinded_tokens.iter().map(|token| signer.sign_blinded(token)).collect::<Result<_, _>>();
-        Ok(Response::Tokens { signatures: signatures.map_err(|_| Refusal::Overloaded)?, remaining_count })
+        Ok(Response::Tokens { signatures: signatures.map_err(|_| Refusal::Overloaded)?, remaining_count, bound_epoch })
     }
 
-    /// Returns how many tokens the voucher can draw at `now`, and the refusal of a request for more.
-    fn count_drawable_tokens(
-        &self,
-        accounts: &Accounts,
-        voucher_id: &VoucherId,
-        terms: &VoucherTerms,
-        now: Timestamp,
-    ) -> (u64, Refusal) {
-        let unspent_count = terms.token_count.saturating_sub(accounts.get_spent_count(voucher_id));
-        match accounts.count_allowed_tokens(voucher_id, terms, self.genesis.parameters.calendar.get_epoch(now)) {
-            _ if terms.is_expired(now) => (0, Refusal::VoucherExpired),
-            Some(allowed_count) if allowed_count < unspent_count => (allowed_count, Refusal::AllowanceExhausted),
-            _ => (unspent_count, Refusal::VoucherExhausted),
-        }
+    fn compute_quota(&self, accounts: &Accounts, voucher_id: &VoucherId, terms: &VoucherTerms) -> Quota {
+        Quota::compute(accounts, (voucher_id, terms), &self.genesis.parameters.calendar, self.clock.get_steady_time())
     }
 
-    /// Debits the tokens that have not been debited before, and returns how many more the voucher can draw now.
+    /// Debits the tokens that have not been debited before, and returns [`Quota::report_remaining_count`].
     fn debit_voucher(
         &self,
         voucher_id: VoucherId,
         terms: &VoucherTerms,
         epoch: Epoch,
         blinded_tokens: &[BlindedToken],
-    ) -> Result<u64, Refusal> {
+    ) -> Result<(u64, Option<Epoch>), Refusal> {
         let mut digests: BTreeSet<_> = blinded_tokens.iter().map(|token| self.compute_digest(token)).collect();
         let mut state = self.journal.remove_debited_digests(epoch, &mut digests);
         let accounts = state.accounts();
         let debit_count = digests.len() as u64;
-        let (quota, now) = (terms.token_count, self.clock.get_steady_time());
-        let (drawable_count, refusal) = self.count_drawable_tokens(accounts, &voucher_id, terms, now);
-        let remaining_count = drawable_count.checked_sub(debit_count).ok_or(refusal)?;
-        let unspent_count = quota.saturating_sub(accounts.get_spent_count(&voucher_id)) - debit_count;
+        let (quota, now) = (self.compute_quota(accounts, &voucher_id, terms), self.clock.get_steady_time());
+        if debit_count > quota.drawable_count {
+            return Err(quota.refusal);
+        }
+        let unspent_count = quota.unspent_count - debit_count;
         // Whether the voucher has these tokens left is unknown, so the client is told to retry.
         // A lost revocation debited the quota only up to `MAX_REVOKED_COUNT`, so the excess is no evidence against one.
-        let excess_count = quota.saturating_sub(MAX_REVOKED_COUNT);
+        let excess_count = terms.token_count.saturating_sub(MAX_REVOKED_COUNT);
         if debit_count > 0 && unspent_count.saturating_sub(excess_count) < accounts.get_lost_count() {
             return Err(Refusal::Overloaded);
         }
@@ -368,14 +354,13 @@ impl Service {
             return Err(if self.is_key_replaced(epoch, now) { Refusal::UnknownIssuerKey } else { Refusal::Overloaded });
         }
         if debit_count > 0 {
-            let current_epoch = self.genesis.parameters.calendar.get_epoch(now);
-            if terms.daily_token_count.is_some() && accounts.get_allowance_start(&voucher_id, current_epoch).is_none() {
-                state.record_change(Change::AllowanceStart { voucher_id, epoch: current_epoch });
+            if quota.needs_epoch_start() && accounts.get_allowance_start(&voucher_id, quota.epoch).is_none() {
+                state.record_change(Change::AllowanceStart { voucher_id, epoch: quota.epoch });
             }
             state.record_change(Change::Debit { voucher_id, epoch, digests });
             self.metrics.issued_tokens.inc_by(debit_count);
         }
-        Ok(remaining_count)
+        Ok(quota.report_remaining_count(debit_count))
     }
 
     fn compute_digest(&self, blinded_token: &BlindedToken) -> TokenDigest {

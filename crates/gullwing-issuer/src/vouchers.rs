@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use gullwing_protocol::time::{Epoch, Timestamp};
-use gullwing_protocol::voucher::Voucher;
+use gullwing_protocol::voucher::{Audience, Voucher};
 use gullwing_runtime::clock::{Clock as _, SystemClock};
 use gullwing_runtime::files::{self, FileError, WithPath as _};
 use serde::{Deserialize, Serialize};
@@ -122,6 +122,7 @@ pub(crate) fn read_revision(data_directory: &Path, id: &VoucherId) -> Result<Opt
                 daily_token_count: terms.daily_token_count.unwrap_or(0),
                 expires_at: terms.expires_at.map_or(0, |time| time.0.max(1)),
                 is_allowance_decided,
+                audience: terms.audience,
             })
         },
     ))
@@ -136,11 +137,12 @@ pub(crate) fn restore_revision(
     let Some(settings) = read_settings(data_directory, id)?.filter(|settings| settings.changed_at < changed_at) else {
         return Ok(());
     };
-    let TermsRevision { token_count, daily_token_count, expires_at, is_allowance_decided, .. } = revision;
+    let TermsRevision { token_count, daily_token_count, expires_at, is_allowance_decided, audience, .. } = revision;
     let terms = VoucherTerms {
         token_count,
         daily_token_count: (daily_token_count > 0).then_some(daily_token_count),
         expires_at: (expires_at > 0).then_some(Timestamp(expires_at)),
+        audience: audience.max(settings.terms.audience),
     };
     write_settings(data_directory, id, VoucherSettings { terms, is_allowance_decided, changed_at, ..settings })
 }
@@ -295,26 +297,37 @@ fn compute_default_allowance(token_count: u64) -> u64 {
     (token_count / 4 * 3).clamp(MAX_MESSAGE_COST, MAX_FILE_COST).max(token_count / DEFAULT_ALLOWANCE_DIVISOR)
 }
 
-/// Gives the voucher with `id` the default allowance, unless it has one or its sponsor has removed it.
-pub(crate) fn record_publication(data_directory: &Path, id: &VoucherId, spent_count: u64) -> Result<(), IssuerError> {
-    let read_undecided_settings = || {
-        let is_undecided =
-            |settings: &VoucherSettings| !settings.is_allowance_decided && settings.terms.daily_token_count.is_none();
-        read_settings(data_directory, id).map(|settings| settings.filter(is_undecided))
+/// Widens the audience of the voucher with `id`. A public one gets the default allowance, unless it has one or its
+/// sponsor has removed it.
+pub(crate) fn widen_audience(
+    data_directory: &Path,
+    id: &VoucherId,
+    audience: Audience,
+    spent_count: u64,
+) -> Result<(), IssuerError> {
+    let needs_allowance = |settings: &VoucherSettings| {
+        audience == Audience::Public && !settings.is_allowance_decided && settings.terms.daily_token_count.is_none()
+    };
+    let read_outdated_settings = || {
+        let is_outdated = |settings: &VoucherSettings| settings.terms.audience < audience || needs_allowance(settings);
+        read_settings(data_directory, id).map(|settings| settings.filter(is_outdated))
     };
     // Anyone can repeat the request, and a sponsor's command may hold the lock.
-    if read_undecided_settings()?.is_none() {
+    if read_outdated_settings()?.is_none() {
         return Ok(());
     }
     let _lock = lock_vouchers(data_directory)?;
-    let Some(mut settings) = read_undecided_settings()? else { return Ok(()) };
-    let daily_token_count = compute_default_allowance(settings.terms.token_count.saturating_sub(spent_count));
-    settings.terms.daily_token_count = Some(daily_token_count);
+    let Some(mut settings) = read_outdated_settings()? else { return Ok(()) };
+    settings.terms.audience = settings.terms.audience.max(audience);
+    if needs_allowance(&settings) {
+        let daily_token_count = compute_default_allowance(settings.terms.token_count.saturating_sub(spent_count));
+        settings.terms.daily_token_count = Some(daily_token_count);
+        tracing::info!(
+            daily_token_count,
+            "a voucher was published, and now has an allowance that `issuer limit` can change"
+        );
+    }
     settings.record_change_time();
-    tracing::info!(
-        daily_token_count,
-        "a voucher was published, and now has an allowance that `issuer limit` can change"
-    );
     write_settings(data_directory, id, settings)
 }
 

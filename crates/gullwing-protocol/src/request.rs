@@ -18,6 +18,7 @@ use crate::revocation_log::{LogProof, RevocationPayment};
 use crate::time::{Calendar, Epoch, Timestamp};
 use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, VoucherSecret};
 use crate::tombstone::Tombstone;
+use crate::voucher::Audience;
 
 /// The most tokens in one [`Request::IssueTokens`].
 pub const MAX_TOKENS_PER_REQUEST: usize = 4;
@@ -112,8 +113,8 @@ pub enum Request {
     GetAllowance {
         /// The voucher.
         voucher: VoucherSecret,
-        /// Whether a published link will have it. It then gets an allowance, unless its sponsor has decided on one.
-        is_published: bool,
+        /// Replaces a narrower audience. [`Audience::Public`] also sets an allowance, unless the sponsor has decided on one.
+        audience: Audience,
     },
 }
 
@@ -210,8 +211,11 @@ pub enum Response {
     Tokens {
         /// One per blinded token.
         signatures: Vec<BlindSignature>,
-        /// The voucher's quota after this request.
+        /// What the voucher can draw after this request.
         remaining_count: u64,
+        /// If present, `remaining_count` is an upper bound from before that epoch's draws, which it conceals from the
+        /// voucher's other holders.
+        bound_epoch: Option<Epoch>,
     },
     /// The request was not completed.
     Refused(Refusal),

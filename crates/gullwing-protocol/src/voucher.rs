@@ -41,6 +41,21 @@ pub struct Voucher {
     pub secret: VoucherSecret,
 }
 
+/// Who can obtain a voucher. The wider it is, the less its issuer reports of its use.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Audience {
+    /// Those whom the sponsor gave it.
+    #[default]
+    Private,
+    /// Whoever sees an invitation.
+    Invitation,
+    /// Whoever sees a published link.
+    Public,
+}
+
 /// Text that is not a voucher.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("invalid voucher: {0}")]

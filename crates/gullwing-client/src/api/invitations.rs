@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gullwing_protocol::invitation::{Invitation, InvitationSecret};
 use gullwing_protocol::message::Instruction;
-use gullwing_protocol::voucher::Voucher;
+use gullwing_protocol::voucher::{Audience, Voucher};
 use gullwing_transport::genesis_download::download_genesis;
 use gullwing_transport::tls::TlsNetwork;
 use rand::RngExt as _;
@@ -34,6 +34,7 @@ impl Client {
     ) -> Result<Invitation, ClientError> {
         if let Some(voucher) = voucher {
             self.wallet().check_voucher(voucher).await?;
+            self.wallet().announce_audience(voucher, Audience::Invitation).await?;
         }
         let mut rng = self.router().fork_rng();
         let secret = InvitationSecret(rng.random());

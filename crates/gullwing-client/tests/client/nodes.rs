@@ -388,6 +388,6 @@ impl Nodes {
         self.voucher_quota = remaining_count;
         self.debited_tokens.extend(tokens);
         let signatures = tokens.iter().map(|token| TOKEN_SIGNER.sign_blinded(token).unwrap()).collect();
-        Response::Tokens { signatures, remaining_count }
+        Response::Tokens { signatures, remaining_count, bound_epoch: None }
     }
 }

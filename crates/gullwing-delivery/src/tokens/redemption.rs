@@ -12,13 +12,14 @@ use futures::{FutureExt as _, StreamExt as _, stream};
 use gullwing_protocol::directory::DirectoryView;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::request::{MAX_TOKENS_PER_REQUEST, Refusal, Request, Response};
+use gullwing_protocol::time::Epoch;
 use gullwing_protocol::token::{
     BlindSignature, IssuerKeyId, PendingToken, SpendableToken, TokenVerifier, is_token_valid,
 };
-use gullwing_protocol::voucher::Voucher;
+use gullwing_protocol::voucher::{Audience, Voucher};
 use gullwing_routing::{CircuitKey, EventKind, Priority, Router};
 use gullwing_runtime::blocking::run_blocking;
-use gullwing_runtime::store::{StoreError, Table};
+use gullwing_runtime::store::{StoreError, Table, Transaction};
 use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
 use rand::RngExt as _;
@@ -28,6 +29,9 @@ use super::{LINK_TOKENS, TokenError, TokenWallet, VOUCHERS, put_tokens};
 
 /// The unanswered batches, by a random id.
 pub(super) const BATCHES: Table<BatchId, Batch> = Table::local("token_batches");
+
+/// What this device has drawn from each stored voucher in the last epoch for which its issuer reported only a bound.
+const DRAWN_COUNTS: Table<Voucher, (Epoch, u64)> = Table::local("voucher_draws");
 
 type BatchId = u128;
 
@@ -54,6 +58,8 @@ struct BatchOutcome {
     batch_id: BatchId,
     tokens: Vec<SpendableToken>,
     remaining_count: Option<u64>,
+    /// The epoch whose draws `remaining_count` omits, if it is only a bound.
+    bound_epoch: Option<Epoch>,
 }
 
 impl Batch {
@@ -161,11 +167,11 @@ impl TokenWallet {
     pub(super) async fn fetch_allowance(
         &self,
         voucher: Voucher,
-        is_published: bool,
+        audience: Audience,
     ) -> Result<Option<u64>, TokenError> {
         let (issuer, circuit) = self.find_route(voucher)?;
         let mut exchange = self.router.open_exchange(circuit);
-        exchange.submit(issuer, move |_| Request::GetAllowance { voucher: voucher.secret, is_published });
+        exchange.submit(issuer, move |_| Request::GetAllowance { voucher: voucher.secret, audience });
         loop {
             match exchange.next_event().await.expect("a request ends with an event").kind {
                 EventKind::Completed(Response::Allowance(daily_count)) => return Ok(daily_count),
@@ -220,17 +226,22 @@ impl TokenWallet {
         outcomes: &mut Vec<BatchOutcome>,
     ) -> Result<u64, TokenError> {
         match response {
-            Response::Tokens { signatures, remaining_count } if signatures.len() == batch.tokens.len() => {
+            Response::Tokens { signatures, remaining_count, bound_epoch } if signatures.len() == batch.tokens.len() => {
                 let tokens = self.finalize_tokens(batch, &signatures)?;
-                outcomes.push(BatchOutcome { batch_id, tokens, remaining_count: Some(remaining_count) });
-                Ok(remaining_count)
+                let outcome = BatchOutcome { batch_id, tokens, remaining_count: Some(remaining_count), bound_epoch };
+                let quota = match bound_epoch {
+                    Some(_) => self.store.read(|transaction| estimate_quota(transaction, &batch.voucher, &outcome))?,
+                    None => None,
+                };
+                outcomes.push(outcome);
+                Ok(quota.unwrap_or(remaining_count))
             }
             Response::Refused(refusal) => {
                 // After no other refusal can the issuer have debited a batch that it may still sign.
                 if !matches!(refusal, Refusal::Overloaded | Refusal::StorageFailure) {
                     let remaining_count =
                         matches!(refusal, Refusal::UnknownVoucher | Refusal::VoucherExpired).then_some(0);
-                    outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count });
+                    outcomes.push(BatchOutcome { batch_id, tokens: Vec::new(), remaining_count, bound_epoch: None });
                 }
                 Err(TokenError::Refused(refusal))
             }
@@ -251,13 +262,17 @@ impl TokenWallet {
             return Ok(());
         }
         self.store.write(|transaction| {
-            for BatchOutcome { batch_id, tokens, .. } in outcomes {
+            for BatchOutcome { batch_id, tokens, bound_epoch, .. } in outcomes {
                 // Another process may have completed the batch, and spent its tokens.
                 if !BATCHES.delete(transaction, batch_id)? {
                     continue;
                 }
                 if VOUCHERS.contains(transaction, &voucher)? {
                     put_tokens(transaction, tokens)?;
+                    if let Some(epoch) = *bound_epoch {
+                        let drawn_count = get_drawn_count(transaction, &voucher, epoch)? + tokens.len() as u64;
+                        DRAWN_COUNTS.put(transaction, &voucher, &(epoch, drawn_count))?;
+                    }
                 } else {
                     for token in tokens {
                         LINK_TOKENS.put(transaction, &token.token().compute_id(), &(voucher, token.clone()))?;
@@ -267,11 +282,28 @@ impl TokenWallet {
             let Some(quota) = VOUCHERS.get(transaction, &voucher)? else { return Ok(()) };
             // Responses to concurrent batches arrive in any order, so only a query can raise the quota.
             let limit = quota.filter(|_| outcomes[0].batch_id != QUOTA_BATCH_ID);
-            let lowest_quota =
-                outcomes.iter().filter_map(|outcome| outcome.remaining_count).chain(limit).min().or(quota);
+            let estimates = outcomes.iter().map(|outcome| estimate_quota(transaction, &voucher, outcome));
+            let lowest_quota = estimates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().chain(limit).min().or(quota);
             if lowest_quota == quota { Ok(()) } else { VOUCHERS.put(transaction, &voucher, &lowest_quota) }
         })?;
         self.shared.token_arrivals.notify_waiters();
         Ok(())
     }
+}
+
+fn get_drawn_count(transaction: &mut dyn Transaction, voucher: &Voucher, epoch: Epoch) -> Result<u64, StoreError> {
+    Ok(DRAWN_COUNTS.get(transaction, voucher)?.filter(|(other, _)| *other == epoch).map_or(0, |(_, count)| count))
+}
+
+/// Returns the quota that `outcome` reports. From a bound it subtracts this device's draws.
+fn estimate_quota(
+    transaction: &mut dyn Transaction,
+    voucher: &Voucher,
+    outcome: &BatchOutcome,
+) -> Result<Option<u64>, StoreError> {
+    let Some((bound, epoch)) = outcome.remaining_count.zip(outcome.bound_epoch) else {
+        return Ok(outcome.remaining_count);
+    };
+    // An issuer reports a lower count than one batch exactly.
+    Ok(Some(bound.saturating_sub(get_drawn_count(transaction, voucher, epoch)?).max(MAX_TOKENS_PER_REQUEST as u64)))
 }

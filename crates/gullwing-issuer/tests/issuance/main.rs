@@ -234,7 +234,7 @@ impl TestIssuer {
             })
             .await
         {
-            Response::Tokens { signatures, remaining_count } if signatures.len() == tokens.len() => {
+            Response::Tokens { signatures, remaining_count, .. } if signatures.len() == tokens.len() => {
                 assert!(
                     tokens
                         .iter()

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use gullwing_issuer::{create_voucher_with_terms, find_voucher, inspect_voucher, list_vouchers, update_voucher};
+use gullwing_protocol::voucher::Audience;
 
 use super::*;
 
@@ -52,6 +53,38 @@ async fn an_allowance_holds_across_restarts_and_does_not_accumulate() {
         assert_eq!([redeem(6..9).await, redeem(6..8).await], [Err(Refusal::VoucherExhausted), Ok(0)]);
     })
     .await;
+}
+
+/// Returns the responses that cost a holder of `voucher` no token.
+async fn observe_voucher(issuer: &TestIssuer, voucher: Voucher) -> (Result<u64, Refusal>, Response) {
+    let request = Request::GetAllowance { voucher: voucher.secret, audience: Audience::Private };
+    (issuer.redeem_voucher(voucher, &[]).await, issuer.send_request(request).await)
+}
+
+#[tokio::test]
+async fn the_holders_of_a_shared_voucher_observe_no_draw_of_the_current_epoch() {
+    for (audience, daily_token_count, expected_counts) in [
+        (Audience::Invitation, None, [200, 180, 160]),
+        (Audience::Public, None, [150, 150, 150]),
+        (Audience::Public, Some(190), [190, 190, 175]),
+        // The voucher of a link that release 0.4.0 has published.
+        (Audience::Private, Some(50), [50, 50, 50]),
+    ] {
+        let (issuer, terms) = (TestIssuer::new(), VoucherTerms { daily_token_count, ..VoucherTerms::from_quota(200) });
+        let voucher = create_voucher_with_terms(issuer.directory.path(), terms, None).unwrap();
+        for (day_count, expected_count) in (0..).zip(expected_counts) {
+            run_on_day(&issuer, day_count, async {
+                issuer.send_request(Request::GetAllowance { voucher: voucher.secret, audience }).await;
+                let first_observation = observe_voucher(&issuer, voucher).await;
+                assert_eq!(first_observation.0, Ok(expected_count), "audience={audience:?}, day_count={day_count}");
+                for tokens in issuer.blind_tokens(20).chunks(4) {
+                    assert_eq!(issuer.redeem_voucher(voucher, tokens).await, Ok(expected_count));
+                    assert_eq!(observe_voucher(&issuer, voucher).await, first_observation);
+                }
+            })
+            .await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ pub(super) enum VoucherCommand {
         /// The number of tokens that it pays for. Each KiB of a message costs one
         #[arg(long = "tokens", value_name = "N", default_value_t = 1000)]
         token_count: u64,
-        /// The most tokens that it draws in a day [default: no limit, and 1/30 of its tokens, at least 100, once it is published]
+        /// The most tokens that it draws in a day [default: no limit until it is published]
         #[arg(long = "daily-tokens", value_name = "N")]
         daily_token_count: Option<u64>,
         /// The number of days after which it expires
@@ -123,7 +123,8 @@ pub(super) fn run_voucher_command(context: &Context, directory: &Path, command: 
     match command {
         VoucherCommand::Voucher { token_count, daily_token_count, day_count, label } => {
             ensure!(day_count != Some(0), "--days 0 would create an expired voucher: expected at least 1");
-            let terms = VoucherTerms { token_count, daily_token_count, expires_at: compute_expiry(day_count) };
+            let expires_at = compute_expiry(day_count);
+let terms = VoucherTerms { daily_token_count, expires_at, ..VoucherTerms::from_quota(token_count) };
             let voucher = create_voucher_with_terms(directory, terms, label.filter(|text| !text.is_empty()))?;
             let record = json!({"voucher": voucher, "token_count": token_count, "id": VoucherId::from(&voucher)});
             Ok(context.output.print_record(&record, voucher)?)

@@ -154,6 +154,48 @@ fn a_source_sends_a_photo_within_the_default_allowance() {
 }
 
 #[test]
+fn a_holder_of_a_published_link_observes_no_tip_of_another_source() {
+    let network = TestNetwork::start(&[]);
+    let voucher = &network.create_voucher(1_000);
+    let (_reporter, source) = create_tip_line(&network, voucher);
+    let observer = network.create_client_with_options("observer", &[]);
+    let get_available_count = || observer.run_command(&["voucher", "add", voucher])[0]["available_count"].clone();
+    let first_count = get_available_count();
+    source.send_text("newsroom", &"a".repeat(5_000));
+    assert_eq!(get_available_count(), first_count);
+}
+
+#[test]
+fn a_tip_beyond_the_concealed_rest_of_a_voucher_fails_with_its_cause() {
+    let network = TestNetwork::start(&[]);
+    let voucher = &network.create_voucher(40);
+    let (_reporter, source) = create_tip_line(&network, voucher);
+    source.send_text("newsroom", &"a".repeat(20_000));
+    assert_failed_send(&source.get_output(&["send", "newsroom", &"a".repeat(30_000)]), "exhausted");
+}
+
+#[test]
+fn an_invitee_knows_the_quota_that_other_holders_of_its_invitation_cannot_observe() {
+    let network = TestNetwork::start(&[]);
+    let (voucher, inviter) = (&network.create_voucher(200), network.create_client("inviter"));
+    inviter.run_command(&["invite", "--single-use", "--name", "invitee", "--voucher", voucher]);
+    let invitee = network.create_client_with_options("invitee", &["--voucher", voucher]);
+    invitee.add_contact(&inviter);
+    invitee.send_text("inviter", &"a".repeat(60_000));
+    let report = run_issuer_command(&network, &["vouchers", voucher]);
+    assert_eq!(invitee.run_command(&["status"])[0]["vouchers"][0]["remaining_count"], report["remaining_count"]);
+
+    let path = network.path().join("photo.jpg");
+    std::fs::write(&path, vec![7; 160 << 10]).unwrap();
+    let output = invitee.get_output(&["send", "inviter", "--file", path.to_str().unwrap()]);
+    assert!(format!("{output:?}").contains("add a voucher"), "{output:?}");
+    assert_eq!(run_issuer_command(&network, &["vouchers", voucher])["spent_count"], report["spent_count"]);
+
+    let observer = network.create_client_with_options("observer", &[]);
+    assert_eq!(observer.run_command(&["voucher", "add", voucher])[0]["available_count"], 200);
+}
+
+#[test]
 fn a_source_answers_after_the_voucher_of_the_link_is_replaced() {
     let network = TestNetwork::start(&[]);
     let (reporter, source) = create_tip_line(&network, &network.create_voucher(1));
