@@ -3,6 +3,7 @@
 //! A row holds keyed hashes of its table name and key, and its encrypted key and value. Without the passphrase
 //! the file shows only the number, order and padded size of the rows of unnamed tables.
 
+mod erasing_vfs;
 mod record_cache;
 #[cfg(test)]
 mod tests;
@@ -177,8 +178,8 @@ fn open_existing_database(data_directory: &Path) -> Result<Option<Connection>, S
 }
 
 fn open_connection(path: &Path) -> Result<Connection, StoreError> {
-    let connection =
-        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags_and_vfs(path, flags, erasing_vfs::register_vfs())?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     // The version is checked first, because the settings could modify a file of a newer format.
     let version = read_format_version(&connection)?;
