@@ -237,6 +237,24 @@ define_verified_type!(
     VerifiedAuthorization, MailboxAuthorization
 );
 
+/// Recognizes a [`VerifiedAuthorization`]. It covers the signature, so it reveals the mailbox only to its owner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct AuthorizationDigest([u8; 32]);
+
+impl AuthorizationDigest {
+    /// Returns `authorization` if it is the one of this digest. The caller must use it on the same channel.
+    pub fn recognize_authorization(self, authorization: &MailboxAuthorization) -> Option<VerifiedAuthorization> {
+        Some(VerifiedAuthorization(authorization.clone())).filter(|candidate| candidate.compute_digest() == self)
+    }
+}
+
+impl VerifiedAuthorization {
+    /// Returns the digest that recognizes it.
+    pub fn compute_digest(&self) -> AuthorizationDigest {
+        AuthorizationDigest(compute_hash("gullwing/v5/authorization-digest", &self.0))
+    }
+}
+
 /// The batchable form of [`verify_authorization`].
 pub fn prepare_authorization(
     authorization: &MailboxAuthorization,

@@ -102,6 +102,21 @@ impl<K: Hash + Eq, V, S: BuildHasher + Default> FairCache<K, V, S> {
         Some(&mut occupied.into_mut().value)
     }
 
+    /// Keeps the entries for which `is_needed` holds, without restarting their idle timeouts. Frees every removed entry, which
+    /// the allocator then zeroes.
+    pub(crate) fn sweep_entries(&mut self, mut is_needed: impl FnMut(&mut V) -> bool) {
+        self.protected.retain(|_, entry| {
+            let is_needed = is_needed(&mut entry.value);
+            if !is_needed {
+                self.protected_counts.entry(entry.source).and_modify(|count| *count -= 1);
+            }
+            is_needed
+        });
+        self.overflow.retain(|_, entry| is_needed(&mut entry.value));
+        self.protected.shrink_to_fit();
+        self.overflow.shrink_to_fit();
+    }
+
     pub(crate) fn remove_expired(&mut self, now: Instant) {
         self.now = now;
         while self.evict_protected_entry(IDLE_TIMEOUT) {}

@@ -120,6 +120,14 @@ impl<L: Layer, S: Default> Channels<L, S> {
         }
     }
 
+    /// Calls `update_state` for every channel, and frees the evicted ones.
+    pub(crate) fn sweep_states(&mut self, mut update_state: impl FnMut(&mut S)) {
+        self.cache.sweep_entries(|channel| {
+            update_state(&mut channel.state);
+            true
+        });
+    }
+
     pub(crate) fn remove_expired(&mut self, now: Instant) {
         self.cache.remove_expired(now);
     }

@@ -396,6 +396,7 @@ impl Links {
 
     /// Closes idle and stalled links, and probes or replaces silent ones. `queueing_delay` is that of one hop.
     pub(crate) fn handle_tick(&mut self, directory: &DirectoryView, queueing_delay: Duration, now: Instant) {
+        self.frame_arena.release_chunk();
         self.datagrams.iter_mut().for_each(|endpoint| endpoint.handle_tick(now));
         self.network_delay = self
             .datagrams

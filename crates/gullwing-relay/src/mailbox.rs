@@ -1,5 +1,6 @@
 //! The storage relay's end of a circuit: puts, fetches, pushes, deletions and receipts.
 
+mod authorization_cache;
 mod commit;
 mod cover_pushes;
 mod fetches;
@@ -26,11 +27,12 @@ use rand::{CryptoRng, SeedableRng as _};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::authorization_cache::AuthorizationCache;
 use self::commit::{CommittedResponses, GroupCommit, WriteKind};
 use self::cover_pushes::CoverPushes;
 use self::operation::{Authorization, Operation, RequestChecker};
 use self::put_batch::PutBatch;
-use self::subscriptions::Subscriptions;
+use self::subscriptions::{MAX_LEASE, Subscriptions};
 use crate::chain::OpenChain;
 use crate::channels::{ChannelHandle, Channels};
 use crate::context::RelayContext;
@@ -40,6 +42,8 @@ use crate::store::Store;
 
 /// Up to this many puts join the signature equation of the authorizations, which saves the fixed cost of their own.
 const MAX_SHARING_PUT_COUNT: usize = 4;
+/// How often the addresses and fragments that are no longer needed are erased from memory.
+const ERASURE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Names a request, for its responses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -67,12 +71,13 @@ pub(crate) struct MailboxService {
     put_batch: PutBatch,
     /// Empty between batches, and kept for its allocation.
     operations: Vec<(RequestId, Operation)>,
-    channels: Channels<DestinationLayer, Option<Box<VerifiedAuthorization>>>,
+    channels: Channels<DestinationLayer, AuthorizationCache>,
     /// Every opened request gets a final response, which removes its entry.
     chains: HashMap<RequestId, OpenChain>,
     subscriptions: Subscriptions,
     commit: GroupCommit,
     cover_pushes: CoverPushes,
+    next_erasure_time: Instant,
 }
 
 impl MailboxService {
@@ -96,6 +101,7 @@ impl MailboxService {
             chains: HashMap::new(),
             subscriptions: Subscriptions::new(),
             cover_pushes: CoverPushes::default(),
+            next_erasure_time: Instant::now(),
         }
     }
 
@@ -156,7 +162,7 @@ impl MailboxService {
                 middle_class: middle.class,
                 time,
                 binding: channel.binding(),
-                cached_authorization: channel.state.as_deref(),
+                authorization_cache: &channel.state,
             };
             checker.prepare_operation(request)
         });
@@ -190,19 +196,20 @@ impl MailboxService {
         match operation {
             Operation::Put(fragment) => self.put_batch.puts.push((id, fragment)),
             Operation::Fetch { authorization, bounds, lease_s, cover, form } => {
-                let mailbox = self.finish_authorization(id, authorization)?;
+                let lease = Duration::from_secs(lease_s.into());
+                let mailbox = self.finish_authorization(id, authorization, context.now + lease.min(MAX_LEASE))?;
                 let route = FragmentRoute { request: id, form };
                 self.send_page(context, route, &mailbox, bounds, cover)?;
                 if lease_s > 0 {
-                    self.add_lease(context, route, &mailbox, Duration::from_secs(lease_s.into()), cover)?;
+                    self.add_lease(context, route, &mailbox, lease, cover)?;
                 }
             }
             Operation::Acknowledge { authorization, envelopes } => {
-                let mailbox = self.finish_authorization(id, authorization)?;
+                let mailbox = self.finish_authorization(id, authorization, context.now)?;
                 self.delete_envelopes(context, id, &mailbox, envelopes)?;
             }
             Operation::AcknowledgeCover(authorization) => {
-                self.finish_authorization(id, authorization)?;
+                self.finish_authorization(id, authorization, context.now)?;
                 self.defer_acknowledgement(context, id, Response::Saved, WriteKind::Cover);
             }
             Operation::SubmitReceipt(receipt) => {
@@ -221,21 +228,21 @@ impl MailboxService {
         Ok(())
     }
 
+    /// Verifies `authorization`, and caches it for a use that lasts until `end_time`.
     fn finish_authorization(
         &mut self,
         id: RequestId,
         authorization: Authorization,
+        end_time: Instant,
     ) -> Result<VerifiedAuthorization, Refusal> {
-        match authorization {
-            Authorization::Cached(authorization) => Ok(authorization),
-            Authorization::New(authorization) => {
-                let authorization = authorization.finish()?;
-                if let Some(channel) = self.channels.get_mut(id.channel) {
-                    channel.state = Some(Box::new(authorization.clone()));
-                }
-                Ok(authorization)
-            }
+        let authorization = match authorization {
+            Authorization::Cached(authorization) => authorization,
+            Authorization::New(authorization) => authorization.finish()?,
+        };
+        if let Some(channel) = self.channels.get_mut(id.channel) {
+            channel.state.record_use(&authorization, end_time);
         }
+        Ok(authorization)
     }
 
     fn send_response(&mut self, context: &mut RelayContext, id: RequestId, response: Response) {
@@ -310,6 +317,14 @@ impl MailboxService {
     pub(crate) fn remove_expired(&mut self, now: Instant) {
         self.channels.remove_expired(now);
         self.subscriptions.remove_expired(now);
+        if now >= self.next_erasure_time {
+            self.next_erasure_time = now + ERASURE_INTERVAL;
+            self.channels.sweep_states(|cache| cache.erase_if_idle(now));
+            self.subscriptions.erase_ended_leases(now);
+            // The spare capacity has the bytes of earlier requests. The allocator zeroes it.
+            self.operations = Vec::new();
+            self.put_batch.puts = Vec::from_iter(self.put_batch.puts.drain(..));
+        }
     }
 }
 

@@ -448,6 +448,7 @@ impl DatagramEndpoint {
         self.handshakes.remove_expired(4 * self.queueing_delay, now);
         self.clients.iter_mut().for_each(|clients| clients.remove_expired(&mut *self.socket, now));
         if now >= self.swept_at + SWEEP_INTERVAL {
+            self.received_cells.release_chunk();
             self.remove_expired_sessions(now);
             // An hour can pass without a handshake, so those of a past overload must not last.
             while self.get_round_trip_time() >= FALLBACK_DELAY && !self.is_dialing() {

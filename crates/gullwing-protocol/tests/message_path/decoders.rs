@@ -63,7 +63,11 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
             status: Default::default(),
             hint_age_s: 9,
         }),
-        build_sample(&Response::Tokens { signatures: vec![BlindSignature([1; 256])], remaining_count: 2, bound_epoch: None }),
+        build_sample(&Response::Tokens {
+            signatures: vec![BlindSignature([1; 256])],
+            remaining_count: 2,
+            bound_epoch: None,
+        }),
         build_sample(&Response::Refused(Refusal::CatchingUp)),
         build_sample(&ContactLink { voucher: Some(voucher), ..fixture.route.into() }),
         build_sample(&fixture.open_fragments(&fragments).unwrap().receipt_signer),

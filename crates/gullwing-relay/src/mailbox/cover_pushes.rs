@@ -24,7 +24,8 @@ pub(super) struct CoverPush {
 
 #[derive(Default)]
 pub(super) struct CoverPushes {
-    pushes: BTreeMap<(Instant, u64), CoverPush>,
+    /// A node keeps the bytes of a removed value, whereas the allocator zeroes a box.
+    pushes: BTreeMap<(Instant, u64), Box<CoverPush>>,
     push_counts: BTreeMap<ChannelHandle, u8>,
     inserted_count: u64,
 }
@@ -39,7 +40,7 @@ impl CoverPushes {
         if *push_count < MAX_CHANNEL_PUSH_COUNT {
             *push_count += 1;
             self.inserted_count += 1;
-            self.pushes.insert((due_time, self.inserted_count), push);
+            self.pushes.insert((due_time, self.inserted_count), Box::new(push));
         }
     }
 
@@ -54,7 +55,7 @@ impl CoverPushes {
         {
             entry.remove();
         }
-        Some(push)
+        Some(*push)
     }
 }
 

@@ -19,6 +19,7 @@ use gullwing_protocol::token::TokenVerifier;
 use gullwing_protocol::tombstone::{Tombstone, VerifiedTombstone, prepare_tombstone};
 use gullwing_protocol::verification::{Prepared, SignatureBatch};
 
+use super::authorization_cache::AuthorizationCache;
 use crate::context::RelayContext;
 
 /// A mailbox authorization, which is verified once per channel.
@@ -80,7 +81,7 @@ pub(super) struct RequestChecker<'a> {
     pub(super) time: Timestamp,
     pub(super) binding: ChannelBinding,
     /// The authorization that was last verified on the request's channel.
-    pub(super) cached_authorization: Option<&'a VerifiedAuthorization>,
+    pub(super) authorization_cache: &'a AuthorizationCache,
 }
 
 impl RequestChecker<'_> {
@@ -106,8 +107,8 @@ impl RequestChecker<'_> {
                 self.prepare_deletions(&authorization, [(tombstone, receipt.map(|receipt| *receipt))])
             }
             Request::AcknowledgeCover(authorization, _) => {
-                let authorization = authorization.as_ref().or(self.cached_authorization.map(|cached| &**cached));
-                self.prepare_authorization(authorization.ok_or(Refusal::Unauthorized)?).map(Operation::AcknowledgeCover)
+                let authorization = authorization.as_ref().map_or_else(|| self.get_cached_authorization(), Ok)?;
+                self.prepare_authorization(authorization).map(Operation::AcknowledgeCover)
             }
             Request::AcknowledgeCompact(tombstone, receipt) => {
                 self.prepare_deletions(self.get_cached_authorization()?, [(tombstone, Some(*receipt))])
@@ -175,14 +176,14 @@ impl RequestChecker<'_> {
     }
 
     fn get_cached_authorization(&self) -> Result<&MailboxAuthorization, Refusal> {
-        self.cached_authorization.map(|cached| &**cached).ok_or(Refusal::Unauthorized)
+        self.authorization_cache.get_recent().map(|cached| &**cached).ok_or(Refusal::Unauthorized)
     }
 
     fn prepare_authorization(&self, authorization: &MailboxAuthorization) -> Result<Authorization, Refusal> {
         self.check_receive_epoch(authorization.epoch)?;
-        Ok(match self.cached_authorization {
-            Some(cached) if **cached == *authorization => Authorization::Cached(cached.clone()),
-            _ => Authorization::New(prepare_authorization(authorization, &self.binding)?),
+        Ok(match self.authorization_cache.find_verified(authorization) {
+            Some(cached) => Authorization::Cached(cached),
+            None => Authorization::New(prepare_authorization(authorization, &self.binding)?),
         })
     }
 }

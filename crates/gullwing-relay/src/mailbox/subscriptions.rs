@@ -14,7 +14,7 @@ use crate::cache::FairCache;
 use crate::replication::AddressTag;
 use crate::store::GroupId;
 
-const MAX_LEASE: Duration = Duration::from_secs(900);
+pub(super) const MAX_LEASE: Duration = Duration::from_secs(900);
 /// Another subscriber replaces the oldest, which is normally a circuit that the same client has abandoned.
 const MAX_SUBSCRIBERS_PER_MAILBOX: usize = 4;
 
@@ -75,6 +75,11 @@ impl Subscriptions {
 
     pub(super) fn remove_expired(&mut self, now: Instant) {
         self.0.remove_expired(now);
+    }
+
+    /// Erases the address of each mailbox whose leases have ended. It visits every lease.
+    pub(super) fn erase_ended_leases(&mut self, now: Instant) {
+        self.0.sweep_entries(|leases| leases.iter().any(|lease| lease.expires_at > now));
     }
 }
 

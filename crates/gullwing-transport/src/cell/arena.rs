@@ -24,6 +24,11 @@ impl FrameArena {
         self.0.split().freeze()
     }
 
+    /// Gives up the current chunk, so that the allocator zeroes its earlier frames.
+    pub fn release_chunk(&mut self) {
+        self.0 = BytesMut::new();
+    }
+
     /// Returns a copy of `bytes`.
     pub fn copy_bytes(&mut self, bytes: &[u8]) -> Bytes {
         self.write_frame(|chunk| chunk.extend_from_slice(bytes))

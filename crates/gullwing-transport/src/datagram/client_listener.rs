@@ -59,8 +59,9 @@ pub(super) struct ClientListener {
     identity: RelayIdentity,
     greeting: Greeting,
     cookie_key: CookieKey,
-    /// Oldest first. One that fails remains until it is replaced or expires.
-    handshakes: LinkedHashMap<SessionKey, PendingHandshake, RandomState>,
+    /// Oldest first. One that fails remains until it is replaced or expires. A removed node stays allocated, so its key is
+    /// in a box, which the allocator zeroes.
+    handshakes: LinkedHashMap<Box<SessionKey>, PendingHandshake, RandomState>,
     tickets: TicketTable,
     segment_budget: SegmentBudget,
 }
@@ -155,7 +156,7 @@ impl ClientListener {
         if is_full {
             self.handshakes.pop_front();
         }
-        Some(self.handshakes.entry(key).or_insert(handshake).build_response(attempt_index))
+        Some(self.handshakes.entry(Box::new(key)).or_insert(handshake).build_response(attempt_index))
     }
 
     fn start_handshake(

@@ -84,9 +84,7 @@ impl Receiver {
                 }
             }
         }
-        let (datagram, source) = self.batch.pop_datagram().expect("the batch is not empty");
-        buffer.put_slice(&datagram[..datagram.len().min(buffer.remaining())]);
-        Poll::Ready(Ok(source))
+        Poll::Ready(Ok(self.batch.pop_datagram(buffer).expect("the batch is not empty")))
     }
 }
 

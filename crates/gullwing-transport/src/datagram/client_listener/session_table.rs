@@ -47,7 +47,8 @@ struct Entry {
 pub(crate) struct SessionTable {
     pub events: Vec<(ClientId, ClientEvent)>,
     entries: foldhash::HashMap<ClientId, Box<Entry>>,
-    ids: HashMap<SessionKey, ClientId>,
+    /// A table leaves the bytes of a removed key in place, whereas the allocator zeroes a box.
+    ids: HashMap<Box<SessionKey>, ClientId>,
     deadlines: BTreeSet<(Instant, ClientId)>,
     /// The first of `deadlines` at the last flush.
     first_deadline: Option<Instant>,
@@ -67,7 +68,7 @@ impl SessionTable {
         let id = ClientId(self.opened_count);
         self.opened_count += 1;
         self.expiry_checks.push(Reverse((session.expires_at, id)));
-        self.ids.insert((session.address.ip(), session.sealed.id), id);
+        self.ids.insert(Box::new((session.address.ip(), session.sealed.id)), id);
         self.unsent_length += session.sealed.stream.get_unsent_length();
         self.entries.insert(id, Box::new(Entry { session, deadline: None, needs_flush: false }));
         self.events.push((id, ClientEvent::Opened));

@@ -1,15 +1,18 @@
 //! Many datagrams per system call: `recvmmsg`, and segmentation offload in both directions.
 
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use tokio::io::ReadBuf;
 
 /// The messages per read. The kernel may join the datagrams of one sender into each.
 const MESSAGE_COUNT: usize = if quinn_udp::BATCH_SIZE < 8 { quinn_udp::BATCH_SIZE } else { 8 };
 const MAX_RECEIVED_LENGTH: usize = 1 << 16;
 /// Fits an IP packet with any headers.
 const MAX_SENT_LENGTH: usize = 64_000;
+/// Overwrites every byte of another address, so that no batch keeps that of a client.
+const NO_ADDRESS: SocketAddr = SocketAddr::V6(SocketAddrV6::new(Ipv6Addr::UNSPECIFIED, 0, 0, 0));
 
 /// The datagrams of the last read.
 pub(super) struct ReceiveBatch {
@@ -42,22 +45,35 @@ impl ReceiveBatch {
         Ok(self.message_count == MESSAGE_COUNT)
     }
 
-    /// Returns the next datagram and its source.
-    pub(super) fn pop_datagram(&mut self) -> Option<(&[u8], SocketAddr)> {
+    /// Moves the next datagram to `output`, as far as it fits, and returns its source. The batch keeps neither.
+    pub(super) fn pop_datagram(&mut self, output: &mut ReadBuf<'_>) -> Option<SocketAddr> {
         let (index, start) = self.position;
-        let message = self.messages[..self.message_count].get(index)?;
+        let message = self.messages[..self.message_count].get_mut(index)?;
         let end = message.len.min(start + message.stride);
-        self.position = if end < message.len { (index, end) } else { (index + 1, 0) };
-        Some((&self.buffer[index * MAX_RECEIVED_LENGTH..][start..end], message.addr))
+        let datagram = &mut self.buffer[index * MAX_RECEIVED_LENGTH..][start..end];
+        output.put_slice(&datagram[..datagram.len().min(output.remaining())]);
+        datagram.fill(0);
+        if end < message.len {
+            self.position = (index, end);
+            return Some(message.addr);
+        }
+        self.position = (index + 1, 0);
+        Some(std::mem::replace(&mut message.addr, NO_ADDRESS))
     }
 }
 
 /// Consecutive datagrams to one destination. All but the last have `segment_length` bytes.
-#[derive(Default)]
 pub(super) struct SendBatch {
-    destination: Option<SocketAddr>,
+    /// [`NO_ADDRESS`] while the batch is empty.
+    destination: SocketAddr,
     segment_length: usize,
     contents: Vec<u8>,
+}
+
+impl Default for SendBatch {
+    fn default() -> Self {
+        Self { destination: NO_ADDRESS, segment_length: 0, contents: Vec::new() }
+    }
 }
 
 impl SendBatch {
@@ -70,7 +86,8 @@ impl SendBatch {
         state: &UdpSocketState,
     ) {
         let max_length = MAX_SENT_LENGTH.min(state.max_gso_segments() * self.segment_length);
-        let can_append = self.destination == Some(destination)
+        let can_append = !self.contents.is_empty()
+&& self.destination == destination
             && (1..=self.segment_length).contains(&datagram.len())
             && self.contents.len().is_multiple_of(self.segment_length)
             && self.contents.len() + datagram.len() <= max_length
@@ -78,14 +95,17 @@ impl SendBatch {
             && datagram[0] % 2 == self.contents[0] % 2;
         if !can_append {
             self.send_datagrams(socket, state);
-            (self.destination, self.segment_length) = (Some(destination), datagram.len());
+            (self.destination, self.segment_length) = (destination, datagram.len());
         }
         self.contents.extend_from_slice(datagram);
     }
 
     /// Sends the batch, or drops it.
     pub(super) fn send_datagrams(&mut self, socket: &UdpSocket, state: &UdpSocketState) {
-        let Some(destination) = self.destination.take() else { return };
+        if self.destination == NO_ADDRESS {
+            return;
+        }
+        let destination = std::mem::replace(&mut self.destination, NO_ADDRESS);
         let segment_size = Some(self.segment_length).filter(|&length| length < self.contents.len());
         let transmit = Transmit { destination, ecn: None, contents: &self.contents, segment_size, src_ip: None };
         let result = state.try_send(socket.into(), &transmit);
@@ -95,6 +115,7 @@ impl SendBatch {
                 state.try_send(socket.into(), &Transmit { contents, segment_size: None, ..transmit }).ok();
             }
         }
+        self.contents.fill(0);
         self.contents.clear();
     }
 }
