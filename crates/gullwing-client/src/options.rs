@@ -1,16 +1,19 @@
 //! How an identity connects. The choice is stored with it, so that no later caller can omit its proxy.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_runtime::config::check_address;
-use gullwing_runtime::files::{CONFIG_FILE_NAME, FileError, WithPath as _, read_toml, write_toml};
+use gullwing_runtime::files::{
+    CONFIG_FILE_NAME, FileError, WithPath as _, create_file, read_toml, remove_file, write_toml,
+};
 use gullwing_transport::socket::{Sockets, SystemSockets, TcpOnlySockets};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
-use crate::store::{Store, StoreError, Table, Transaction};
+use crate::store::{PROXY_MARKER_FILE_NAME, Store, StoreError, Table, Transaction};
 
 pub(crate) const OPTIONS: Table<(), ClientOptions> = Table::backed_up("connection_options");
 
@@ -58,6 +61,26 @@ impl ClientOptions {
         Ok(self.merge(apply_config_file(None, data_directory)?))
     }
 
+    /// Returns whether the identity in `data_directory` may have a proxy, without opening it.
+    pub fn has_stored_proxy(data_directory: &Path) -> Result<bool, StoreError> {
+        let path = data_directory.join(PROXY_MARKER_FILE_NAME);
+        Ok(path.try_exists().with_path(&path)?)
+    }
+
+    /// Makes [`Self::has_stored_proxy`] agree with these options. The user can delete the line of `config.toml`.
+    fn update_proxy_marker(&self, data_directory: &Path) -> Result<(), StoreError> {
+        let path = data_directory.join(PROXY_MARKER_FILE_NAME);
+        let result = match (self.socks5_proxy.is_some(), Self::has_stored_proxy(data_directory)?) {
+            (true, false) => create_file(&path, &[]),
+            (false, true) => remove_file(&path),
+            _ => Ok(()),
+        };
+        match result {
+            Err(error) if matches!(error.cause.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
     /// Stores these options, merged with those of a backup, in a new identity's first `transaction`.
     pub(crate) fn initialize(
         &self,
@@ -71,6 +94,7 @@ impl ClientOptions {
     pub(crate) fn save(&self, transaction: &mut dyn Transaction, data_directory: &Path) -> Result<(), StoreError> {
         let config = ConfigFile { socks5_proxy: self.socks5_proxy.clone(), tcp_only: Some(self.is_tcp_only) };
         write_toml(&data_directory.join(CONFIG_FILE_NAME), &config)?;
+        self.update_proxy_marker(data_directory)?;
         OPTIONS.put(transaction, &(), self)
     }
 
@@ -82,11 +106,18 @@ impl ClientOptions {
             Ok::<_, StoreError>((options == stored_options.unwrap_or_default(), options))
         };
         if let (true, options) = store.read(read_options)? {
+            // Release 0.4.0 wrote no marker. A full disk must not prevent a read.
+            if options.socks5_proxy.is_some()
+                && let Err(error) = options.update_proxy_marker(data_directory)
+            {
+                tracing::warn!(%error, "cannot record that the identity has a proxy");
+            }
             return Ok(options);
         }
         // Another process may be between its change of the file and its commit.
         store.write(|transaction| {
             let (_, options) = read_options(transaction)?;
+            options.update_proxy_marker(data_directory)?;
             OPTIONS.put(transaction, &(), &options).map(|()| options)
         })
     }

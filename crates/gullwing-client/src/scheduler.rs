@@ -15,7 +15,9 @@ mod retry;
 mod send_markers;
 
 pub(crate) use self::attempt::read_clocks;
-pub(crate) use self::erasure::{erase_by_proven_time, erase_expired_messages, settle_times};
+pub(crate) use self::erasure::{
+    erase_before_read, erase_by_proven_time, erase_expired_messages, read_unexpired, settle_times,
+};
 pub(crate) use self::follow::run_follower;
 pub(crate) use self::inbox::ClientInbox;
 pub(crate) use self::maintenance::synchronize_groups;

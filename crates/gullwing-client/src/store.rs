@@ -4,6 +4,7 @@
 //! simulated devices use [`MemoryStore`].
 
 mod memory;
+mod overlay;
 mod sqlite;
 mod wipe;
 
@@ -12,6 +13,7 @@ pub use gullwing_runtime::store::{
 };
 
 pub use self::memory::MemoryStore;
+pub(crate) use self::overlay::Overlay;
 pub(crate) use self::sqlite::FILE_NAME;
 pub use self::sqlite::SqliteStore;
-pub(crate) use self::wipe::{CONSUMER_LOCK_FILE_NAME, SEND_MARKER_PREFIX, wipe_directory};
+pub(crate) use self::wipe::{CONSUMER_LOCK_FILE_NAME, PROXY_MARKER_FILE_NAME, SEND_MARKER_PREFIX, wipe_directory};

@@ -74,7 +74,12 @@ pub trait Credentials: Send + Sync + 'static {
     /// Returns the terms of the voucher, if it exists.
     fn find_terms(&self, voucher_id: &VoucherId) -> Result<Option<VoucherTerms>, IssuerError>;
     /// Widens the audience of an existing voucher. A public one gets an allowance, unless its sponsor has decided on one.
-    fn widen_audience(&self, _voucher_id: &VoucherId, _audience: Audience, _spent_count: u64) -> Result<(), IssuerError> {
+    fn widen_audience(
+        &self,
+        _voucher_id: &VoucherId,
+        _audience: Audience,
+        _spent_count: u64,
+    ) -> Result<(), IssuerError> {
         Ok(())
     }
     /// Returns the last change of the voucher's terms, if it exists and they have changed since its creation.

@@ -48,7 +48,9 @@ impl Quota {
             // The invitee subtracts its own draws, and so knows the exact quota.
             (Audience::Invitation, _) => Some(start_count),
             // Release 0.4.0 recorded a publication only as an allowance.
-            (Audience::Public, _) | (Audience::Private, Some(_)) => Some(round_up_quota(start_count, terms.token_count)),
+            (Audience::Public, _) | (Audience::Private, Some(_)) => {
+                Some(round_up_quota(start_count, terms.token_count))
+            }
         };
         Self { drawable_count, refusal, unspent_count, epoch, unspent_bound, daily_count: terms.daily_token_count }
     }

@@ -248,9 +248,7 @@ impl Service {
             Request::IssueTokens { voucher, issuer_key_id, blinded_tokens } => {
                 self.issue_tokens((&voucher).into(), issuer_key_id, &blinded_tokens).await
             }
-            Request::GetAllowance { voucher, audience } => {
-                self.get_allowance((&voucher).into(), audience).await
-            }
+            Request::GetAllowance { voucher, audience } => self.get_allowance((&voucher).into(), audience).await,
             _ => Err(Refusal::Invalid),
         };
         self.metrics.count_request(result.as_ref().err());
@@ -275,7 +273,8 @@ impl Service {
             let credentials = Arc::clone(&self.credentials);
             let spent_count = self.journal.lock_state().accounts().get_spent_count(&voucher_id);
             let result =
-                tokio::task::spawn_blocking(move || credentials.widen_audience(&voucher_id, audience, spent_count)).await;
+                tokio::task::spawn_blocking(move || credentials.widen_audience(&voucher_id, audience, spent_count))
+                    .await;
             result.map_err(report_storage_failure)?.map_err(report_storage_failure)?;
             terms = self.find_terms(voucher_id).await?;
         }

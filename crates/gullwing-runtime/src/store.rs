@@ -170,6 +170,18 @@ impl dyn Store {
         Ok(output)
     }
 
+    /// Like `erase`, for a caller with a deadline. If another process delays the purge, the next poll repeats it.
+    pub fn erase_without_waiting<T: Send, E: From<StoreError> + Send>(
+        &self,
+        operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E> + Send,
+    ) -> Result<T, E> {
+        let output = self.write(operation)?;
+        if let Err(error) = self.try_purge_deleted_records() {
+            tracing::warn!(%error, "the deleted records are not overwritten yet");
+        }
+        Ok(output)
+    }
+
     /// Purges what a committed transaction deleted. The commit stands even if that fails, so a failure is only logged.
     /// Each poll purges again, and so does the last process that closes the store.
     pub fn purge_after_commit(&self) {

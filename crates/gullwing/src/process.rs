@@ -1,5 +1,8 @@
 //! Process-wide setup: the allocator, logging, resource limits and termination signals.
 
+mod memory;
+mod stdout;
+
 use std::io::{self, IsTerminal as _};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -7,9 +10,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
-/// The system allocator takes 7% of a relay's CPU time.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+pub(crate) use self::memory::erase_stack_periodically;
+pub(crate) use self::stdout::{check_stdout_is_kept, check_stdout_is_read};
 
 /// Sends log records to stderr, filtered by `GULLWING_LOG` or else by `default_filter`. A record that cannot be
 /// written is dropped.

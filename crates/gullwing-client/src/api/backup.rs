@@ -9,7 +9,7 @@ use super::setup::{UNFINISHED_SETUP, UnfinishedSetup};
 use crate::backup::{decrypt_snapshot, encrypt_snapshot, read_snapshot, write_snapshot};
 use crate::cipher::run_key_derivation;
 use crate::messaging::deletion::ExpiredMessages;
-use crate::store::{AccessMode, SqliteStore, Transaction};
+use crate::store::{Overlay, SqliteStore};
 use crate::{Client, ClientError, ClientOptions};
 
 impl Client {
@@ -20,18 +20,11 @@ impl Client {
     pub async fn create_backup(&self, passphrase: &str) -> Result<Vec<u8>, ClientError> {
         // `config.toml` may have changed since the last connection.
         self.load_connection_options()?;
-        let read_untimed_snapshot = |transaction: &mut dyn Transaction| {
-            ExpiredMessages::find_timed(transaction)?.is_empty().then(|| read_snapshot(transaction)).transpose()
-        };
-        let mut snapshot = match self.store().read(read_untimed_snapshot)? {
-            Some(snapshot) => snapshot,
-            None => {
-                // This transaction is rolled back, so only the backup lacks the messages.
-                let transaction = &mut *self.store().begin_transaction(AccessMode::Write)?;
-                ExpiredMessages::find_timed(transaction)?.delete(self.router(), transaction)?;
-                read_snapshot(transaction)?
-            }
-        };
+        let mut snapshot = self.store().read(|transaction| {
+            let overlay = &mut Overlay::new(transaction);
+            ExpiredMessages::find_timed(overlay)?.delete(self.router(), overlay)?;
+            read_snapshot(overlay)
+        })?;
         // Only the store of a data directory holds the genesis.
         snapshot.insert(GENESIS.name().to_owned(), vec![(encode_value(&()), encode_value(self.router().genesis()))]);
         Ok(run_key_derivation(passphrase, move |passphrase| encrypt_snapshot(&snapshot, passphrase)).await?)

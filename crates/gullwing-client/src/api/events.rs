@@ -4,7 +4,7 @@ use super::history::load_message;
 use crate::event_log::{self, Entry};
 use crate::messaging::messages::{NameCache, find_delivery};
 use crate::routing::Router;
-use crate::scheduler::erase_expired_messages;
+use crate::scheduler::read_unexpired;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, Delivery, Event, MessageDirection, MissingMessage, SendReport, contacts};
 
@@ -32,11 +32,7 @@ impl Client {
 
     /// Returns at most `limit` of the logged events after `cursor`, which defaults to the newest.
     pub fn read_event_log(&self, cursor: Option<u64>, limit: u32) -> Result<EventPage, ClientError> {
-        // A follower erases them itself, and leaves its consumers up to a second for a message with a short timer.
-        if !self.receive_state().is_following() {
-            erase_expired_messages(self)?;
-        }
-        self.store().read(|transaction| {
+        let read_page = |transaction: &mut dyn Transaction| {
             let last_cursor = event_log::get_last_cursor(transaction)?.unwrap_or(0);
             let cursor = cursor.unwrap_or(last_cursor);
             if cursor > last_cursor {
@@ -51,7 +47,9 @@ impl Client {
                 }
             }
             Ok(EventPage { events, cursor: end_cursor, skipped_count: start_cursor - cursor })
-        })
+        };
+        // A follower erases them itself, and leaves its consumers up to a second for a message with a short timer.
+        if self.receive_state().is_following() { self.store().read(read_page) } else { read_unexpired(self, read_page) }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::messaging::submission::has_submission;
 use crate::model::content::{clean_file_name, clean_media_type};
 use crate::model::ids::FileKey;
 use crate::model::message::MessageDirection;
-use crate::scheduler::erase_expired_messages;
+use crate::scheduler::read_unexpired;
 use crate::store::StoreError;
 use crate::tokens::TokenError;
 use crate::{Client, ClientError, RecipientReport, SendOptions, contacts, files, groups, history, unlisted};
@@ -224,8 +224,7 @@ impl Client {
 
     /// Returns the content of the file of the received or sent message `id`.
     pub fn read_file(&self, id: MessageId) -> Result<Vec<u8>, ClientError> {
-        erase_expired_messages(self)?;
-        self.store().read(|transaction| {
+        read_unexpired(self, |transaction| {
             let id = unlisted::find_entry_id(transaction, id)?;
             let record = match history::get_record(transaction, (MessageDirection::Incoming, id))? {
                 None => history::get_record(transaction, (MessageDirection::Outgoing, id))?,

@@ -14,7 +14,7 @@ use crate::messaging::sent_messages::describe_sent_message;
 use crate::model::ids::ContactId;
 use crate::model::message::{Message, MessageDirection};
 use crate::routing::Router;
-use crate::scheduler::erase_expired_messages;
+use crate::scheduler::{erase_before_read, erase_expired_messages};
 use crate::search::SearchText;
 use crate::store::{Order, StoreError, Transaction};
 use crate::{Client, ClientError, groups, unlisted};
@@ -53,12 +53,7 @@ impl Client {
     /// Returns the messages of `query` in the order in which this device wrote and received them. One that arrived
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
-        // A full disk or a suspended writer prevents the erasure, and must not prevent the read.
-        let result = erase_expired_messages(self);
-        let hiding_time = result
-            .inspect_err(|error| tracing::debug!(%error, "expired messages are only hidden"))
-            .err()
-            .map(|_| self.router().now());
+        let hiding_time = erase_before_read(self);
         let is_shown = |message: &Message| message.expires_at.zip(hiding_time).is_none_or(|(expiry, now)| now < expiry);
         let (contact_id, mut range) = self.store().read(|transaction| {
             let contact_id = query.contact.as_ref().map(|name| find_thread_id(transaction, name)).transpose()?;

@@ -14,7 +14,7 @@ use crate::event_log::{self, Entry};
 use crate::history::{self, HistoryRecord};
 use crate::messaging::messages::NameCache;
 use crate::model::ids::ContactId;
-use crate::scheduler::{erase_expired_messages, synchronize_groups};
+use crate::scheduler::{read_unexpired, synchronize_groups};
 use crate::store::{StoreError, Transaction};
 use crate::{Client, ClientError, Event, Message, MessageDirection, contacts, groups, unsent_texts};
 
@@ -110,8 +110,7 @@ struct ThreadSummary {
 impl Client {
     /// Returns a summary per contact, in the order in which they were added.
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>, ClientError> {
-        erase_expired_messages(self)?;
-        Ok(self.store().read(|transaction| {
+        Ok(read_unexpired(self, |transaction| {
             let records = contacts::list_contacts(transaction)?;
             let threads = self.summarize_threads(transaction, records.iter().map(|record| record.id))?;
             let build_summary = |(contact, thread)| {
@@ -134,9 +133,11 @@ impl Client {
 
     /// Returns a summary per group, oldest first.
     pub fn list_group_conversations(&self) -> Result<Vec<GroupSummary>, ClientError> {
-        erase_expired_messages(self)?;
-        synchronize_groups(self, true)?;
-        self.store().read(|transaction| {
+        // A full disk must not prevent the read.
+        if let Err(error) = synchronize_groups(self, true) {
+            tracing::debug!(%error, "the groups are listed without their pending changes");
+        }
+        read_unexpired(self, |transaction| {
             let records = groups::list_groups(transaction)?;
             let threads =
                 self.summarize_threads(transaction, records.iter().map(|record| groups::derive_thread_id(record.id)))?;

@@ -11,7 +11,7 @@ use gullwing_runtime::files::{FileError, WithPath as _};
 use super::events::load_event;
 use crate::event_log::Entry;
 use crate::store::{CONSUMER_LOCK_FILE_NAME, StoreError};
-use crate::{Client, ClientError, Event, event_log};
+use crate::{Client, ClientError, Delivery, Event, event_log};
 
 /// The most events that share the synchronization of their markers' directory, and the transaction that deletes them.
 const MAX_BATCH_LENGTH: usize = 64;
@@ -104,7 +104,7 @@ impl Client {
 
     /// Passes each of `events` to `show_event` and deletes it, unless another process does so. The first one for which
     /// `show_event` fails stays, and so do the later ones. An event is shown at most once, and a kill or a power loss
-    /// omits at most one. That takes one synchronization of the disk per event.
+    /// omits at most one, of which the next call warns. That takes one synchronization of the disk per event.
     ///
     /// All processes must pass the same `marker_directory`, which has a file for each event that is being shown.
     pub fn consume_events<E: From<ClientError>>(
@@ -134,13 +134,19 @@ impl Client {
             if !marker.try_lock()? {
                 continue;
             }
-            if !marker.is_started()? && self.store().read(|transaction| event_log::is_retained(transaction, *key))? {
-                let result = marker.set_started(true).map(|()| show_event(event));
-                if !matches!(result, Ok(Ok(()))) {
-                    // The markers of `consumed_keys` make the next consumer delete their entries.
-                    return Ok(marker.set_started(false).and(result)?);
+            let is_retained = self.store().read(|transaction| event_log::is_retained(transaction, *key))?;
+            match marker.read_state()? {
+                OutputState::Waiting if is_retained => {
+                    let result = marker.write_state(OutputState::Started).map(|()| show_event(event));
+                    if !matches!(result, Ok(Ok(()))) {
+                        // The markers of `consumed_keys` make the next consumer delete their entries.
+                        return Ok(marker.write_state(OutputState::Waiting).and(result)?);
+                    }
                 }
+                OutputState::Started if is_retained => report_interrupted_output(event),
+                _ => {}
             }
+            marker.finish_output();
             consumed_keys.push(*key);
         }
         if !consumed_keys.is_empty() {
@@ -165,7 +171,25 @@ fn list_marker_paths(directory: &Path) -> BTreeMap<u64, PathBuf> {
     entries.filter_map(|entry| Some((parse_key(entry.file_name().to_str()?)?, entry.path()))).collect()
 }
 
-/// A file whose length is 1 once the output of an event has started. It has no data block, so resetting it
+/// No process can tell whether the reader got the output of one that was killed, and a repetition could duplicate it.
+fn report_interrupted_output(event: &Event) {
+    match event {
+        Event::Delivered(Delivery { message, .. }) => tracing::warn!(
+            "an earlier command was killed while it printed message {}: if you have not seen it, read it in the history",
+            message.id
+        ),
+        _ => tracing::warn!("an earlier command was killed while it reported a missing message or a changed contact"),
+    }
+}
+
+#[derive(Clone, Copy)]
+enum OutputState {
+    Waiting = 0,
+    Started = 1,
+    Finished = 2,
+}
+
+/// A file whose length is the [`OutputState`] of an event. It has no data block, so resetting it
 /// succeeds on a full disk, where a write to the store would fail together with the output.
 struct OutputMarker {
     file: File,
@@ -187,11 +211,20 @@ impl OutputMarker {
         }
     }
 
-    fn is_started(&self) -> Result<bool, FileError> {
-        Ok(self.file.metadata().with_path(&self.path)?.len() > 0)
+    fn read_state(&self) -> Result<OutputState, FileError> {
+        Ok(match self.file.metadata().with_path(&self.path)?.len() {
+            0 => OutputState::Waiting,
+            1 => OutputState::Started,
+            _ => OutputState::Finished,
+        })
     }
 
-    fn set_started(&self, is_started: bool) -> Result<(), FileError> {
-        self.file.set_len(is_started.into()).and_then(|()| self.file.sync_all()).with_path(&self.path)
+    fn write_state(&self, state: OutputState) -> Result<(), FileError> {
+        self.file.set_len(state as u64).and_then(|()| self.file.sync_all()).with_path(&self.path)
+    }
+
+    /// It need not be durable, because its loss causes only a warning.
+    fn finish_output(&self) {
+        self.file.set_len(OutputState::Finished as u64).ok();
     }
 }

@@ -3,20 +3,33 @@
 //! A checked time decides if there is one. An operation that connects waits for it. Only where no guard can be asked does
 //! the device's clock decide, and then only for the messages with a timer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Timestamp;
 use tokio::time::timeout;
 
+use crate::event_log::{self, Entry};
 use crate::messaging::deletion::ExpiredMessages;
 use crate::messaging::time_corrections::correct_times;
 use crate::model::message::MessageDirection;
 use crate::routing::{CheckedTime, ClockReading};
-use crate::store::{StoreError, Transaction};
+use crate::store::{Overlay, StoreError, Transaction};
 use crate::{Client, history, provisional_times};
 
 /// For how long a follower asks guards for the time before it erases by the device's clock.
 const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// For how long after its expiry a message waits for a running `receive --follow` to print it.
+const CONSUMER_GRACE_PERIOD: Duration = Duration::from_secs(15);
+
+/// For how long an erasure waits for other processes before it leaves its purge to the next poll.
+#[derive(Clone, Copy)]
+enum PurgeWait {
+    Long,
+    /// For a poll or a send, which has a timeout.
+    Short,
+}
 
 /// Corrects the provisional times, if the clock is checked.
 pub(crate) fn settle_times(client: &Client) -> Result<(), StoreError> {
@@ -30,10 +43,40 @@ pub(crate) fn settle_times(client: &Client) -> Result<(), StoreError> {
 
 /// Erases the expired messages for a call that asks no guard. A running follower asks one instead.
 pub(crate) fn erase_expired_messages(client: &Client) -> Result<(), StoreError> {
+    erase_until(client, get_erasure_time(client), PurgeWait::Long).map(drop)
+}
+
+fn get_erasure_time(client: &Client) -> Timestamp {
     match client.receive_state().is_following() {
-        true => erase_by_proven_time(client),
-        false => erase_timed_messages(client, client.router().estimate_earliest_time()),
+        true => client.router().get_proven_time().timestamp(),
+        false => client.router().estimate_earliest_time(),
     }
+}
+
+/// Like [`erase_expired_messages`]. If any may remain, returns the time of expiry up to which a read must hide them. A full
+/// disk or a suspended writer prevents the erasure, and must not prevent the read.
+pub(crate) fn erase_before_read(client: &Client) -> Option<Timestamp> {
+    let time = get_erasure_time(client);
+    match erase_until(client, time, PurgeWait::Long) {
+        Ok(has_spared_message) => has_spared_message.then_some(time),
+        Err(error) => {
+            tracing::debug!(%error, "expired messages are only hidden");
+            Some(client.router().now())
+        }
+    }
+}
+
+/// Runs `operation` on a snapshot without expired messages, even if they cannot be erased.
+pub(crate) fn read_unexpired<T, E: From<StoreError>>(
+    client: &Client,
+    operation: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+) -> Result<T, E> {
+    let Some(time) = erase_before_read(client) else { return client.store().read(operation) };
+    client.store().read(|snapshot| {
+        let overlay = &mut Overlay::new(snapshot);
+        ExpiredMessages::find(overlay, time)?.delete(client.router(), overlay)?;
+        operation(overlay)
+    })
 }
 
 /// Erases the messages that have expired whatever the device's clock shows.
@@ -43,15 +86,47 @@ pub(crate) fn erase_by_proven_time(client: &Client) -> Result<(), StoreError> {
 
 /// Erases the messages with a timer that expire until `time`.
 pub(super) fn erase_timed_messages(client: &Client, time: Timestamp) -> Result<(), StoreError> {
-    erase_messages(client, |transaction| {
+    erase_until(client, time, PurgeWait::Short).map(drop)
+}
+
+/// Returns whether it has spared a message for a registered consumer.
+fn erase_until(client: &Client, time: Timestamp, wait: PurgeWait) -> Result<bool, StoreError> {
+    let find_messages = |transaction: &mut dyn Transaction| {
         let mut messages = find_timed_messages(client, transaction, time)?;
         if !messages.keys.is_empty() {
             // A follower has not emitted their events yet.
             let withheld_ids = client.delivery_queue().list_withheld_ids();
             messages.keys.retain(|(_, id)| !withheld_ids.contains(id));
         }
+        Ok::<_, StoreError>(messages)
+    };
+    settle_times(client)?;
+    if client.store().read(find_messages)?.is_empty() {
+        return Ok(false);
+    }
+    let mut has_spared_message = false;
+    delete_messages(client, wait, |transaction| {
+        let mut messages = find_messages(transaction)?;
+        if client.has_registered_consumer() {
+            let (awaited_ids, key_count) = (list_awaited_ids(transaction, time)?, messages.keys.len());
+            messages
+                .keys
+                .retain(|(direction, id)| *direction == MessageDirection::Outgoing || !awaited_ids.contains(id));
+            has_spared_message = messages.keys.len() < key_count;
+        }
         Ok(messages)
-    })
+    })?;
+    Ok(has_spared_message)
+}
+
+/// Returns the deliveries that no consumer has shown, except those whose grace period has ended at `time`.
+fn list_awaited_ids(transaction: &mut dyn Transaction, time: Timestamp) -> Result<BTreeSet<MessageId>, StoreError> {
+    let select_id = |(_, entry)| if let Entry::Delivered(id) = entry { Some(id) } else { None };
+    let mut ids = BTreeSet::from_iter(event_log::list_retained_entries(transaction)?.into_iter().filter_map(select_id));
+    for (_, id) in history::list_expired_keys(transaction, time - CONSUMER_GRACE_PERIOD)? {
+        ids.remove(&id);
+    }
+    Ok(ids)
 }
 
 /// Erases the withheld messages that expire until `time`, with or without a timer.
@@ -95,7 +170,7 @@ pub(super) async fn erase_after_check(
         *failed_check = router.get_checked_time().is_none().then_some(reading);
         time = router.get_checked_time().map_or(time, CheckedTime::timestamp);
     }
-    erase_timed_messages(client, time)
+    erase_until(client, time, PurgeWait::Long).map(drop)
 }
 
 fn find_timed_messages(
@@ -124,11 +199,24 @@ fn erase_messages(
     find_messages: impl Fn(&mut dyn Transaction) -> Result<ExpiredMessages, StoreError> + Sync,
 ) -> Result<(), StoreError> {
     settle_times(client)?;
-    if !client.store().read(&find_messages)?.is_empty() {
-        client.emit_events(client.store().erase(|transaction| {
-            let events = find_messages(transaction)?.delete(client.router(), transaction)?;
-            client.log_events(transaction, events)
-        })?);
+    if client.store().read(&find_messages)?.is_empty() {
+        return Ok(());
     }
+    delete_messages(client, PurgeWait::Short, &find_messages)
+}
+
+fn delete_messages(
+    client: &Client,
+    wait: PurgeWait,
+    find_messages: impl FnOnce(&mut dyn Transaction) -> Result<ExpiredMessages, StoreError> + Send,
+) -> Result<(), StoreError> {
+    let operation = |transaction: &mut dyn Transaction| {
+        let events = find_messages(transaction)?.delete(client.router(), transaction)?;
+        client.log_events(transaction, events)
+    };
+    client.emit_events(match wait {
+        PurgeWait::Long => client.store().erase(operation),
+        PurgeWait::Short => client.store().erase_without_waiting(operation),
+    }?);
     Ok(())
 }

@@ -40,7 +40,7 @@ pub(super) fn settle_groups(client: &Client, start_time: CheckedTime) -> Result<
     {
         return Ok(());
     }
-    client.store().erase(|transaction| {
+    client.store().erase_without_waiting(|transaction| {
         let ids = list_ids(transaction)?;
         withheld::delete_messages(transaction, &ids)?;
         groups::clear_takeovers(transaction)

@@ -148,7 +148,7 @@ pub(super) fn report_lost_envelopes(client: &Client) -> Result<Vec<MissingMessag
     if !has_reports {
         return Ok(Vec::new());
     }
-    let messages = client.store().erase(|transaction| {
+    let messages = client.store().erase_without_waiting(|transaction| {
         let epochs = take_lost_envelopes(transaction)?.into_iter();
         let mut messages: Vec<_> =
             epochs.map(|epoch| MissingMessage { id: None, contact: None, epoch: Some(epoch) }).collect();

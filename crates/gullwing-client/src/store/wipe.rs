@@ -14,6 +14,9 @@ const HEADER_LENGTH: u64 = 64 << 10;
 /// The empty file on which each consumer of the events of all processes holds a shared lock.
 pub(crate) const CONSUMER_LOCK_FILE_NAME: &str = "consumer.lock";
 
+/// The empty file that exists while the store has a proxy.
+pub(crate) const PROXY_MARKER_FILE_NAME: &str = "has-proxy";
+
 /// The start of the name of each empty file that marks a running send.
 pub(crate) const SEND_MARKER_PREFIX: &str = "sending-";
 
@@ -29,7 +32,7 @@ pub(crate) fn wipe_directory(data_directory: &Path) -> Result<(), StoreError> {
         overwrite_file(path, max_length)?;
     }
     let is_own_file = |name: &str| {
-        ["daemon.sock", CONSUMER_LOCK_FILE_NAME].contains(&name)
+        ["daemon.sock", CONSUMER_LOCK_FILE_NAME, PROXY_MARKER_FILE_NAME].contains(&name)
             || name.starts_with("output-") && name.len() == 23
             || name.strip_prefix(SEND_MARKER_PREFIX).is_some_and(|digits| digits.len() == 32)
     };

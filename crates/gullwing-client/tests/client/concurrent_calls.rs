@@ -1,9 +1,11 @@
 //! Calls that must not wait for each other, or outlast an interruption.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Routine};
-use gullwing_client::store::{AccessMode, SqliteStore, Store as _};
+use gullwing_client::store::{AccessMode, SqliteStore, Store, StoreError, Transaction};
 use gullwing_client::{OutgoingFile, Retirement, SendOptions, SendStatus};
 use tokio::time::{sleep, timeout};
 
@@ -77,4 +79,41 @@ async fn a_poll_does_not_wait_for_the_snapshot_of_a_suspended_process() {
         drop(snapshot);
         purge.join().unwrap().expect("the poll has waited for the reader");
     });
+}
+
+/// Counts the purges that wait for a suspended process.
+struct CountingStore {
+    store: Arc<dyn Store>,
+    waiting_purge_count: AtomicUsize,
+}
+
+impl Store for CountingStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        self.store.begin_transaction(mode)
+    }
+
+    fn purge_deleted_records(&self) -> Result<(), StoreError> {
+        self.waiting_purge_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn try_purge_deleted_records(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_that_erases_a_message_does_not_wait_for_a_suspended_process() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.set_timer("bob", Some(60), TIMEOUT).await.unwrap();
+    alice.save_text("bob", "secret").await;
+    bob.run_poll(Full).await;
+    sleep(Duration::from_secs(120)).await;
+    let store = Arc::new(CountingStore { store: bob.store.clone(), waiting_purge_count: 0.into() });
+    let user = User::open(&network, store.clone(), 3);
+    let (message_count, purge_count) =
+        (user.count_messages().unwrap(), store.waiting_purge_count.load(Ordering::Relaxed));
+    user.run_poll(Routine).await;
+    assert_eq!(user.count_messages().unwrap(), message_count - 1);
+    assert_eq!(store.waiting_purge_count.load(Ordering::Relaxed), purge_count);
 }

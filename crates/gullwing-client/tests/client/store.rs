@@ -14,7 +14,7 @@ use itertools::iproduct;
 use tokio::time::{sleep, timeout};
 
 use crate::network::TestNetwork;
-use crate::user::{TIMEOUT, User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 pub const PASSPHRASE: &str = "fixture passphrase";
 
@@ -319,6 +319,30 @@ impl Store for LimitedStore {
         }
         self.store.begin_transaction(mode)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_and_backups_omit_the_expired_messages_that_a_full_disk_keeps() {
+    let (network, alice, bob) = create_mutual_contacts();
+    alice.save_text("bob", "kept").await;
+    alice.set_timer("bob", Some(60), TIMEOUT).await.unwrap();
+    alice.save_text("bob", "secret").await;
+    bob.enable_event_retention();
+    bob.open_event_log().unwrap();
+    bob.run_poll(PollMode::Full).await;
+    bob.save_draft("alice", "draft".into()).unwrap();
+    sleep(Duration::from_secs(120)).await;
+    let user =
+        User::open(&network, Arc::new(LimitedStore { store: bob.store.clone(), remaining_write_count: 0.into() }), 3);
+    let (summaries, events) = (user.list_conversations().unwrap(), user.read_event_log(Some(0), 100).unwrap());
+    assert_eq!(user.list_group_conversations().unwrap(), []);
+    let (backup, directory) = (user.create_backup(PASSPHRASE).await.unwrap(), tempfile::tempdir().unwrap());
+    let restored =
+        Client::restore_backup(directory.path(), PASSPHRASE, backup, ClientOptions::default()).await.unwrap();
+    assert_eq!(restored.count_messages().unwrap() + 1, user.count_messages().unwrap());
+
+    assert_eq!((summaries[0].unread_count, &summaries[0].draft), (2, &None));
+    assert_eq!((summaries, events), (bob.list_conversations().unwrap(), bob.read_event_log(Some(0), 100).unwrap()));
 }
 
 fn list_logged_texts(user: &User) -> Vec<String> {

@@ -283,7 +283,8 @@ impl TokenWallet {
             // Responses to concurrent batches arrive in any order, so only a query can raise the quota.
             let limit = quota.filter(|_| outcomes[0].batch_id != QUOTA_BATCH_ID);
             let estimates = outcomes.iter().map(|outcome| estimate_quota(transaction, &voucher, outcome));
-            let lowest_quota = estimates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().chain(limit).min().or(quota);
+            let lowest_quota =
+                estimates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().chain(limit).min().or(quota);
             if lowest_quota == quota { Ok(()) } else { VOUCHERS.put(transaction, &voucher, &lowest_quota) }
         })?;
         self.shared.token_arrivals.notify_waiters();

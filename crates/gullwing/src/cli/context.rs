@@ -13,9 +13,9 @@ use gullwing_transport::host::Host;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
-use super::identity::CLIENT_ROLE;
+use super::identity::{CLIENT_ROLE, open_client};
 use super::output::Output;
-use crate::process::{ignore_reload_signals, raise_file_limit, watch_termination_signals};
+use crate::process::{erase_stack_periodically, ignore_reload_signals, raise_file_limit, watch_termination_signals};
 
 const WORKER_COUNT: usize = 8;
 /// Bounds the wait for a task that is blocked on another process's lock of the store.
@@ -62,13 +62,19 @@ impl Context {
         Host { sockets: self.client_options.clone().build_sockets(), ..Host::default() }
     }
 
-    /// Like [`Self::build_host`], and also honours the `config.toml` of the data directory, unless that is a node's.
-    pub(super) fn build_client_host(&self) -> anyhow::Result<Host> {
+    /// Like [`Self::build_host`], and also honours the proxy of the data directory, unless that is a node's. It
+    /// needs the passphrase only if `config.toml` lacks that proxy.
+    pub(super) async fn build_client_host(&self) -> anyhow::Result<Host> {
         // An operator's account may have no home directory, or that of another user.
         let find_default_directory = || self.get_data_directory(CLIENT_ROLE).ok().filter(|path| path.exists());
         let options = match self.data_directory.clone().or_else(find_default_directory) {
             Some(path) if !path.join(IDENTITY_FILE_NAME).exists() => {
-                self.client_options.clone().merge_config_file(&path)?
+                let mut options = self.client_options.clone().merge_config_file(&path)?;
+                if options.socks5_proxy.is_none() && ClientOptions::has_stored_proxy(&path)? {
+                    let client = open_client(self).await.context("cannot read the proxy that config.toml lacks")?;
+                    options.socks5_proxy = client.read_options(&path)?.socks5_proxy;
+                }
+                options
             }
             _ => self.client_options.clone(),
         };
@@ -100,6 +106,7 @@ pub(super) fn run_server<E: Into<anyhow::Error>>(
     raise_file_limit();
     builder.enable_all().build()?.block_on(async {
         ignore_reload_signals()?;
+        tokio::spawn(erase_stack_periodically());
         serve(watch_termination_signals()?).await.map_err(Into::into)
     })
 }

@@ -124,7 +124,7 @@ pub(super) fn run_voucher_command(context: &Context, directory: &Path, command: 
         VoucherCommand::Voucher { token_count, daily_token_count, day_count, label } => {
             ensure!(day_count != Some(0), "--days 0 would create an expired voucher: expected at least 1");
             let expires_at = compute_expiry(day_count);
-let terms = VoucherTerms { daily_token_count, expires_at, ..VoucherTerms::from_quota(token_count) };
+            let terms = VoucherTerms { daily_token_count, expires_at, ..VoucherTerms::from_quota(token_count) };
             let voucher = create_voucher_with_terms(directory, terms, label.filter(|text| !text.is_empty()))?;
             let record = json!({"voucher": voucher, "token_count": token_count, "id": VoucherId::from(&voucher)});
             Ok(context.output.print_record(&record, voucher)?)

@@ -67,21 +67,23 @@ pub(super) struct RelaySelection {
 }
 
 pub(super) async fn run_ledger_command(context: &Context, command: LedgerCommand) -> anyhow::Result<()> {
-    let open_reader = |network: &NetworkFile| {
+    let open_reader = async |network: &NetworkFile| {
         let genesis = Arc::new(read_genesis(&network.path)?);
-        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_client_host()?);
+        let ledger = LedgerClient::without_identity(Arc::clone(&genesis), context.build_client_host().await?);
         ledger.adopt_directory(&read_bootstrap_directory(&network.path, &genesis)?);
         anyhow::Ok(LedgerReader { genesis, ledger, output: context.output })
     };
     match command {
-        LedgerCommand::Status(network) => open_reader(&network)?.print_status().await,
-        LedgerCommand::Relays(selection) => open_reader(&selection.network)?.print_relays(selection.relay).await,
-        LedgerCommand::Claims(selection) => open_reader(&selection.network)?.print_claims(selection.relay).await,
-        LedgerCommand::Balances(network) => open_reader(&network)?.print_balances().await,
-        LedgerCommand::Committee(network) => open_reader(&network)?.print_committee().await,
-        LedgerCommand::Votes(network) => open_reader(&network)?.print_votes().await,
-        LedgerCommand::Transfer(arguments) => open_reader(&arguments.network)?.submit_transfer(arguments).await,
-        LedgerCommand::Directory { network, output_path } => open_reader(&network)?.save_directory(&output_path).await,
+        LedgerCommand::Status(network) => open_reader(&network).await?.print_status().await,
+        LedgerCommand::Relays(selection) => open_reader(&selection.network).await?.print_relays(selection.relay).await,
+        LedgerCommand::Claims(selection) => open_reader(&selection.network).await?.print_claims(selection.relay).await,
+        LedgerCommand::Balances(network) => open_reader(&network).await?.print_balances().await,
+        LedgerCommand::Committee(network) => open_reader(&network).await?.print_committee().await,
+        LedgerCommand::Votes(network) => open_reader(&network).await?.print_votes().await,
+        LedgerCommand::Transfer(arguments) => open_reader(&arguments.network).await?.submit_transfer(arguments).await,
+        LedgerCommand::Directory { network, output_path } => {
+            open_reader(&network).await?.save_directory(&output_path).await
+        }
     }
 }
 

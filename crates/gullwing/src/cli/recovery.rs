@@ -22,6 +22,7 @@ use super::output::{Output, escape_text, format_name, show_progress};
 use super::prompts::{prompt_secret, read_text};
 use super::send::PENDING_EXIT_CODE;
 use super::voucher::redeem_voucher;
+use crate::process::{check_stdout_is_kept, check_stdout_is_read};
 use crate::records::{DEFAULT_RECOVERY_TIMEOUT, build_code_record, build_plan_record, build_recovery_record};
 
 const CODE_VARIABLE: &str = "GULLWING_RECOVERY_CODE";
@@ -69,7 +70,7 @@ impl RecoverArguments {
 
 /// Generates a code and prints it. That precedes its use, because nobody could revoke the keys of a code that was lost
 /// to a closed pipe or a kill.
-pub(super) fn print_new_code(output: Output) -> io::Result<RecoveryCode> {
+pub(super) fn print_new_code(output: Output) -> anyhow::Result<RecoveryCode> {
     let code = RecoveryCode::generate(&mut rand::rng());
     let text = format!(
         "Your recovery code, which is shown only once:\n\n    {}\n\n\
@@ -77,7 +78,11 @@ pub(super) fn print_new_code(output: Output) -> io::Result<RecoveryCode> {
          `gullwing recover` locks it out with this code. Whoever has the code can take your identity.",
         *code.encode()
     );
-    output.print_record(&build_code_record(&code), text).map(|()| code)
+    check_stdout_is_kept()
+        .and_then(|()| output.print_record(&build_code_record(&code), text))
+        .and_then(|()| check_stdout_is_read())
+        .context("no recovery code was created, because it is shown only once")?;
+    Ok(code)
 }
 
 pub(super) async fn run_recovery_command(context: &Context, command: RecoveryCommand) -> anyhow::Result<()> {
@@ -263,7 +268,7 @@ fn read_or_create_code(output: Output) -> anyhow::Result<RecoveryCode> {
         "warning: creating a recovery code. If you created one after this backup, only that one locks out the lost \
          device: restore the backup in another data directory, and recover with it."
     );
-    Ok(print_new_code(output)?)
+    print_new_code(output)
 }
 
 /// Sends the queued announcements. Polls repeat those that stay pending.

@@ -72,9 +72,7 @@ fn starts_from_a_mirror_or_a_directory_file_when_every_bootstrap_address_is_gone
     network.create_client("erin").receive_texts();
 }
 
-/// A row of `docs/known-issues.md`.
 #[test]
-#[should_panic(expected = "`ledger` has connected directly")]
 fn a_ledger_command_uses_the_stored_proxy_without_a_configuration_file() {
     let network = TestNetwork::start(&[]);
     let alice = network.create_client("alice");
@@ -82,6 +80,10 @@ fn a_ledger_command_uses_the_stored_proxy_without_a_configuration_file() {
     std::fs::remove_file(alice.data_directory.join("config.toml")).unwrap();
     let output = alice.get_output(&["ledger", "status", "--network", network.get_network_file().to_str().unwrap()]);
     assert!(!output.status.success(), "`ledger` has connected directly");
+    alice.run_command(&["proxy", "clear"]);
+    std::fs::remove_file(alice.data_directory.join("config.toml")).unwrap();
+    let mut command = alice.build_command(&["ledger", "status", "--network"]);
+    assert!(command.arg(network.get_network_file()).env_remove("GULLWING_PASSPHRASE").status().unwrap().success());
 }
 
 #[test]

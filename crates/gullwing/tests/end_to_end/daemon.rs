@@ -222,6 +222,27 @@ fn refuses_a_backup_under_another_passphrase() {
 }
 
 #[test]
+fn a_follower_prints_the_disappearing_messages_that_the_daemon_fetches() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    alice.run_command(&["timer", "set", "bob", "1"]);
+    bob.use_library(async |client| {
+        client.enable_event_retention();
+        client.poll(gullwing_client::PollMode::Full, WAIT_TIMEOUT).await.unwrap();
+    });
+    // The follower reaches no relay, so the daemon fetches every message.
+    let follower =
+        BackgroundProcess::spawn(&mut bob.build_command(&["--socks5", "127.0.0.1:1", "receive", "--follow"]));
+    assert_eq!(follower.read_record()["status"], "notice");
+    let _daemon = start_daemon(&bob);
+    let texts = ["1", "2", "3", "4", "5", "6"];
+    // A send can find its message erased before it reports the save.
+    texts.iter().for_each(|text| _ = alice.get_output(&["send", "bob", text]));
+    texts.iter().for_each(|text| assert_eq!(follower.read_record()["text"], *text));
+    wait_until("the printed messages are erased", || bob.run_command(&["history"]).len() == 1);
+}
+
+#[test]
 fn a_follower_prints_what_the_daemon_fetches_only_while_it_runs() {
     let network = TestNetwork::start(&[]);
     let (alice, bob) = network.create_contacts();

@@ -1,13 +1,13 @@
-//! `receive` loses its output, or is ended while it has unprinted messages.
+//! A command loses its output, or is ended while it has unprinted messages.
 
 use std::io::{BufRead as _, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use gullwing_client::store::{SqliteStore, Store, StoreError, Transaction};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{PASSPHRASE, TestNetwork};
+use crate::harness::{PASSPHRASE, TestNetwork, assert_error, parse_records};
 
 fn create_closed_pipe() -> Stdio {
     std::io::pipe().unwrap().1.into()
@@ -110,4 +110,53 @@ fn an_interrupted_receive_leaves_its_backlog_to_the_next() {
     assert!(printed_count < texts.len(), "the signal did not end the output");
     assert!(bob.receive_texts() == texts[printed_count..], "printed_count={printed_count}");
     assert!(bob.receive_texts().is_empty());
+}
+
+#[test]
+fn the_next_receive_names_the_message_whose_output_was_killed() {
+    let network = TestNetwork::start(&[]);
+    let (alice, bob) = network.create_contacts();
+    // The second line exceeds the capacity of a pipe.
+    for text in ["first", &"\u{1}".repeat(15_000), "third"] {
+        alice.send_text("bob", text);
+    }
+    let mut process = bob.build_command(&["receive"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut stdout = BufReader::with_capacity(1, process.stdout.take().unwrap());
+    stdout.read_line(&mut String::new()).unwrap();
+    stdout.fill_buf().unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    let output = bob.get_output(&["receive"]);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    let is_named = |record: &serde_json::Value| stderr.contains(record["id"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(bob.run_command(&["history"]).iter().map(is_named)), [false, true, false], "{stderr}");
+    assert_eq!(parse_records(&output, 0).len(), 1);
+}
+
+#[test]
+fn creates_no_recovery_code_that_nobody_can_read() {
+    let network = TestNetwork::start(&[]);
+    let alice = network.create_client("alice");
+    let command = alice.build_command(&["recovery", "create"]);
+    let has_code = || alice.run_command(&["status"])[0]["has_recovery_code"] == true;
+    let build_shell = |script: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).arg(command.get_program()).args(command.get_args());
+        shell.env("GULLWING_PASSPHRASE", PASSPHRASE);
+        shell
+    };
+    for script in [r#""$0" "$@" >/dev/null"#, r#""$0" "$@" >&-"#] {
+        assert_error(&build_shell(script).output().unwrap(), "stdout is closed or /dev/null");
+        assert!(!has_code(), "script={script}");
+    }
+    // The reader exits after the write has succeeded.
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut process = alice.build_command(&["recovery", "create"]).stdout(writer).spawn().unwrap();
+    while rustix::io::ioctl_fionread(&reader).unwrap() == 0 && process.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(reader);
+    assert_eq!((process.wait().unwrap().code(), has_code()), (Some(1), false));
+    alice.run_command(&["recovery", "create"]);
+    assert!(has_code());
 }

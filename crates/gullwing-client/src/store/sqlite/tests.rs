@@ -2,7 +2,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
 use super::*;
-use crate::store::{Index, MemoryStore};
+use crate::store::{Index, MemoryStore, Overlay};
 
 fn create_store(directory: &Path) -> SqliteStore {
     SqliteStore::create(directory, "passphrase", |_| Ok(())).unwrap()
@@ -62,5 +62,53 @@ fn equals_the_memory_store_under_random_commits_and_rollbacks() {
             (results, ["a", "b"].map(list_table))
         });
         assert!(actual == expected, "seed {seed}");
+    }
+}
+
+/// Returns a store whose log has a deleted record, and that log.
+fn create_store_with_log(directory: &Path) -> (SqliteStore, std::fs::File) {
+    let store = create_store(directory);
+    (&store as &dyn Store).write(|transaction| transaction.put_record("records", b"key", &[7; 100_000])).unwrap();
+    (&store as &dyn Store).write(|transaction| transaction.delete_record("records", b"key")).unwrap();
+    (store, std::fs::File::open(directory.join(format!("{FILE_NAME}-wal"))).unwrap())
+}
+
+#[test]
+fn overwrites_the_log_before_the_last_connection_deletes_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, mut log) = create_store_with_log(directory.path());
+    drop(store);
+    let mut content = Vec::new();
+    io::Read::read_to_end(&mut log, &mut content).unwrap();
+    assert_eq!(log.metadata().unwrap().nlink(), 0);
+    assert!(content.len() > 100_000 && content.iter().all(|&byte| byte == 0), "length={}", content.len());
+}
+
+/// A truncated file cannot be read, so this counts the bytes that the thread writes.
+#[test]
+#[cfg(target_os = "linux")]
+fn overwrites_the_log_before_a_purge_truncates_it() {
+    let count_written_bytes = || -> u64 {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let (store, log) = create_store_with_log(directory.path());
+    store.read_connection.lock().execute_batch("PRAGMA wal_checkpoint(PASSIVE)").unwrap();
+    let (length, initial_count) = (log.metadata().unwrap().len(), count_written_bytes());
+    store.purge_deleted_records().unwrap();
+    assert_eq!((log.metadata().unwrap().len(), count_written_bytes() - initial_count), (0, length));
+}
+
+#[test]
+fn an_overlay_equals_a_write_transaction() {
+    let store: &dyn Store = &MemoryStore::default();
+    for seed in 0..12 {
+        let run_accesses = |transaction: &mut dyn Transaction| {
+            let results = run_random_accesses(transaction, seed);
+            Ok::<_, StoreError>((results, transaction.count_records("a")?, transaction.list_records("b", 50)?))
+        };
+        let actual = store.read(|snapshot| run_accesses(&mut Overlay::new(snapshot))).unwrap();
+        assert!(actual == store.write(run_accesses).unwrap(), "seed={seed}");
     }
 }

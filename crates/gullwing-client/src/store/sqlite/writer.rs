@@ -116,7 +116,7 @@ impl Writer {
 
     /// Shortens the database by its free pages, unless they are few. Returns whether it did. The file follows at the next
     /// checkpoint.
-    pub(super) fn release_free_pages(&self) -> Result<bool, StoreError> {
+    pub(super) fn release_free_pages(&self, timeout: Duration) -> Result<bool, StoreError> {
         run_blocking(|| {
             let mut state = self.state.lock();
             state.end_group(Ok(()));
@@ -125,7 +125,7 @@ impl Writer {
             if read_pragma("freelist_count")? <= MAX_FREE_PAGE_COUNT {
                 return Ok(false);
             }
-            connection.busy_timeout(CHECKPOINT_TIMEOUT)?;
+            connection.busy_timeout(timeout)?;
             if read_pragma("auto_vacuum")? == INCREMENTAL_VACUUM {
                 // Each step of this statement releases one page.
                 connection.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
@@ -141,7 +141,7 @@ impl Writer {
     pub(super) fn purge_pages(&self, timeout: Duration) -> Result<(), StoreError> {
         // The checkpoint zeroes the free pages in the file, which a truncation would leave on the disk as they are.
         self.run_checkpoint(timeout)?;
-        if self.release_free_pages()? { self.run_checkpoint(timeout) } else { Ok(()) }
+        if self.release_free_pages(timeout)? { self.run_checkpoint(timeout) } else { Ok(()) }
     }
 
     /// Empties the write-ahead log, which has older versions of the pages.
