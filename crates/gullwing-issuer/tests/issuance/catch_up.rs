@@ -1,6 +1,7 @@
 //! What a restored issuer with real files recovers from a running validator.
 
 use gullwing_issuer::{IssuerStatus, inspect_voucher, update_voucher};
+use gullwing_protocol::voucher::Audience;
 
 use super::*;
 
@@ -42,7 +43,8 @@ async fn recovers_the_terms_of_each_vouchers_last_debit_and_keeps_later_ones() {
     let paths = names.map(|name| path.join("vouchers").join(name));
     let copies = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
     let expires_at = Some(SystemClock.now() + Duration::from_hours(1));
-    let raised_terms = VoucherTerms { token_count: 50, daily_token_count: Some(9), expires_at };
+    let raised_terms =
+        VoucherTerms { token_count: 50, daily_token_count: Some(9), expires_at, audience: Audience::Public };
     let mut expected = [raised_terms, VoucherTerms::from_quota(4), VoucherTerms::from_quota(30)];
     for (voucher, terms) in vouchers.iter().zip(expected) {
         set_terms(voucher, terms).unwrap();
