@@ -122,6 +122,23 @@ async fn renews_a_lease_only_on_a_channel_that_the_mailbox_has_authorized() {
     assert!(circuit.receive_response().await.unwrap().is_push());
 }
 
+#[tokio::test(start_paused = true)]
+async fn erases_an_authorization_100_s_after_its_lease_and_accepts_it_again() {
+    let TestNetwork { target, .. } = &TestNetwork::start().await;
+    let mailbox = target.create_mailbox();
+    let mut circuit = target.open_circuit(Direction::Receive, &mailbox.storage).await;
+    let build_renewal = |lease_s| Request::RenewLease { lease_s, cover: CoverRequest::default() };
+    for _ in 0..2 {
+        circuit.fetch_fragments(&mailbox.key).await;
+        for (idle_s, lease_s) in [(55, 120), (175, 0)] {
+            tokio::time::sleep(Duration::from_secs(idle_s)).await;
+            assert!(matches!(circuit.exchange_request(&build_renewal(lease_s)).await, Ok(Response::FetchEnd { .. })));
+        }
+        tokio::time::sleep(Duration::from_secs(100)).await;
+        assert_eq!(circuit.exchange_request(&build_renewal(0)).await, Ok(Response::Refused(Refusal::Unauthorized)));
+    }
+}
+
 #[tokio::test]
 async fn pushes_cover_in_the_form_of_the_latest_lease() {
     let TestNetwork { target, .. } = &TestNetwork::start().await;
