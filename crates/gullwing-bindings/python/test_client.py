@@ -271,9 +271,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         directory = str(self.directory / "bob")
         arguments = [sys.executable, "-B", "notification_extension.py", directory]
         output = subprocess.check_output(arguments, input=await export_store_key(directory, PASSPHRASE))
-        delivered_count, memory_size = map(int, output.split())
+        delivered_count, memory_size, total_size = map(int, output.split())
         self.assertEqual(delivered_count, 1)
         self.assertLess(memory_size, 1_000_000)
+        if os.environ.get("GULLWING_PROFILE") == "release":
+            self.assertLess(total_size, 15_000_000)
 
     async def test_raises_typed_errors(self) -> None:
         # UniFFI attaches the subclasses at run time, where mypy cannot see them.
