@@ -12,6 +12,7 @@ pub(crate) mod lists;
 pub(crate) mod mailboxes;
 mod outbox;
 pub(crate) mod overview;
+mod own_notices;
 mod receive;
 pub(crate) mod recovery;
 pub(crate) mod retained_events;

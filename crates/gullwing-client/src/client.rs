@@ -47,9 +47,13 @@ struct ClientState {
     active_sends: ActiveSends,
     receive_state: ReceiveState,
     delivery_queue: DeliveryQueue,
+    /// Whether relays answered the follower's last round.
     connection_state: Mutex<Option<bool>>,
+    /// The same, unless a message or another poll's answer has arrived since.
+    reported_connection_state: Mutex<Option<bool>>,
     event_handler: Mutex<Option<EventHandler>>,
     is_retaining_events: AtomicBool,
+    has_own_notices: AtomicBool,
     refill_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
@@ -86,8 +90,10 @@ impl Client {
                 active_sends: ActiveSends::default(),
                 delivery_queue: DeliveryQueue::default(),
                 connection_state: Mutex::default(),
+                reported_connection_state: Mutex::default(),
                 event_handler: Mutex::default(),
                 is_retaining_events: AtomicBool::new(false),
+                has_own_notices: AtomicBool::new(false),
                 refill_task: Mutex::default(),
             }),
             None,
@@ -216,6 +222,14 @@ impl Client {
 
     pub(crate) fn connection_state(&self) -> &Mutex<Option<bool>> {
         &self.0.connection_state
+    }
+
+    pub(crate) fn reported_connection_state(&self) -> &Mutex<Option<bool>> {
+        &self.0.reported_connection_state
+    }
+
+    pub(crate) fn has_own_notices(&self) -> &AtomicBool {
+        &self.0.has_own_notices
     }
 
     pub(crate) fn parameters(&self) -> &Parameters {

@@ -126,6 +126,7 @@ pub(crate) fn prepare_store(
                     record_early_mailboxes(transaction)?;
                 }
                 version_4::convert_records(router, transaction)?;
+                crate::names::reindex_names(transaction)?;
             }
             None if is_empty => {
                 identities::create_mailbox(

@@ -1,8 +1,8 @@
 //! The names that a user gives to contacts, lists and mailboxes.
 //!
 //! No new name looks like another of its [`Namespace`]. Its invisible characters and surplus spaces are removed, and it
-//! is refused if its skeleton ([UTS #39](https://www.unicode.org/reports/tr39/#Confusable_Detection)) is in use. Names
-//! that an earlier release stored keep their spelling.
+//! is refused if its skeleton ([UTS #39](https://www.unicode.org/reports/tr39/#Confusable_Detection)) is in use, also in
+//! another case. Names that an earlier release stored keep their spelling.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GraphemeExtend};
@@ -14,7 +14,7 @@ use crate::ClientError;
 use crate::limits::MAX_NAME_LENGTH;
 use crate::store::{StoreError, Table, Transaction};
 
-/// The names by their skeleton. Several share one only if an earlier release stored them.
+/// The names by each result of [`list_index_keys`]. Several share one only if an earlier release stored them.
 const NAME_SKELETONS: Table<(Namespace, String), Vec<String>> = Table::backed_up("name_skeletons");
 
 const ZERO_WIDTH_NON_JOINER: char = '\u{200c}';
@@ -94,13 +94,30 @@ pub fn validate_name(name: &str) -> Result<String, ClientError> {
     Ok(cleaned_name)
 }
 
+/// Returns the skeletons of `name` and of its lower case. One would not do: "I" looks like "l", and "i" does not.
+fn list_index_keys(namespace: Namespace, name: &str) -> impl Iterator<Item = (Namespace, String)> + use<> {
+    // Through the upper case, "ß" equals "ss" and a final sigma the other one.
+    let skeletons = [name, &name.to_uppercase().to_lowercase()].map(compute_name_skeleton);
+    skeletons.into_iter().dedup().map(move |skeleton| (namespace, skeleton))
+}
+
+/// Returns the names in use that are `name` or look like it.
+fn list_similar_names(
+    transaction: &mut dyn Transaction,
+    namespace: Namespace,
+    name: &str,
+) -> Result<Vec<String>, StoreError> {
+    let entries = list_index_keys(namespace, name).map(|key| NAME_SKELETONS.get(transaction, &key));
+    entries.map_ok(Option::unwrap_or_default).flatten_ok().collect()
+}
+
 /// Returns whether `name`, or one that looks like it, is in use.
 pub(crate) fn has_similar_name(
     transaction: &mut dyn Transaction,
     namespace: Namespace,
     name: &str,
 ) -> Result<bool, StoreError> {
-    NAME_SKELETONS.contains(transaction, &(namespace, compute_name_skeleton(name)))
+    Ok(!list_similar_names(transaction, namespace, name)?.is_empty())
 }
 
 /// Validates a new `name`, indexes it, and returns its stored spelling. The caller checks for an exact duplicate.
@@ -110,7 +127,7 @@ pub(crate) fn reserve_name(
     name: &str,
 ) -> Result<String, ClientError> {
     let cleaned_name = validate_name(name)?;
-    let similar_names = NAME_SKELETONS.get(transaction, &(namespace, compute_name_skeleton(name)))?;
+    let similar_names = Some(list_similar_names(transaction, namespace, name)?);
     match similar_names.filter(|names| !names.contains(&cleaned_name)).and_then(|mut names| names.pop()) {
         Some(existing_name) => Err(ClientError::ConfusableName { name: cleaned_name, existing_name }),
         None => Ok(index_name(transaction, namespace, &cleaned_name).map(|()| cleaned_name)?),
@@ -123,9 +140,18 @@ pub(crate) fn index_name(
     namespace: Namespace,
     name: &str,
 ) -> Result<(), StoreError> {
-    let key = (namespace, compute_name_skeleton(name));
-    let names = NAME_SKELETONS.get(transaction, &key)?.unwrap_or_default();
-    NAME_SKELETONS.put(transaction, &key, &names.into_iter().chain([name.to_owned()]).unique().collect())
+    list_index_keys(namespace, name).try_for_each(|key| {
+        let names = NAME_SKELETONS.get(transaction, &key)?.unwrap_or_default();
+        NAME_SKELETONS.put(transaction, &key, &names.into_iter().chain([name.to_owned()]).unique().collect())
+    })
+}
+
+/// Adds the keys in lower case, which release 0.4.0 did not index.
+pub(crate) fn reindex_names(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    for ((namespace, _), names) in NAME_SKELETONS.list(transaction)? {
+        names.iter().try_for_each(|name| index_name(transaction, namespace, name))?;
+    }
+    Ok(())
 }
 
 /// Removes a stored `name` from the index.
@@ -134,13 +160,14 @@ pub(crate) fn release_name(
     namespace: Namespace,
     name: &str,
 ) -> Result<(), StoreError> {
-    let key = (namespace, compute_name_skeleton(name));
-    let mut names = NAME_SKELETONS.get(transaction, &key)?.unwrap_or_default();
-    names.retain(|other_name| other_name != name);
-    match names.is_empty() {
-        true => NAME_SKELETONS.delete(transaction, &key).map(drop),
-        false => NAME_SKELETONS.put(transaction, &key, &names),
-    }
+    list_index_keys(namespace, name).try_for_each(|key| {
+        let mut names = NAME_SKELETONS.get(transaction, &key)?.unwrap_or_default();
+        names.retain(|other_name| other_name != name);
+        match names.is_empty() {
+            true => NAME_SKELETONS.delete(transaction, &key).map(drop),
+            false => NAME_SKELETONS.put(transaction, &key, &names),
+        }
+    })
 }
 
 #[cfg(test)]
@@ -188,7 +215,6 @@ mod tests {
             "Mum ❤\u{fe0f}",
             "👩\u{200d}🚀",
             "bob",
-            "Bob",
         ] {
             assert_eq!(reserve_recipient(&store, name).unwrap(), normalize_name(name));
         }
@@ -214,6 +240,10 @@ mod tests {
             ("Олена", "Олена\u{200d}"),
             ("bob\u{200f}", "bob"),
             ("bob ", "bob"),
+            ("bob", "Bob"),
+            ("ALI", "Ali"),
+            ("Straße", "STRASSE"),
+            ("Олена", "олена"),
         ] {
             let store: &dyn Store = &MemoryStore::default();
             store.write(|transaction| index_name(transaction, Namespace::Recipient, existing)).unwrap();
@@ -226,6 +256,15 @@ mod tests {
             store.write(|transaction| release_name(transaction, Namespace::Recipient, existing)).unwrap();
             reserve_recipient(store, name).unwrap();
         }
+    }
+
+    #[test]
+    fn refuses_another_case_of_a_name_that_release_0_4_0_has_indexed() {
+        let (store, key): (&dyn Store, _) =
+            (&MemoryStore::default(), (Namespace::Recipient, compute_name_skeleton("Bob")));
+        store.write(|transaction| NAME_SKELETONS.put(transaction, &key, &vec!["Bob".to_owned()])).unwrap();
+        store.write(reindex_names).unwrap();
+        assert!(matches!(reserve_recipient(store, "bob"), Err(ClientError::ConfusableName { .. })));
     }
 
     #[test]

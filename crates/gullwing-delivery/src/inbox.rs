@@ -20,6 +20,11 @@ pub trait Inbox: Sync {
     /// Returns the mailboxes to poll, oldest first.
     fn list_mailboxes(&self, transaction: &mut dyn Transaction) -> Result<Vec<Mailbox>, StoreError>;
 
+    /// Returns the result of [`Self::list_mailboxes`] with `id`.
+    fn find_mailbox(&self, transaction: &mut dyn Transaction, id: MailboxId) -> Result<Option<Mailbox>, StoreError> {
+        Ok(self.list_mailboxes(transaction)?.into_iter().find(|mailbox| mailbox.id == id))
+    }
+
     /// Returns whether [`Self::list_mailboxes`] omits none. Only then can its poll serve a concurrent one.
     fn has_all_mailboxes(&self) -> bool {
         true

@@ -141,9 +141,10 @@ impl Client {
             let (parties, administration) = (group.role.list_recipients(), get_administration(group)?);
             let contact = find_contact(transaction, contact)?;
             let party = parties.iter().find(|party| is_party(&contact, party));
-            let id = party.ok_or(ClientError::UnknownMember(contact.name))?.id;
+            let id = party.ok_or_else(|| ClientError::UnknownMember(contact.name.clone()))?.id;
             administration.remove_member(id, take_time(self.router(), transaction, TimeKind::Choice)?);
-            Ok(())
+            let notice = crate::Notice::MembersChanged { added: Vec::new(), removed: vec![contact.name] };
+            self.insert_own_notice(transaction, (name, None), notice)
         };
         self.change_group(name, remove_member, timeout).await
     }

@@ -54,7 +54,9 @@ impl Client {
     /// late precedes those that its sender wrote after it. The two copies of a message to oneself are adjacent.
     pub fn query_history(&self, query: &HistoryQuery) -> Result<Vec<Message>, ClientError> {
         let hiding_time = erase_before_read(self);
-        let is_shown = |message: &Message| message.expires_at.zip(hiding_time).is_none_or(|(expiry, now)| now < expiry);
+        let is_shown = |message: &Message| {
+            self.is_listed(message) && message.expires_at.zip(hiding_time).is_none_or(|(expiry, now)| now < expiry)
+        };
         let (contact_id, mut range) = self.store().read(|transaction| {
             let contact_id = query.contact.as_ref().map(|name| find_thread_id(transaction, name)).transpose()?;
             let mut find_bound = |id: Option<MessageId>| match id {
@@ -149,6 +151,7 @@ pub(super) fn load_message(
     let Some(mut message) = build_message(transaction, key, &record, name_cache)? else { return Ok(None) };
     match record.origin {
         Some(_) => message.may_be_forged |= is_disowned(transaction, key.1, &record)?,
+        None if record.notice.is_some() => {}
         None => describe_sent_message(router, transaction, &mut message)?,
     }
     Ok(Some(message))

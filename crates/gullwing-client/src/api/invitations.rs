@@ -4,8 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::invitation::{Invitation, InvitationSecret};
-use gullwing_protocol::message::Instruction;
+use gullwing_protocol::message::{Instruction, MessageId};
 use gullwing_protocol::voucher::{Audience, Voucher};
 use gullwing_transport::genesis_download::download_genesis;
 use gullwing_transport::tls::TlsNetwork;
@@ -19,7 +20,7 @@ use crate::messaging::time_corrections::export_link;
 use crate::messaging::{links, recipients, routes};
 use crate::names::{self, Namespace, clean_name};
 use crate::store::StoreError;
-use crate::{Client, ClientError, ClientOptions, ContactLink, SendReport, identities, invitations};
+use crate::{Client, ClientError, ClientOptions, ContactLink, Notice, SendReport, identities, invitations};
 
 impl Client {
     /// Returns an invitation to `mailbox`, or to the default one, that is valid for 30 days. Its first user arrives as a
@@ -111,6 +112,8 @@ impl Client {
             routes::check_conversation(router, transaction, conversation_id)?;
             let instruction = Instruction::Join(invitation.secret);
             let id = queue_instruction(router, transaction, (conversation_id, None), &instruction, None)?;
+            let notice_id = MessageId(compute_truncated_hash("gullwing/v5/join-notice", &invitation.secret));
+            self.insert_own_notice(transaction, (name, Some(notice_id)), Notice::Joined)?;
             finish_setup(transaction, |setup| matches!(setup, UnfinishedSetup::Join { .. }))?;
             Ok((id, self.log_events(transaction, events)?))
         })?;

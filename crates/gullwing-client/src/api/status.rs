@@ -95,8 +95,8 @@ impl Client {
         }
     }
 
-    /// Returns whether relays answered the last fetch of this client's [`Client::follow`], if there was one.
+    /// Returns whether relays answered the last fetch of this client's [`Client::follow`], if there was one, or have answered since.
     pub fn is_connected(&self) -> Option<bool> {
-        *self.connection_state().lock()
+        *self.reported_connection_state().lock()
     }
 }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use super::groups::get_administration;
 use crate::contacts::find_contact;
+use crate::groups::GroupRecord;
 use crate::messaging::outbox::shared_values::{SharedValue, reconcile_value};
 use crate::messaging::routes::check_conversation;
-use crate::{Client, ClientError, SendReport, groups, timers};
+use crate::store::Transaction;
+use crate::{Client, ClientError, Notice, SendReport, groups, timers};
 
 impl Client {
     /// Makes the later messages of the contact or group `name` disappear at all ends, `seconds` after their save or their
@@ -22,15 +24,24 @@ impl Client {
         if seconds == Some(0) {
             return Err(ClientError::InvalidTimer);
         }
+        let insert_notice = |transaction: &mut dyn Transaction, previous_seconds| match previous_seconds == seconds {
+            true => Ok(()),
+            false => self.insert_own_notice(transaction, (name, None), Notice::TimerChanged { seconds }),
+        };
         if self.store().read(|transaction| groups::find_id(transaction, name))?.is_some() {
-            return self
-                .change_group(name, |_, group| get_administration(group).map(|state| state.set_timer(seconds)), timeout)
-                .await;
+            let set_timer = |transaction: &mut dyn Transaction, group: &mut GroupRecord| {
+                let previous_seconds = group.role.settings().timer_seconds;
+                get_administration(group)?.set_timer(seconds);
+                insert_notice(transaction, previous_seconds)
+            };
+            return self.change_group(name, set_timer, timeout).await;
         }
         let router = self.router();
         let id = self.store().write(|transaction| {
             let reply_id = find_contact(transaction, name)?.get_reply_conversation().id;
             check_conversation(router, transaction, reply_id)?;
+            let previous_seconds = timers::get_setting(transaction, reply_id)?.seconds;
+            insert_notice(transaction, previous_seconds)?;
             timers::set_timer(router, transaction, reply_id, seconds)?;
             Ok::<_, ClientError>(reconcile_value(router, transaction, (reply_id, SharedValue::Timer), None)?)
         })?;

@@ -202,8 +202,14 @@ pub(crate) fn create_mailbox(
 /// Returns the first of `prefix-1`, `prefix-2` and so on that no mailbox has.
 pub(crate) fn find_unused_name(transaction: &mut dyn Transaction, prefix: &str) -> Result<String, StoreError> {
     let mailboxes = list_mailboxes(transaction)?;
-    let mut names = (1..).map(|number| format!("{prefix}-{number}"));
-    Ok(names.find(|name| mailboxes.iter().all(|mailbox| mailbox.name != *name)).expect("the range is unbounded"))
+    for name in (1..).map(|number| format!("{prefix}-{number}")) {
+        if mailboxes.iter().all(|mailbox| mailbox.name != name)
+            && !names::has_similar_name(transaction, Namespace::Mailbox, &name)?
+        {
+            return Ok(name);
+        }
+    }
+    unreachable!("the numbers are unbounded")
 }
 
 pub(crate) fn find_mailbox(transaction: &mut dyn Transaction, name: &str) -> Result<Option<MailboxRecord>, StoreError> {

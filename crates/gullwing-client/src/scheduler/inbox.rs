@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use super::erasure::settle_times;
 use super::future_epochs::repeat_future_saves;
 use super::poll_report::PollReport;
-use super::reports::{record_answered_poll, record_complete_fetch, record_connection_state, report_lost_envelopes};
+use super::reports::{
+    record_answered_poll, record_complete_fetch, record_connection_state, record_relay_answer, report_lost_envelopes,
+};
 use crate::conversations::{erase_expired_seeds, list_due_searches};
 use crate::files::shares::delete_expired_refusals;
 use crate::identities::{self, MailboxRecord};
@@ -68,17 +70,21 @@ impl<'a> ClientInbox<'a> {
     }
 }
 
+fn build_mailbox(
+    MailboxRecord { id, created_at, first_epoch, last_epoch, is_published, .. }: MailboxRecord,
+) -> Mailbox {
+    Mailbox { id, created_at, first_epoch, last_epoch, is_published }
+}
+
 impl Inbox for ClientInbox<'_> {
     fn list_mailboxes(&self, transaction: &mut dyn Transaction) -> Result<Vec<Mailbox>, StoreError> {
-        let build_mailbox = |MailboxRecord { id, created_at, first_epoch, last_epoch, is_published, .. }| Mailbox {
-            id,
-            created_at,
-            first_epoch,
-            last_epoch,
-            is_published,
-        };
         let mailboxes = identities::list_mailboxes(transaction)?.into_iter();
         Ok(mailboxes.filter(|mailbox| self.mailbox_id.is_none_or(|id| id == mailbox.id)).map(build_mailbox).collect())
+    }
+
+    fn find_mailbox(&self, transaction: &mut dyn Transaction, id: MailboxId) -> Result<Option<Mailbox>, StoreError> {
+        let is_selected = self.mailbox_id.is_none_or(|selected_id| selected_id == id);
+        Ok(identities::get_mailbox(transaction, id)?.filter(|_| is_selected).map(build_mailbox))
     }
 
     fn has_all_mailboxes(&self) -> bool {
@@ -159,6 +165,9 @@ struct MailboxSink<'a> {
 impl MailboxSink<'_> {
     fn emit_deliveries(&self, deliveries: Vec<Delivery>, ends_listing: bool) {
         let client = self.inbox.client;
+        if !deliveries.is_empty() {
+            record_relay_answer(client);
+        }
         let mut deliveries = client.delivery_queue().add_deliveries(self.mailbox_id, deliveries, ends_listing);
         refresh_deliveries(client.store(), &mut deliveries);
         client.emit_events(deliveries.into_iter().map(Event::Delivered));

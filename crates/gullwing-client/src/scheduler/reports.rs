@@ -41,14 +41,26 @@ pub(super) fn record_complete_fetch(client: &Client, time: CheckedTime) -> Resul
 
 /// Records whether relays answer [`Client::follow`], and emits an event if that has changed.
 pub(super) fn record_connection_state(client: &Client, is_connected: bool) {
-    let previous_state = client.connection_state().lock().replace(is_connected);
+    *client.connection_state().lock() = Some(is_connected);
+    let previous_state = client.reported_connection_state().lock().replace(is_connected);
     if previous_state.unwrap_or(true) != is_connected {
         client.emit_events([Event::ConnectionChanged { is_connected }]);
     }
 }
 
+/// Ends a reported outage, which the follower's own round may notice only after its backoff.
+pub(super) fn record_relay_answer(client: &Client) {
+    let mut state = client.reported_connection_state().lock();
+    if *state == Some(false) {
+        *state = Some(true);
+        drop(state);
+        client.emit_events([Event::ConnectionChanged { is_connected: true }]);
+    }
+}
+
 /// Ends a poll or round that a relay has answered, if the clock is checked. It was complete if it has a `start_time`.
 pub(super) fn record_answered_poll(client: &Client, start_time: Option<CheckedTime>) -> Result<(), StoreError> {
+    record_relay_answer(client);
     let Some(now) = client.router().get_checked_time() else { return Ok(()) };
     synchronize_groups(client, true)?;
     erase_withheld_messages(client, now)?;

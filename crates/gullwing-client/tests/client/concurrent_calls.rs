@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::store::{AccessMode, SqliteStore, Store, StoreError, Transaction};
-use gullwing_client::{OutgoingFile, Retirement, SendOptions, SendStatus};
+use gullwing_client::{Event, OutgoingFile, Retirement, SendOptions, SendStatus};
 use tokio::time::{sleep, timeout};
 
 use crate::groups::CONFIRMED;
@@ -105,6 +105,7 @@ impl Store for CountingStore {
 #[tokio::test(start_paused = true)]
 async fn a_poll_that_erases_a_message_does_not_wait_for_a_suspended_process() {
     let (network, alice, bob) = create_mutual_contacts();
+    alice.mint_tokens(1);
     alice.set_timer("bob", Some(60), TIMEOUT).await.unwrap();
     alice.save_text("bob", "secret").await;
     bob.run_poll(Full).await;
@@ -116,4 +117,24 @@ async fn a_poll_that_erases_a_message_does_not_wait_for_a_suspended_process() {
     user.run_poll(Routine).await;
     assert_eq!(user.count_messages().unwrap(), message_count - 1);
     assert_eq!(store.waiting_purge_count.load(Ordering::Relaxed), purge_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answered_poll_ends_the_outage_that_a_follower_has_reported() {
+    let (network, _alice, bob) = create_conversation();
+    network.lock().faults.is_device_offline = true;
+    let end_outage = async {
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!(bob.is_connected(), Some(false));
+        let events = bob.record_events();
+        network.lock().faults.is_device_offline = false;
+        bob.run_poll(Routine).await;
+        assert_eq!(bob.is_connected(), Some(true));
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(Vec::from_iter(events.try_iter()), [Event::ConnectionChanged { is_connected: true }]);
+    };
+    tokio::select! {
+        result = bob.follow() => panic!("the follower has ended: {result:?}"),
+        () = end_outage => {}
+    }
 }

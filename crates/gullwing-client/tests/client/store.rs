@@ -325,6 +325,7 @@ impl Store for LimitedStore {
 async fn reads_and_backups_omit_the_expired_messages_that_a_full_disk_keeps() {
     let (network, alice, bob) = create_mutual_contacts();
     alice.save_text("bob", "kept").await;
+    alice.mint_tokens(1);
     alice.set_timer("bob", Some(60), TIMEOUT).await.unwrap();
     alice.save_text("bob", "secret").await;
     bob.enable_event_retention();

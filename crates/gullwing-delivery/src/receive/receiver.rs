@@ -99,7 +99,7 @@ impl<'a> Receiver<'a> {
     }
 
     pub(super) fn find_mailbox(&self, id: MailboxId) -> Result<Option<Mailbox>, StoreError> {
-        Ok(self.list_mailboxes()?.into_iter().find(|mailbox| mailbox.id == id))
+        self.store().read(|transaction| self.inbox.find_mailbox(transaction, id))
     }
 }
 

@@ -36,6 +36,8 @@ export const store = {
   warnings: [],
   /** @type {Mailbox[]} */
   mailboxes: [],
+  /** The tip lines whose voucher could not pay at its last check. @type {Set<string>} */
+  exhaustedTipLines: new Set(),
   /** @type {string | null} */
   proxy: null,
   route: /** @type {Route} */ ({ kind: "none" }),

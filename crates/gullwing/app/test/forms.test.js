@@ -50,6 +50,45 @@ describe("forms", { concurrency: true }, () => {
     await page.waitForText("Your conversations stay on this device");
   });
 
+  test("warns the owner of a tip line whose voucher is used up, until it is replaced", async (t) => {
+    const [owner, source] = await Promise.all([createUser(), createUser({ voucher: null })]);
+    await owner.run("mailbox", "create", "Desk");
+    const [{ link }] = await owner.run("mailbox", "publish", "Desk", "--voucher", await createVoucher(1));
+    await source.run("contact", "add", "Desk", link);
+    await source.run("send", "Desk", "first tip");
+    await assert.rejects(source.run("send", "Desk", "second tip"), /exhausted/);
+    const page = await openUnlockedApp(t, owner.directory);
+    await page.waitForText("Tips no longer reach");
+    await page.clickButton("Tip lines");
+    await page.locator(".card-row").getByText("used up").waitFor();
+    await page.checkScreen("exhausted tip line");
+    await page.clickButton("Replace voucher");
+    await page.getByRole("textbox", { name: "Voucher" }).fill(await createVoucher(100));
+    await page.clickButton("Save");
+    await page.locator(".link-text").waitFor();
+    assert.doesNotMatch(await page.content(), /used up/);
+    assert.deepEqual(await page.callMethod("tip_line.check", { name: "Desk" }), { can_pay: true });
+  });
+
+  test("refuses a group or a tip line whose name differs from another only in case", async (t) => {
+    const { alice } = await createContacts();
+    await alice.run("mailbox", "create", "Desk");
+    await alice.run("mailbox", "publish", "Desk");
+    const page = await openUnlockedApp(t, alice.directory);
+    await page.selectMenuItem("New conversation", "New group");
+    await page.getByRole("textbox", { name: "Name" }).fill("bob");
+    await page.getByRole("checkbox", { name: "Bob" }).check();
+    await page.getByRole("dialog").locator("button[type=submit]").click();
+    await page.waitForText("looks like");
+    await page.clickButton("Cancel");
+    await page.clickButton("Tip lines");
+    await page.clickButton("Open a tip line");
+    await page.getByLabel("Name of the tip line").fill("DESK");
+    await page.clickButton("Open");
+    await page.waitForText("You already have a mailbox with this name");
+    assert.deepEqual([(await alice.run("mailbox", "list")).length, await alice.run("group", "list")], [2, []]);
+  });
+
   test("a voucher that is cancelled while offline is not stored", async (t) => {
     const [user, proxy] = await Promise.all([createUser({ voucher: null }), startProxy(t, false)]);
     await user.run("proxy", "set", proxy.address);

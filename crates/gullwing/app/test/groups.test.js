@@ -66,3 +66,31 @@ test("invites the selected contact after another has taken over its name", async
   });
   assert.ok(members.includes("Caroline"));
 });
+
+test("lists the user's own changes of timers and removal of a member, also after a reload", async (t) => {
+  const { alice } = await createContacts();
+  await alice.run("group", "create", "Convoy", "Bob");
+  const page = await openUnlockedApp(t, alice.directory);
+  await page.findRow("Bob").click();
+  await page.selectMenuItem("Conversation options", "Disappearing messages");
+  await page.getByLabel("8 hours").check();
+  await page.clickButton("Save");
+  await page.locator(".notice-line", { hasText: "You have set messages to disappear after 8 hours." }).waitFor();
+  for (const method of ["timer.set", "timer.set"]) await page.callMethod(method, { name: "Convoy", seconds: 3600 });
+  await page.callMethod("timer.clear", { name: "Convoy" });
+  await page.callMethod("group.remove", { name: "Convoy", contact: "Bob" });
+  await page.reload();
+  await page.findRow("Convoy").click();
+  await page.locator(".notice-line", { hasText: "You have removed" }).waitFor();
+  await page.checkScreen("own notices");
+  const lines = (await page.locator(".notice-line").allTextContents()).map((line) => line.replace(/\p{Cf}/gu, ""));
+  assert.deepEqual(lines, [
+    "You have set messages to disappear after 1 hour.",
+    "You have turned off disappearing messages.",
+    "You have removed Bob.",
+  ]);
+  // Programs that read the history expect a sender in each notice.
+  assert.deepEqual(await alice.run("history"), []);
+  await alice.run("history", "clear", "Convoy");
+  assert.deepEqual(await page.callMethod("history", { contact: "Convoy" }), []);
+});

@@ -39,6 +39,7 @@ test("a newcomer joins by a picture of an invitation, and its second user is ref
   await page.clickButton("Continue");
   await page.completeSetup();
   await page.findRow("Gusta").click();
+  await page.locator(".notice-line.warning", { hasText: "only they can see whether someone else used" }).waitFor();
 
   await inviter.findRow("Amal (not a contact)").click();
   await inviter.waitForText("Is this Amal?");
@@ -74,4 +75,5 @@ test("a newcomer joins by a picture of an invitation, and its second user is ref
   assert.ok(await otherPage.evaluate(() => !window.cameraStream.active));
   await otherPage.clickButton("Add");
   await inviter.findRow("Unknown").getByText("tried an invitation that is used").waitFor();
+  await otherPage.locator(".notice-line.warning", { hasText: "only they can see whether someone else used" }).waitFor();
 });

@@ -1,12 +1,15 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import http from "node:http";
 import net from "node:net";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
+import { chromium } from "playwright-core";
+
 import { openApp, openPage, startApp, waitUntil } from "./browser.js";
-import { createDirectory, createUser, PASSPHRASE, runCommand, startProgram } from "./programs.js";
+import { createDirectory, createUser, listTexts, PASSPHRASE, runCommand, startProgram } from "./programs.js";
 
 const UPGRADE_HEADERS = {
   connection: "upgrade",
@@ -102,6 +105,29 @@ test("starts a browser with its own profile and no secret in its arguments, and 
   assert.ok(!fs.existsSync(profileDirectory));
 });
 
+test("opens its window in a real Chromium, and ends with it", async (t) => {
+  const [directory, programDirectory] = [createDirectory(), createDirectory()];
+  // The test has no display, and may run as root.
+  const options = "--headless --no-sandbox --disable-gpu --remote-debugging-port=0";
+  const chromiumPath = execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const script = `#!/bin/sh\nexec ${chromiumPath} ${options} "$@" 2>"$0.log"`;
+  fs.writeFileSync(`${programDirectory}/chromium`, script, { mode: 0o700 });
+  const program = startProgram(["--data-dir", directory, "ui"], { PATH: `${programDirectory}:${process.env.PATH}` });
+  t.after(program.stop);
+  const address = await waitUntil(
+    () => /ws:\S+(?=\n)/.exec(fs.readFileSync(`${programDirectory}/chromium.log`, "utf8"))[0],
+  );
+  const browser = await chromium.connectOverCDP(address);
+  await waitUntil(async () => {
+    const pages = browser.contexts().flatMap((context) => context.pages());
+    const texts = await Promise.all(pages.map((page) => page.locator("body").textContent()));
+    assert.match(texts.join(), /Welcome to Gullwing/);
+  });
+  // The browser can exit before it responds.
+  await (await browser.newBrowserCDPSession()).send("Browser.close").catch(() => {});
+  assert.equal(await program.exitCode, 0);
+});
+
 test("the demo serves two contacts", async (t) => {
   const program = startProgram(["demo", "--ui", "--no-open"]);
   t.after(program.stop);
@@ -160,6 +186,23 @@ test("a wipe ends the session of a restored identity, which has received nothing
   await runCommand(directory, ["wipe", "--yes"]);
   await page.waitForText("Welcome to Gullwing");
   assert.ok(!fs.existsSync(`${directory}/app/options`));
+});
+
+test("a wipe ends the session of an identity without contacts that the app has restored", async (t) => {
+  const [user, sender, directory] = [await createUser(), await createUser(), createDirectory()];
+  await user.run("backup", `${sender.directory}/backup`);
+  await sender.run("contact", "add", "User", user.link);
+  await sender.run("send", "User", "waiting");
+  const page = await openApp(t, directory);
+  await page.getByRole("button", { name: "Restore a backup" }).click();
+  await page.getByLabel("Passphrase of the backup").fill(PASSPHRASE);
+  await page.getByLabel("Backup file").setInputFiles(`${sender.directory}/backup`);
+  await page.clickButton("Restore");
+  await page.waitForText("What happened to your old device?");
+  assert.equal((await page.callMethod("status")).is_connected, null);
+  await runCommand(directory, ["wipe", "--yes"]);
+  await page.waitForText("Welcome to Gullwing");
+  assert.deepEqual(listTexts(await user.run("receive")), ["waiting"]);
 });
 
 test("an unreadable store can be erased, and a launch file is written once that is possible", async (t) => {

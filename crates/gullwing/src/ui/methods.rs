@@ -70,6 +70,8 @@ enum Call {
     CheckVoucher { code: Voucher, is_for_link: bool },
     #[serde(rename = "tip_line.create")]
     CreateTipLine { name: String, voucher: Option<Voucher> },
+    #[serde(rename = "tip_line.check")]
+    CheckTipLine { name: String },
     #[serde(rename = "invitation.exists")]
     HasInvitation { name: String },
     #[serde(rename = "setup.show")]
@@ -157,6 +159,7 @@ pub(super) async fn call_session_method(
         Call::CreateTipLine { name, voucher } => {
             json!({"link": client.create_published_mailbox(&name, voucher).await?.encode(network_id)})
         }
+        Call::CheckTipLine { name } => json!({"can_pay": client.check_published_voucher(&name).await?}),
         Call::HasInvitation { name } => client.has_invitation(&name)?.into(),
         Call::ShowSetup {} => client.get_unfinished_setup()?.map(build_setup_record).into(),
         Call::FinishSetup {} => client.set_unfinished_setup(None)?.into(),

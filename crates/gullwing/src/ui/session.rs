@@ -74,6 +74,7 @@ impl App {
 
     pub(super) fn start_session(&self, client: Client) -> Result<(), ClientError> {
         client.enable_event_retention();
+        client.enable_own_notices();
         let (notifier, cancellation) = (Notifier::install(&client)?, CancellationToken::new());
         let session = Session { client: client.clone(), notifier, cancellation: cancellation.clone() };
         replace_state(&self.lock_state, LockState::Unlocked(session));

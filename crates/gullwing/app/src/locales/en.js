@@ -97,6 +97,7 @@ export const ENGLISH = {
   "voucher.hint": "A code from your sponsor. It provides the tokens that pay for the messages you send.",
   "voucher.invalid": "That is not a valid voucher. Check that you have copied all of it.",
   "voucher.refused": "This voucher is used up, revoked or for another network. Ask for a new one.",
+  "voucher.issuerDown": "You are online, but the voucher’s sponsor provides no tokens at the moment. Try again later.",
   "voucher.isOwn": "This voucher pays for your own messages, and strangers could use it up. Ask for a separate one.",
   "voucher.progress": "Fetching tokens…",
   "voucher.add": "Add voucher",
@@ -307,6 +308,9 @@ export const ENGLISH = {
     "It went to a mailbox or device that {name} has left. Verify the safety number, then send it again.",
 
   "warning.connecting": "Connecting…",
+  "warning.issuerDown": "Your sponsor provides no tokens at the moment",
+  "warning.issuerDownText":
+    "You are online. Your messages wait until it does, or until you add another sponsor’s voucher.",
   "warning.offline": "You are offline",
   "warning.connectionText": "Your messages wait until the network answers. Check your internet connection.",
   "warning.proxyText": "Your messages wait until the network answers. Check that your proxy is running.",
@@ -357,6 +361,8 @@ export const ENGLISH = {
   "tipLines.linkText": "Publish this link where sources can be sure that it is yours.",
   "tipLines.sources": { one: "{count} source", other: "{count} sources" },
   "tipLines.retired": "Closed. Its last messages still arrive for a week.",
+  "tipLines.exhausted": "Its voucher is used up, expired or revoked, so sources without tokens cannot write.",
+  "tipLines.exhaustedTitle": "Tips no longer reach {name}",
   "tipLines.replaceVoucher": "Replace voucher",
   "tipLines.replaceVoucherText": "The link changes with its voucher, so publish the new one afterwards.",
   "tipLines.retire": "Close tip line",
@@ -428,6 +434,11 @@ export const ENGLISH = {
     "A file was discarded, because files from unknown senders have filled their share of the disk. Add the sender, and ask for it again.",
   "notice.timerSet": "{name} has set messages to disappear after {duration}.",
   "notice.timerCleared": "{name} has turned off disappearing messages.",
+  "notice.ownTimerSet": "You have set messages to disappear after {duration}.",
+  "notice.ownTimerCleared": "You have turned off disappearing messages.",
+  "notice.ownRemoval": "You have removed {names}.",
+  "notice.ownJoin":
+    "You have asked {name} to accept you. Check with them that it worked: only they can see whether someone else used the invitation first.",
   "notice.joined": "Your invitation was used.",
   "notice.invitationRefused":
     "This sender tried an invitation that is used or has expired. If you invited them, someone else may have joined in their place.",

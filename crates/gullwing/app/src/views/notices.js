@@ -1,4 +1,4 @@
-// What a contact's device has done, as a line among the messages.
+// What the user or a contact's device has done, as a line among the messages.
 
 import { createElement, createIcon } from "../dom.js";
 import { formatDuration, formatList, translate } from "../i18n.js";
@@ -11,6 +11,7 @@ import { getDisplayName } from "../store.js";
  * @param {HistoryNotice} notice
  */
 export function describeNotice(message, notice) {
+  if (message.to) return describeOwnNotice(getDisplayName(message.to), notice);
   const name = getDisplayName(message.from ?? "");
   switch (notice.type) {
     case "group_invitation":
@@ -45,10 +46,23 @@ export function describeNotice(message, notice) {
  * @param {HistoryNotice} notice
  */
 export function createNoticeLine(message, notice) {
-  const isWarning = notice.type.endsWith("_refused");
+  const isWarning = notice.type.endsWith("_refused") || (notice.type === "joined" && !!message.to);
   const icon = isWarning ? "alert" : notice.type === "timer_changed" ? "timer" : "info";
   const attributes = { class: isWarning ? "notice-line warning" : "notice-line", "data-id": message.id };
   return createElement("li", attributes, createIcon(icon), describeNotice(message, notice));
+}
+
+/**
+ * @param {string} name
+ * @param {HistoryNotice} notice
+ */
+function describeOwnNotice(name, notice) {
+  if (notice.type === "joined") return translate("notice.ownJoin", { name });
+  if (notice.type === "members_changed")
+    return translate("notice.ownRemoval", { names: formatList((notice.removed ?? []).map(describeMemberName)) });
+  return notice.seconds
+    ? translate("notice.ownTimerSet", { duration: formatDuration(notice.seconds) })
+    : translate("notice.ownTimerCleared");
 }
 
 /** @param {string} name A stranger's name can be followed by its suggested one, in parentheses. */

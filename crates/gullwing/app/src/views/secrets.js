@@ -105,7 +105,12 @@ export function createVoucherField({ isOptional, hint = translate("voucher.hint"
     await callMethod("app.check", { voucher }).catch(explainInvalidValue(input, "voucher.invalid"));
     return voucher;
   };
-  const explainRefusal = explainErrors(input, { [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused" });
+  /** @type {(error: unknown) => never} */
+  const explainRefusal = (error) =>
+    explainErrors(input, {
+      [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused",
+      [ErrorCode.NETWORK]: store.status?.is_connected ? "voucher.issuerDown" : "error.network",
+    })(error);
   /**
    * Like `readValue`, and asks the issuer. It changes nothing.
    * @param {boolean} isForLink Whether strangers will be able to spend it.

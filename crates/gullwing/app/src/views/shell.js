@@ -26,7 +26,7 @@ import { describeContent } from "./message.js";
 import { resumeRecoveryWithoutBackup, showRestored } from "./recovery.js";
 import { createSettingsView } from "./settings.js";
 import { createSidebar } from "./sidebar.js";
-import { createTipLinesView } from "./tip_lines.js";
+import { createTipLinesView, followTipLineVouchers } from "./tip_lines.js";
 
 /** @import {Route} from "../store.js" */
 /** @import {Message, View} from "../types.js" */
@@ -88,6 +88,7 @@ function showShell() {
   addEventListener("dialogclose", keepFocus);
   addEventListener("popstate", () => navigate({ kind: "none" }));
   followIdentity(shell);
+  void followTipLineVouchers(shell);
   // Closing the window stops the program, and with it a message that has not left yet.
   addEventListener("beforeunload", (event) => {
     const isSending = store.conversations.some(({ last_message }) => last_message?.status === "pending");

@@ -10,11 +10,61 @@ import { createElement } from "../dom.js";
 import { explainErrors } from "../errors.js";
 import { translate } from "../i18n.js";
 import { callMethod, ErrorCode } from "../rpc.js";
-import { applyChange, store } from "../store.js";
+import { applyChange, notifyChange, store } from "../store.js";
 import { createVoucherField } from "./secrets.js";
 
+/** @import {Notice} from "../controls/feedback.js" */
 /** @import {Row} from "../controls/pages.js" */
 /** @import {Mailbox} from "../types.js" */
+
+/** Each check waits between one and three times this. Simultaneous checks would link two tip lines at their issuer. */
+const MIN_CHECK_INTERVAL_MS = 300_000;
+const CHECK_RETRY_DELAY_MS = 30_000;
+
+function listOpenTipLines() {
+  return store.mailboxes.filter((mailbox) => mailbox.is_published && !mailbox.is_retired).map(({ name }) => name);
+}
+
+/**
+ * Checks the voucher of one random tip line at a time, until `shell` leaves the document.
+ * @param {HTMLElement} shell
+ */
+export async function followTipLineVouchers(shell) {
+  while (shell.isConnected) {
+    const names = listOpenTipLines();
+    const name = names[Math.floor(Math.random() * names.length)];
+    let delayMs = MIN_CHECK_INTERVAL_MS;
+    try {
+      if (name) setExhausted(name, (await callMethod("tip_line.check", { name })).can_pay === false);
+    } catch {
+      // Other notices report an outage.
+      delayMs = CHECK_RETRY_DELAY_MS;
+    }
+    await new Promise((resolve) => setTimeout(resolve, delayMs * (1 + 2 * Math.random())));
+  }
+}
+
+/**
+ * @param {string} name
+ * @param {boolean} isExhausted
+ */
+function setExhausted(name, isExhausted) {
+  store.exhaustedTipLines[isExhausted ? "add" : "delete"](name);
+  notifyChange();
+}
+
+/** @returns {Notice[]} */
+export function listTipLineNotices() {
+  return listOpenTipLines()
+    .filter((name) => store.exhaustedTipLines.has(name))
+    .map((name) => ({
+      level: "warning",
+      icon: "ticket",
+      title: translate("tipLines.exhaustedTitle", { name }),
+      text: translate("tipLines.exhausted"),
+      actions: [{ label: translate("tipLines.replaceVoucher"), run: () => openVoucherDialog(name) }],
+    }));
+}
 
 /** @param {HTMLElement} backButton */
 export function createTipLinesView(backButton) {
@@ -39,10 +89,11 @@ export function createTipLinesView(backButton) {
  */
 function describeTipLine({ name, is_retired }) {
   const count = store.conversations.filter((conversation) => conversation.mailbox === name).length;
+  const state = store.exhaustedTipLines.has(name) ? "tipLines.exhausted" : "tipLines.sources";
   return {
     icon: "inbox",
     title: name,
-    text: translate(is_retired ? "tipLines.retired" : "tipLines.sources", { count }),
+    text: translate(is_retired ? "tipLines.retired" : state, { count }),
     actions: [
       !is_retired && { label: translate("link.show"), run: () => openLinkDialog(name) },
       !is_retired && { label: translate("tipLines.replaceVoucher"), run: () => openVoucherDialog(name) },
@@ -91,6 +142,7 @@ function openVoucherDialog(name) {
       showProgress(translate("tipLines.progress"));
       const code = await runCancellable(voucher.checkValue(true));
       await applyChange("mailbox.publish", { name, voucher: code }).catch(voucher.explainRefusal);
+      setExhausted(name, false);
       dialog.close();
       await openLinkDialog(name);
     },

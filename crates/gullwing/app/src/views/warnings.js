@@ -12,6 +12,7 @@ import {
 } from "./contacts.js";
 import { listGroupNotices } from "./groups.js";
 import { openRecoveryCodeDialog, openRecoveryDialog } from "./recovery.js";
+import { listTipLineNotices } from "./tip_lines.js";
 import { openVoucherDialog } from "./tokens.js";
 
 /** @import {Action} from "../controls/buttons.js" */
@@ -88,6 +89,11 @@ export function listBlockingNotices() {
   return notices;
 }
 
+/** @param {string | null} reason The program's reason for a pending message. A failure of the guards names the issuer too. */
+function isIssuerFailure(reason) {
+  return !!reason?.includes("issuer") && !reason.includes("guard");
+}
+
 export function listIdentityNotices() {
   const { status } = store;
   if (!status) return [];
@@ -100,6 +106,11 @@ export function listIdentityNotices() {
     const text = translate(hasVoucher ? "warning.fewTokensText" : "warning.noVoucherText");
     notices.push({ level: hasVoucher ? "warning" : "info", icon: "ticket", title, text, actions });
   }
+  if (status.is_connected && status.token_count === 0 && status.outbox.some(({ reason }) => isIssuerFailure(reason))) {
+    const actions = [{ label: translate("voucher.add"), run: openVoucherDialog }];
+    const [title, text] = [translate("warning.issuerDown"), translate("warning.issuerDownText")];
+    notices.push({ level: "warning", icon: "ticket", title, text, actions });
+  }
   if (!status.has_recovery_code) {
     const actions = [{ label: translate("recoveryCode.create"), run: openRecoveryCodeDialog }];
     notices.push({
@@ -110,7 +121,7 @@ export function listIdentityNotices() {
       actions,
     });
   }
-  return [...notices, ...listMissingNotices(undefined)];
+  return [...notices, ...listTipLineNotices(), ...listMissingNotices(undefined)];
 }
 
 /** @param {Conversation} conversation */
