@@ -18,8 +18,9 @@ use crate::messaging::outbox::OutboxRecord;
 use crate::messaging::routes::Hold;
 use crate::messaging::sent_messages::read_saved_report;
 use crate::routing::{Priority, RoutingError};
-use crate::send::read_progress;
+use crate::send::{SendError, read_progress};
 use crate::store::StoreError;
+use crate::tokens::TokenError;
 use crate::{Client, ClientError, ErrorKind, SendReport, SendStatus};
 
 /// Which failures end the attempts for a message.
@@ -176,10 +177,22 @@ async fn run_exclusive_attempt(
     }
 }
 
-/// Tells the user of an `error` that no retry ends, because no send is waiting to return it.
+/// Returns whether `error` is that of an issuer, which no check of the user's own connection explains.
+fn is_issuer_failure(error: &ClientError) -> bool {
+    match error {
+        ClientError::Send(SendError::Token(TokenError::Routing(error))) => !error.is_guard_failure(),
+        ClientError::Send(SendError::Token(error)) => error.is_retriable(),
+        _ => false,
+    }
+}
+
+/// Tells the user of an `error` that no retry ends, or that is an issuer's, because no send is waiting to return it.
 fn record_failure(client: &Client, id: MessageId, error: &ClientError, policy: RetryPolicy) -> Result<(), StoreError> {
     let needs_user = !is_withdrawal(error) && !matches!(error.kind(), ErrorKind::Network | ErrorKind::Storage);
-    let pending_reason = needs_user.then(|| error.to_string());
+    let pending_reason = match needs_user {
+        true => Some(error.to_string()),
+        false => is_issuer_failure(error).then(|| "the voucher's issuer provides no tokens at the moment".to_owned()),
+    };
     let record = client.store().read(|transaction| OutboxRecord::load(transaction, id))?;
     let is_new = record.is_some_and(|record| record.pending_reason != pending_reason);
     if needs_user && (is_new || policy == RetryPolicy::Poll) {

@@ -64,20 +64,20 @@ async fn observe_voucher(issuer: &TestIssuer, voucher: Voucher) -> (Result<u64, 
 #[tokio::test]
 async fn the_holders_of_a_shared_voucher_observe_no_draw_of_the_current_epoch() {
     for (audience, daily_token_count, expected_counts) in [
-        (Audience::Invitation, None, [200, 180, 160]),
-        (Audience::Public, None, [150, 150, 150]),
-        (Audience::Public, Some(190), [190, 190, 175]),
+        (Audience::Invitation, None, [40, 34, 28]),
+        (Audience::Public, None, [40, 35, 30]),
+        (Audience::Public, Some(33), [33, 33, 30]),
         // The voucher of a link that release 0.4.0 has published.
-        (Audience::Private, Some(50), [50, 50, 50]),
+        (Audience::Private, Some(12), [12, 12, 12]),
     ] {
-        let (issuer, terms) = (TestIssuer::new(), VoucherTerms { daily_token_count, ..VoucherTerms::from_quota(200) });
+        let (issuer, terms) = (TestIssuer::new(), VoucherTerms { daily_token_count, ..VoucherTerms::from_quota(40) });
         let voucher = create_voucher_with_terms(issuer.directory.path(), terms, None).unwrap();
         for (day_count, expected_count) in (0..).zip(expected_counts) {
             run_on_day(&issuer, day_count, async {
                 issuer.send_request(Request::GetAllowance { voucher: voucher.secret, audience }).await;
                 let first_observation = observe_voucher(&issuer, voucher).await;
                 assert_eq!(first_observation.0, Ok(expected_count), "audience={audience:?}, day_count={day_count}");
-                for tokens in issuer.blind_tokens(20).chunks(4) {
+                for tokens in issuer.blind_tokens(6).chunks(3) {
                     assert_eq!(issuer.redeem_voucher(voucher, tokens).await, Ok(expected_count));
                     assert_eq!(observe_voucher(&issuer, voucher).await, first_observation);
                 }

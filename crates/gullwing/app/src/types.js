@@ -88,7 +88,6 @@
 
 /**
  * @typedef {object} Status
- * @property {number} token_count
  * @property {number} available_count
  * @property {boolean} is_low_on_tokens
  * @property {unknown[]} vouchers

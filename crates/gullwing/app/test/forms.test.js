@@ -78,7 +78,7 @@ describe("forms", { concurrency: true }, () => {
     await page.selectMenuItem("New conversation", "New group");
     await page.getByRole("textbox", { name: "Name" }).fill("bob");
     await page.getByRole("checkbox", { name: "Bob" }).check();
-    await page.getByRole("dialog").locator("button[type=submit]").click();
+    await page.clickButton("Create");
     await page.waitForText("looks like");
     await page.clickButton("Cancel");
     await page.clickButton("Tip lines");

@@ -89,11 +89,6 @@ export function listBlockingNotices() {
   return notices;
 }
 
-/** @param {string | null} reason The program's reason for a pending message. A failure of the guards names the issuer too. */
-function isIssuerFailure(reason) {
-  return !!reason?.includes("issuer") && !reason.includes("guard");
-}
-
 export function listIdentityNotices() {
   const { status } = store;
   if (!status) return [];
@@ -106,7 +101,7 @@ export function listIdentityNotices() {
     const text = translate(hasVoucher ? "warning.fewTokensText" : "warning.noVoucherText");
     notices.push({ level: hasVoucher ? "warning" : "info", icon: "ticket", title, text, actions });
   }
-  if (status.is_connected && status.token_count === 0 && status.outbox.some(({ reason }) => isIssuerFailure(reason))) {
+  if (status.is_connected && status.outbox.some(({ reason }) => reason?.includes("issuer provides no tokens"))) {
     const actions = [{ label: translate("voucher.add"), run: openVoucherDialog }];
     const [title, text] = [translate("warning.issuerDown"), translate("warning.issuerDownText")];
     notices.push({ level: "warning", icon: "ticket", title, text, actions });
