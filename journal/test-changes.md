@@ -168,7 +168,7 @@ Model testers who had not written these changes read them. The changes that are 
 | b2938f55: the fuzz target `typed_content` | Looser for the encodings of 0.4.0. **Open** |
 | ac89d998: `a_timer_that_follows_an_invitation…` | Looser: the erasure needs the recipient's poll, as documented |
 | `an_idle_follower_learns…` | Weaker: it needs `follow_revocations`, which a daemon does not run |
-| `server.test.js`, the wipe | It no longer covers `app.restore` without contacts. **Open** |
+| `server.test.js`, the wipe | It no longer covered `app.restore` without contacts. A second test now does |
 | c35261a1 | It dropped `mod model;` by mistake. 927eb718 restored that |
 | `confirms_joint_departures_…`, `a_wiped_relay_gives_no_final_response_…` | Stricter for safety and weaker for liveness: four absent members prevent a confirmation |
 | `gullwing-bench completeness` | Weaker: it bounds no `relistings`. **Open** |
@@ -217,7 +217,7 @@ Another model, which wrote none of them, read these later changes:
 | fb5a0d91: the new test of short polls allows 1.5 times the downloads, for 1.25 | **Looser**, without a measured reason. It is the required factor |
 | 1af622db, 5a8afd9e, 9d07c433, 6cc6e5ab | Stricter |
 | 174f700b: the storage test's first poll may exit with 3 | The old assertion was wrong, and the new one is as strict on what is promised. **Open:** it should also check the warning, the record's status, and that the later polls print nothing. `delivers_after_every_original_holder_has_left…` may have the same race |
-| The bindings' memory test omits the pages of mapped files, and allows 1 MB for the rest | The old test was wrong, but **the new one is not as strict**: nothing bounds the code or the total. **Open:** also assert the former 15 MB on a release build |
+| The bindings' memory test omits the pages of mapped files, and allows 1 MB for the rest | The old test was wrong, but **the new one is not as strict**: nothing bounds the code or the total. `run-tests --release` now asserts the former 15 MB, outside CI |
 
 ## Promises and checkers since 0.4.0
 
