@@ -152,7 +152,8 @@ impl ConversationLog {
                 let Some(message) = log.find_message(transaction, sequence)? else { break };
                 fingerprints.push(VouchedStream::compute_fingerprint(message.id));
             }
-            streams.push(VouchedStream { stream_id: log.stream.id, last_message, fingerprints });
+            let confirmed_sequence = log.stream.get_confirmed_sequence();
+            streams.push(VouchedStream { stream_id: log.stream.id, last_message, confirmed_sequence, fingerprints });
         }
         Ok(streams)
     }

@@ -131,7 +131,7 @@ fn record_own_stream(
             let ids = Vec::from_iter(stream.record_fork(transaction)?.into_iter().map(|message| message.id));
             history::order_by_time(transaction, &ids)?;
         }
-        stream.reapply_statement(transaction, id, message)?;
+        stream.reapply_statement(transaction, id)?;
         is_forked = stream.is_forked();
     }
     if is_verified {

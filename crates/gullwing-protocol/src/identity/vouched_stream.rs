@@ -8,7 +8,7 @@ use crate::message::{MessageId, MessageReference, StreamId};
 
 /// The bytes of a body's capacity that stay free for the route and the header's lists.
 const RESERVED_LENGTH: usize = 512;
-const ENCODED_LENGTH: usize = 28;
+const ENCODED_LENGTH: usize = 32;
 
 /// States that the store of a recovered sender has the messages of a closed stream up to `last_message`, so that no
 /// thief has written them.
@@ -18,6 +18,8 @@ pub struct VouchedStream {
     pub stream_id: StreamId,
     /// Its last message in that store.
     pub last_message: MessageReference,
+    /// The recipient has confirmed each saved message up to this number, so it has seen any other one with such a number.
+    pub confirmed_sequence: u32,
     /// The fingerprints of the messages before `last_message`, the latest first. They identify those whose successors
     /// the recipient lacks. Only the first stream of a body has any.
     pub fingerprints: Vec<u32>,
@@ -43,7 +45,11 @@ impl VouchedStream {
         let max_count = (max_length.saturating_sub(1) / ENCODED_LENGTH).min(u8::MAX.into());
         let streams @ [first_stream, ..] = &streams[..streams.len().min(max_count)] else { return Vec::new() };
         let mut body = vec![streams.len() as u8];
-        body.extend(streams.iter().flat_map(|stream| encode_value(&(stream.stream_id, stream.last_message))));
+        body.extend(
+            streams
+                .iter()
+                .flat_map(|stream| encode_value(&(stream.stream_id, stream.last_message, stream.confirmed_sequence))),
+        );
         let fingerprints = first_stream.fingerprints.iter().take((max_length - body.len()) / size_of::<u32>());
         body.extend(fingerprints.flat_map(|fingerprint| fingerprint.to_le_bytes()));
         body
@@ -54,8 +60,8 @@ impl VouchedStream {
         let (&count, body) = body.split_first()?;
         let (entries, fingerprints) = body.split_at_checked(usize::from(count) * ENCODED_LENGTH)?;
         let decode_entry = |bytes| {
-            let (stream_id, last_message) = borsh::from_slice(bytes).ok()?;
-            Some(Self { stream_id, last_message, fingerprints: Vec::new() })
+            let (stream_id, last_message, confirmed_sequence) = borsh::from_slice(bytes).ok()?;
+            Some(Self { stream_id, last_message, confirmed_sequence, fingerprints: Vec::new() })
         };
         let mut streams = entries.chunks(ENCODED_LENGTH).map(decode_entry).collect::<Option<Vec<_>>>()?;
         let (fingerprints, []) = fingerprints.as_chunks() else { return None };

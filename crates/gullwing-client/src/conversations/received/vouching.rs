@@ -3,6 +3,8 @@
 //! Once a contact has recovered, each message of its earlier devices may be forged, unless a recovered store vouches
 //! for it by naming the end of its stream. Neither the order of the streams' arrival nor that of these two facts matters.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::identity::VouchedStream;
 use gullwing_protocol::message::{MessageId, MessageReference, StreamEnd, StreamId};
@@ -42,13 +44,14 @@ impl ReceivedLog {
     }
 
     /// Vouches for the last message of `stream` and its chain of predecessors. Where that lacks a message, it continues
-    /// at the next lower number of which only one message has the fingerprint, if `stream` has one.
+    /// at the next lower number that `stream` identifies: by a fingerprint, or by a confirmation of its only message.
     fn vouch_for_chain(&mut self, transaction: &mut dyn Transaction, stream: &VouchedStream) -> Result<(), StoreError> {
         let last_message = stream.last_message;
-        let has_fingerprint = |message: &MessageReference| {
-            let fingerprint = stream.get_fingerprint(message.sequence);
-            fingerprint.is_none_or(|fingerprint| fingerprint == VouchedStream::compute_fingerprint(message.id))
+        let is_identified = |message: &MessageReference| match stream.get_fingerprint(message.sequence) {
+            Some(fingerprint) => fingerprint == VouchedStream::compute_fingerprint(message.id),
+            None => message.sequence <= stream.confirmed_sequence,
         };
+        let disowned_messages = BTreeSet::from_iter(DISOWNED_MESSAGES.list(transaction, &self.key)?);
         self.vouched_sequence = self.vouched_sequence.max(Some(last_message.sequence));
         let mut entries = PREDECESSORS.list(transaction, &self.key)?;
         entries.retain(|(message, _)| message.sequence <= last_message.sequence);
@@ -57,12 +60,13 @@ impl ReceivedLog {
         for entries in entries.chunk_by(|(first, _), (second, _)| first.sequence == second.sequence).rev() {
             let vouched_entry = match expected_message.filter(|other| other.sequence == entries[0].0.sequence) {
                 Some(expected_message) => entries.iter().find(|(message, _)| *message == expected_message),
-                None => entries.iter().filter(|(message, _)| has_fingerprint(message)).exactly_one().ok(),
+                None => entries.iter().filter(|(message, _)| is_identified(message)).exactly_one().ok(),
             };
-            for entry @ (message, _) in entries.iter().filter(|_| vouched_entry.is_none() || entries.len() > 1) {
-                match vouched_entry == Some(entry) {
-                    true => DISOWNED_MESSAGES.remove(transaction, &self.key, message)?,
-                    false => DISOWNED_MESSAGES.insert(transaction, &self.key, message)?,
+            for entry @ (message, _) in entries {
+                match (vouched_entry == Some(entry), disowned_messages.contains(message)) {
+                    (true, true) => DISOWNED_MESSAGES.remove(transaction, &self.key, message)?,
+                    (false, false) => DISOWNED_MESSAGES.insert(transaction, &self.key, message)?,
+                    _ => continue,
                 };
             }
             expected_message = vouched_entry.and_then(|(_, previous)| *previous);
@@ -70,20 +74,22 @@ impl ReceivedLog {
         Ok(())
     }
 
-    /// Applies the stored statement of the conversation `id` again after the insertion of `message`, which may show
-    /// that a vouched message is from the other branch of a fork.
+    /// Applies the stored statement of the conversation `id` again after the insertion of a message, which may
+    /// complete a chain, or show that a vouched message is from the other branch of a fork.
     pub(crate) fn reapply_statement(
         &mut self,
         transaction: &mut dyn Transaction,
         id: ConversationId,
-        message: MessageReference,
     ) -> Result<(), StoreError> {
-        if self.is_forked
-            && let Some(statement) = STATEMENTS.get(transaction, &id)?
-            && let Some(stream) = statement.find_stream(self)
-            && message.sequence <= stream.last_message.sequence
-        {
-            self.vouch_for_chain(transaction, stream)?;
+        let is_vouched = self.vouched_sequence > Some(0);
+        if !is_vouched || !(self.is_forked || DISOWNED_MESSAGES.get_first(transaction, &self.key)?.is_some()) {
+            return Ok(());
+        }
+        match STATEMENTS.get(transaction, &id)?.as_ref().and_then(|statement| statement.find_stream(self)) {
+            Some(stream) => self.vouch_for_chain(transaction, stream)?,
+            // A header has named only the end of the stream, whose numbers now identify no messages.
+            None if self.is_forked => self.vouched_sequence = Some(0),
+            None => {}
         }
         Ok(())
     }

@@ -112,6 +112,13 @@ impl SentStream {
         self.saved.iter().rev().take(MAX_LIST_LENGTH).map(|(range, ())| range.clone()).collect()
     }
 
+    /// Returns the highest confirmed number that no unconfirmed saved message precedes.
+    pub(crate) fn get_confirmed_sequence(&self) -> u32 {
+        let first_gap = self.saved.iter().find_map(|(range, ())| self.confirmed.gaps(range).next());
+        let ends = self.confirmed.iter().map(|(range, ())| *range.end());
+        ends.take_while(|end| first_gap.as_ref().is_none_or(|gap| end < gap.start())).last().unwrap_or(0)
+    }
+
     /// Returns the last unconfirmed saved message, with the consecutive saved ones before it.
     pub(crate) fn find_unconfirmed_range(&self) -> Option<RangeInclusive<u32>> {
         let find_range = |range: &RangeInclusive<u32>| Some(*range.start()..=*self.confirmed.gaps(range).last()?.end());

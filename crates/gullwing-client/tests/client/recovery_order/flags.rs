@@ -12,7 +12,9 @@ use rand::seq::SliceRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use tokio::time::sleep;
 
-use crate::groups::get_code;
+use crate::convergence::used_routes::exchange_automatic_messages;
+use crate::group_delivery::restore_envelopes;
+use crate::groups::{create_team, get_code, write_to_team};
 use crate::lost_devices::REVOCATION_DELAY;
 use crate::moves::{deliver_envelopes, get_contact, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
@@ -150,4 +152,58 @@ async fn a_revocation_flags_all_messages_until_an_announcement_vouches_for_some(
 
     deliver_envelopes(&network, &alice, &announcement).await;
     assert_eq!(list_flagged_texts(&alice), ["forged"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_message_of_a_copy_is_flagged_however_many_genuine_messages_are_missing() {
+    for (is_restored, fetched_count) in [(false, 0), (false, 10), (true, 0)] {
+        let (network, alice, mut bob, code) = create_recoverable_contacts();
+        bob.save_text("alice", "confirmed").await;
+        alice.run_poll(Full).await;
+        alice.save_text("bob", "confirmation").await;
+        bob.run_poll(Full).await;
+        bob.save_text("alice", "unconfirmed").await;
+        bob.copy_without_tokens(3).save_text("alice", "forged").await;
+        alice.run_poll(Full).await;
+        let mut batches = Vec::new();
+        for _ in 0..if is_restored { 2 } else { 70 } {
+            bob.save_text("alice", "genuine").await;
+            batches.push(take_envelopes(&network));
+        }
+        if is_restored {
+            bob = bob.restore_identity(4);
+            bob.save_text("alice", "restored").await;
+        }
+        batches.iter().rev().take(fetched_count).for_each(|batch| restore_envelopes(&network, batch.clone()));
+        alice.run_poll(Full).await;
+        bob.run_recovery(&code, &RecoveryOptions::default()).await;
+        alice.run_poll(Full).await;
+        let context = format!("is_restored={is_restored}, fetched_count={fetched_count}");
+        assert_eq!(list_flagged_texts(&alice), ["unconfirmed", "forged"], "{context}");
+        deliver_envelopes(&network, &alice, &batches.concat()).await;
+        assert_eq!(list_flagged_texts(&alice), ["forged"], "{context}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_message_of_a_copy_is_flagged_for_a_member_that_gets_no_statement() {
+    for order in (0..2).permutations(2) {
+        let network = TestNetwork::new();
+        let [gusta, bob, carol] = create_team(&network).await;
+        let copy = bob.copy_without_tokens(20);
+        copy.mint_tokens(4);
+        write_to_team(&copy, "forged").await;
+        carol.run_poll(Full).await;
+        write_to_team(&bob, "genuine").await;
+        let genuine_envelopes = take_envelopes(&network);
+        bob.run_recovery(&get_code(1), &RecoveryOptions::default()).await;
+        exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+        write_to_team(&bob, "recovered").await;
+        let batches = [genuine_envelopes, take_envelopes(&network)];
+        for &index in &order {
+            deliver_envelopes(&network, &carol, &batches[index]).await;
+        }
+        let history = carol.list_history(Some("team")).unwrap();
+        assert!(history.iter().find(|message| message.body == b"forged").unwrap().may_be_forged, "order={order:?}");
+    }
 }
