@@ -19,6 +19,7 @@ use super::{
     save_binding, save_identity,
 };
 use crate::ClientError;
+use crate::conversations::FIRST_RECOVERY_GENERATION;
 use crate::model::ids::{LocalIdentityId, MailboxId};
 use crate::provisional_times::{TimeKind, take_time};
 use crate::routing::Router;
@@ -28,8 +29,8 @@ use crate::store::{PartitionedTable, StoreError, Table, Transaction};
 const ISSUED_ROUTES: PartitionedTable<LocalIdentityId, MailboxId, u32> = PartitionedTable::backed_up("issued_routes");
 /// The key of [`compute_drift`], which outlasts the credentials from which it derives.
 const DRIFT_KEYS: Table<LocalIdentityId, [u8; 32]> = Table::backed_up("revision_drift_keys");
-/// The revisions above this one may be from an unchecked clock, and no peer has them.
-const PUBLIC_REVISIONS: Table<LocalIdentityId, u32> = Table::local("public_revisions");
+/// The revisions above this one may be from an unchecked clock, and no peer has them. A backup must not make them final.
+const PUBLIC_REVISIONS: Table<LocalIdentityId, u32> = Table::backed_up("public_revisions");
 
 /// A revision that is further ahead of the time is from a link or a release with a fast clock, and is not waited for.
 const MAX_REVISION_LEAD: u32 = 256;
@@ -258,7 +259,11 @@ pub(crate) fn verify_route_proof(
 ) -> Result<Option<ProvenRoute>, StoreError> {
     let Some(secrets) = get_secrets(transaction, mailbox_id)? else { return Ok(None) };
     let route = Route { revision: proof.revision, mailbox: *secrets.secret.keys() };
-    let mut signers = std::iter::once(&identity.credentials).chain(&identity.predecessor);
+    // After a recovery, the thief of generation 0 can sign a route to any mailbox, and would learn who owns it.
+    let is_recovered = identity.credentials.certificate().generation() >= FIRST_RECOVERY_GENERATION;
+    let accepts_predecessor = !is_recovered || get_binding(transaction, mailbox_id)?.is_revoked;
+    let predecessor = identity.predecessor.as_ref().filter(|_| accepts_predecessor);
+    let mut signers = std::iter::once(&identity.credentials).chain(predecessor);
     Ok(signers.position(|credentials| proof.is_proof_of(&credentials.sign_route(route))).map(|index| ProvenRoute {
         revision: (proof.revision <= identity.last_revision).then_some(proof.revision),
         has_current_certificate: index == 0,

@@ -1,9 +1,12 @@
 //! The cases in which a contact can keep a route at which the user no longer receives.
 
+use gullwing_client::store::{StoreError, Transaction};
+use gullwing_protocol::hash::encode_value;
+
 use super::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens, run_poll};
 use crate::absences::skip_days;
 use crate::moves::{find_sender, retire_mailbox, writes_to};
-use crate::network::TestNetwork;
+use crate::network::{DAY, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 /// Asserts that a saved message of Alice reaches Bob, who has not written to her.
@@ -113,4 +116,33 @@ async fn a_stranger_of_the_backup_reaches_the_restored_mailbox_once_it_is_named(
         if is_renamed { bob.rename_contact(&name, "alice") } else { bob.accept_contact(&name).map(drop) }.unwrap();
         assert_delivery(&network, &alice, &bob).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_does_not_make_the_revision_of_a_fast_clock_final() {
+    let (network, alice, bob) = create_mutual_contacts();
+    let backup = bob.copy_without_tokens(20);
+    backup.store.write(|transaction| transaction.put_record("pending_restore", &[], &[])).unwrap();
+    drop(backup.restart_with_clock_advance(DAY));
+    let delete_local_records = |transaction: &mut dyn Transaction| {
+        for table in ["public_revisions", "provisional_times"] {
+            if transaction.get_record("backup_catalog", &encode_value(&table))?.is_none() {
+                for (key, _) in transaction.list_records(table, usize::MAX)? {
+                    transaction.delete_record(table, &key)?;
+                }
+            }
+        }
+        Ok::<_, StoreError>(())
+    };
+    backup.store.write(delete_local_records).unwrap();
+    let lost_device = backup.restore_identity(22);
+    lost_device.confirm_contact_list().unwrap();
+    exchange_automatic_messages(&network, &[&lost_device, &alice]).await;
+    let link = lost_device.create_mailbox("new").unwrap();
+    lost_device.move_contact("alice", "new").unwrap();
+    exchange_automatic_messages(&network, &[&lost_device, &alice]).await;
+    assert!(writes_to(&alice, "bob", &link));
+    let bob = backup.restore_identity(23);
+    bob.confirm_contact_list().unwrap();
+    assert_delivery(&network, &alice, &bob).await;
 }

@@ -9,7 +9,9 @@ use tokio::time::sleep;
 use crate::absences::{self, skip_days};
 use crate::groups::create_team;
 use crate::identity::receive_message;
-use crate::moves::{find_sender, flush_outbox, get_contact, retire_mailbox, writes_to};
+use crate::moves::{
+    deliver_envelopes, find_sender, flush_outbox, get_contact, retire_mailbox, take_envelopes, writes_to,
+};
 use crate::network::{FIRST_EPOCH, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts, create_recoverable_contacts};
 
@@ -332,4 +334,26 @@ async fn the_notices_of_a_members_move_are_all_reported_as_saved() {
     bob.move_contact("gusta", "work").unwrap();
     let reports = bob.send_move_notices(TIMEOUT).await.unwrap();
     assert_eq!(Vec::from_iter(reports.iter().map(|report| report.status)), [SendStatus::Saved; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_thief_of_a_revoked_generation_0_cannot_prove_a_route_to_another_mailbox() {
+    let network = TestNetwork::new();
+    let (mallory, bob) = (User::new(&network, 1), User::new(&network, 2));
+    let records = bob.store.read(|transaction| transaction.list_records("mailbox_secrets", 1)).unwrap();
+    let secret = <MailboxSecret as borsh::BorshDeserialize>::deserialize(&mut &records[0].1[..]).unwrap();
+    assert_eq!(secret.keys(), bob.get_link(None).unwrap().mailbox());
+    let code = bob.create_recovery_code().unwrap();
+    let tips_link = bob.create_mailbox("tips").unwrap();
+    let route = Credentials::from_mailbox(&secret).sign_route(Route { revision: 1, mailbox: *tips_link.mailbox() });
+    mallory.add_contact("bob", &route.into()).unwrap();
+    // The probe is sealed first, so that it is the same as if the thief ignored the log.
+    mallory.save_text("bob", "probe").await;
+    let envelopes = take_envelopes(&network);
+    bob.run_recovery(&code, &RecoveryOptions { mailbox: Some("default".into()), ..Default::default() }).await;
+    deliver_envelopes(&network, &bob, &envelopes).await;
+    bob.save_text(&find_sender(&bob, "probe").unwrap(), "reply").await;
+    mallory.run_poll(Full).await;
+    let replier = get_contact(&mallory, &find_sender(&mallory, "reply").unwrap());
+    assert_eq!(replier.link.unwrap().certificate(), tips_link.certificate());
 }
