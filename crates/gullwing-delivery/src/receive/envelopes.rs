@@ -64,6 +64,26 @@ pub(super) fn load_receipt_signer(
     Ok(ENVELOPES.get(transaction, &id)?.and_then(|record| record.receipt_signer))
 }
 
+/// Decrypts the envelope of `assembly` if [`commit_assembly`] will open it, and returns whether it changes a group.
+pub(crate) fn has_group_instruction(
+    transaction: &mut dyn Transaction,
+    plan: &Plan,
+    assembly: &mut Assembly,
+) -> Result<bool, StoreError> {
+    if assembly.content.is_none()
+        && !assembly.is_opened()
+        && assembly.count_indexes() >= plan.coding().required_count.into()
+        && !assembly.is_cover()
+        && !ENVELOPES.contains(transaction, &assembly.id)?
+    {
+        let secrets = &plan.secrets;
+        assembly.content =
+            open_envelope(&assembly.fragments, plan.coding(), &secrets.secret, &secrets.key_chain).ok().map(Box::new);
+    }
+    let part = assembly.content.as_ref().map(|envelope| &envelope.part);
+    Ok(part.is_some_and(|part| part.kind == MessageKind::INSTRUCTION && part.header.group_id.is_some()))
+}
+
 /// Opens the envelope of `assembly` if it is new and has k fragments, and queues the acknowledgements of an
 /// opened one. Adds the parts that it releases to `released_ids`.
 pub(crate) fn commit_assembly(

@@ -27,6 +27,21 @@ async fn a_message_that_follows_and_overtakes_the_removal_of_its_sender_is_not_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_poll_that_fetches_a_removal_shows_no_later_message_of_that_member() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    write_to_team(&carol, "before").await;
+    sleep(HOUR / 60).await;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    sleep(HOUR / 60).await;
+    for _ in 0..12 {
+        assert_eq!(write_to_team(&carol, "after").await, 2);
+    }
+    poll_users(&[&bob]).await;
+    assert_eq!(list_team_texts(&bob), ["before"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_between_two_memberships_of_its_sender_is_not_shown() {
     let network = TestNetwork::new();
     let [gusta, bob, carol] = create_team(&network).await;

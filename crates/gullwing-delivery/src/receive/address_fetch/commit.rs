@@ -6,7 +6,7 @@ use gullwing_runtime::store::{StoreError, Transaction};
 use super::AddressFetch;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use crate::receive::assembler::Assembler;
-use crate::receive::envelopes::{MANIFESTS, commit_assembly};
+use crate::receive::envelopes::{MANIFESTS, commit_assembly, has_group_instruction};
 
 impl AddressFetch<'_> {
     /// Commits the new fragments and the results of acknowledgements in one transaction, then reports deliveries.
@@ -23,7 +23,13 @@ impl AddressFetch<'_> {
         let (mut released_ids, mut released_entries) = (Vec::new(), Vec::new());
         self.receiver.store().write(|transaction| {
             self.acknowledgements.save_results(transaction, now)?;
+            let mut assemblies = Vec::new();
             for assembly in self.assembler.iter_mut().filter(|assembly| assembly.is_modified) {
+                assemblies.push((has_group_instruction(transaction, &self.plan, assembly)?, assembly));
+            }
+            // A member's removal must precede the messages that it has written since.
+            assemblies.sort_by_key(|(is_instruction, _)| !is_instruction);
+            for (_, assembly) in assemblies {
                 commit_assembly(self.receiver, &mut *self.sink, transaction, &self.plan, assembly, &mut released_ids)?;
             }
             released_entries = self.load_released_acknowledgements(transaction, released_ids)?;
