@@ -2,6 +2,7 @@
 //! state, which only grows, so it is decided again after each change.
 
 use gullwing_protocol::time::Timestamp;
+use gullwing_routing::revocations::{RevocationStatus, get_generation_status};
 
 use super::group_reception::is_instruction_applicable;
 use super::members::is_party;
@@ -17,6 +18,8 @@ pub(crate) enum Admission {
     Admitted,
     /// It waits for an invitation, the user's answer, or the update that lists its sender.
     Awaited,
+    /// It waits for the lookup of its sender's revocation, which was a stranger to the user's groups at its arrival.
+    Unchecked,
     /// It follows the end of a membership. It is discarded once a complete poll that starts after this time has found no
     /// new one.
     Ended(Timestamp),
@@ -65,7 +68,12 @@ pub(crate) fn decide_admission(
         let follows_start = parties.len() == 1 || party.started_at <= Some(record.timestamp);
         follows_start && party.removed_at.is_none_or(precedes_end)
     };
+    let is_unchecked = contact.is_stranger
+        && group.role.get_state() == GroupState::Member
+        && parties.iter().any(|party| party.removed_at.is_none())
+        && get_generation_status(transaction, contact.get_shared_state().certificate())? == RevocationStatus::Unknown;
     Ok(match group.role {
+        _ if is_unchecked => Admission::Unchecked,
         _ if parties.iter().any(is_during) => Admission::Admitted,
         _ if parties.is_empty() || !group.role.has_whole_list() => Admission::Awaited,
         Role::Administrator(_) => ended,

@@ -22,7 +22,7 @@ use crate::received_ids::{record_delivered_id, record_delivery};
 use crate::routing::Router;
 use crate::store::{StoreError, Table, Transaction};
 use crate::withheld::{self, WithheldMessage};
-use crate::{history, timers};
+use crate::{groups, history, timers};
 
 /// The hash of the seed and the descriptor of each file that has been complete. Like a delivered id, it is never deleted.
 const COMPLETED_FILES: Table<FileKey, [u8; 16]> = Table::backed_up("completed_files");
@@ -76,6 +76,12 @@ pub(super) fn record_arrival(
             return Ok(None);
         }
         DESCRIPTOR_SEEDS.put(transaction, &key, &part.seed).map(|()| Some(MessageId(key.0)))
+    } else if part.kind != MessageKind::INSTRUCTION
+        && let Some(group_id) = part.header.group_id
+        && groups::get_group(transaction, group_id)?.is_some_and(|group| group.identity_id != identity_id)
+    {
+        // It can never be shown. As a duplicate of the one for the group's identity, it would relate the two.
+        Ok(None)
     } else {
         record_delivery(transaction, part.seed, body)
     }

@@ -6,6 +6,7 @@ use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::{FileDescriptor, MessageId};
 
 use crate::contacts::{self, ContactNames, ContactRecord};
+use crate::conversations::is_disowned;
 use crate::history::{self, HistoryKey, HistoryRecord, Origin};
 use crate::model::attribution::{AttributedEnvelope, Attribution};
 use crate::model::event::Delivery;
@@ -73,8 +74,11 @@ pub(crate) fn find_message(transaction: &mut dyn Transaction, key: HistoryKey) -
 pub(crate) fn find_delivery(transaction: &mut dyn Transaction, id: MessageId) -> Result<Option<Delivery>, StoreError> {
     let key = (MessageDirection::Incoming, id);
     let Some(record) = history::get_record(transaction, key)? else { return Ok(None) };
-    let message = build_message(transaction, key, &record, &mut NameCache::new())?;
-    Ok(message.map(|message| Delivery { message, envelope_ids: Vec::new(), order: record.position }))
+    let Some(mut message) = build_message(transaction, key, &record, &mut NameCache::new())? else { return Ok(None) };
+    // A message that has waited for its group or its chunks can be from a device that is revoked by now.
+    message.may_be_forged |=
+        (record.group_id.is_some() || record.file_key.is_some()) && is_disowned(transaction, id, &record)?;
+    Ok(Some(Delivery { message, envelope_ids: Vec::new(), order: record.position }))
 }
 
 /// A message that its last envelope has completed.

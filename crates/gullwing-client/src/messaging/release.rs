@@ -9,13 +9,14 @@ use std::time::Duration;
 use gullwing_delivery::inbox::PendingMessage;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::message::{GroupId, MessageId, MessageKind};
-use gullwing_protocol::time::Timestamp;
+use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::admission::{Admission, decide_admission};
 use super::confirmations::queue_confirmation;
 use super::file_reception::{complete_file, find_sender_id, is_file_complete};
 use super::group_reception::apply_instruction;
 use super::messages::{CompletedMessage, insert_received_message};
+use super::revocations::apply_new_revocations;
 use crate::conversations::ConversationLog;
 use crate::groups;
 use crate::model::attribution::{AttributedEnvelope, Attribution};
@@ -40,6 +41,14 @@ pub(super) fn find_withheld_id(
         && (part.kind == MessageKind::FILE || part.header.group_id.is_some());
     Ok(match received.delivered_id {
         _ if !may_be_withheld => None,
+        // That another identity has shown it must make no difference.
+        None if part.kind != MessageKind::INSTRUCTION
+            && let Some(group_id) = part.header.group_id
+            && groups::get_group(transaction, group_id)?
+                .is_none_or(|group| group.identity_id != received.identity_id) =>
+        {
+            Some(id)
+        }
         None => WithheldMessage::load(transaction, id)?.map(|_| id),
         delivered_id => delivered_id,
     })
@@ -150,13 +159,19 @@ pub(super) fn release_message(
     events: &mut Vec<Event>,
 ) -> Result<(), StoreError> {
     let Some(message) = WithheldMessage::load(transaction, id)? else { return Ok(()) };
-    if !has_thread(router, transaction, &message)? {
+    let admission = decide_admission(router, transaction, &message)?;
+    if admission == Admission::Unchecked {
+        groups::request_synchronization(transaction, Epoch(0))?;
+    }
+    if admission != Admission::Admitted {
         return record_complete_file(transaction, id, &message);
     }
     if !is_file_complete(transaction, &message)? {
         return Ok(());
     }
     WithheldMessage::take(transaction, id)?;
+    // Its delivery must have the flag of a device that has been revoked meanwhile.
+    apply_new_revocations(transaction)?;
     deliver_message(router, transaction, (id, message), Vec::new(), events)
 }
 
@@ -210,5 +225,5 @@ pub(super) fn is_lost_at_expiry(
     Ok(!is_file_complete(transaction, message)?
         || (is_member
             && !message.is_instruction()
-            && decide_admission(router, transaction, message)? == Admission::Awaited))
+            && matches!(decide_admission(router, transaction, message)?, Admission::Awaited | Admission::Unchecked)))
 }

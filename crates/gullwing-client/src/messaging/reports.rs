@@ -19,7 +19,7 @@ use crate::model::stream::Search;
 use crate::received_ids::{is_message_delivered, record_missing_id};
 use crate::routing::Router;
 use crate::store::{Index, StoreError, Table, Transaction};
-use crate::{contacts, identities};
+use crate::{contacts, identities, unlisted};
 
 /// The oldest epoch that may have a message which is neither fetched nor covered by a report.
 const UNSEARCHED_EPOCH: Table<(), Epoch> = Table::backed_up("unsearched_epoch");
@@ -143,7 +143,7 @@ pub(crate) fn record_search(
     let mut events = record_gaps(transaction, search)?;
     let oldest_epoch = get_oldest_retained_epoch(router);
     for conversation_id in PEER_CHANGES.delete_partition(transaction, &())? {
-        let version = get_peer_version(transaction, conversation_id)?;
+        let (version, mut entry_ids) = (get_peer_version(transaction, conversation_id)?, Vec::new());
         for sent in ConversationLog::load(transaction, conversation_id)?.sent {
             for (sequence, _) in sent.stream.list_repeatable_messages() {
                 if let Some((id, mut message)) = sent.load_message(transaction, sequence)?
@@ -152,9 +152,12 @@ pub(crate) fn record_search(
                     && save.peer_version.take_if(|saved_version| Some(*saved_version) != version).is_some()
                 {
                     message.save(transaction, id)?;
-                    events.extend(build_delivery_event(router, transaction, id)?);
+                    entry_ids.push(unlisted::find_entry_id(transaction, id)?);
                 }
             }
+        }
+        for id in entry_ids.into_iter().unique() {
+            events.extend(build_delivery_event(router, transaction, id)?);
         }
         repeat_redirected_messages(router, transaction, conversation_id)?;
     }

@@ -285,3 +285,34 @@ async fn the_generations_of_an_identity_are_revoked_in_ascending_order() {
     bob.run_recovery(&code, &options).await;
     assert!(is_submitted(second_id));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_text_that_precedes_its_invitation_is_shown_only_after_the_lookup_of_its_sender() {
+    let network = TestNetwork::new();
+    network.certify_revocations(&Vec::from_iter((0..5000_u128).map(|index| RevocationId(index.to_le_bytes()))));
+    network.lock().nodes.chunk_length = 1000;
+    let [gusta, bob, carol, lost_device] = create_users(&network);
+    let backup = lost_device.copy_identity(20);
+    gusta.create_group("team", &["bob", "carol", "dave"], TIMEOUT).await.unwrap();
+    for user in [&lost_device, &bob, &carol] {
+        user.run_poll(Full).await;
+        user.accept_group("team", TIMEOUT).await.unwrap();
+    }
+    poll_users(&[&gusta, &bob, &carol, &lost_device]).await;
+    write_to_team(&carol.copy_identity(21), "forged").await;
+    write_to_team(&bob, "authentic").await;
+    network.certify_revocations(&[carol.get_link(None).unwrap().certificate().revocation_id()]);
+    sleep(REVOCATION_DELAY).await;
+    let dave = crate::consent::restore_backup(&backup, 22);
+    let events = dave.record_events();
+    for _ in 0..6 {
+        poll_users(&[&dave, &gusta]).await;
+        dave.accept_group("team", TIMEOUT).await.ok();
+        sleep(Duration::from_mins(15)).await;
+    }
+    let unflagged_texts = events.try_iter().filter_map(|event| match event {
+        gullwing_client::Event::Delivered(delivery) if !delivery.message.may_be_forged => Some(delivery.message.body),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(unflagged_texts.filter(|text| !text.is_empty())), [b"authentic"]);
+}

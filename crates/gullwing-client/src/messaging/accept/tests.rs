@@ -9,7 +9,8 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::identity::{Credentials, RecoveryCode, RevocationId, Route, SignedRoute};
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::message::{
-    ConversationHeader, MessageId, MessageKind, MessageReference, MessageSeed, PartFormat, split_message,
+    ConversationHeader, GroupId, GroupSettings, MessageId, MessageKind, MessageReference, MessageSeed, PartFormat,
+    RemovalSecret, split_message,
 };
 use gullwing_protocol::receipt::ReceiptSigner;
 use gullwing_protocol::revocation_log::{LogHead, RevocationLog};
@@ -23,6 +24,8 @@ use rand::rngs::StdRng;
 
 use super::*;
 use crate::ContactChangeReason::{self, Conflict, Moved};
+use crate::groups::{GroupRecord, save_group};
+use crate::model::group::{Administration, Role};
 use crate::store::MemoryStore;
 use crate::{Client, ContactLink, DirectoryCache, Environment, Genesis, RoutingOptions};
 
@@ -76,6 +79,22 @@ pub(crate) fn create_client(revoked_ids: &[RevocationId]) -> Client {
     client
 }
 
+fn accept_content(
+    client: &Client,
+    mailbox: &MailboxKeys,
+    (content, epoch_offset): (EnvelopeContent, u32),
+    events: &mut Vec<Event>,
+) {
+    let (router, receipt_signer) =
+        (client.router(), ReceiptSigner::deserialize_reader(&mut std::io::repeat(0)).unwrap());
+    let (content, epoch) = (&OpenedEnvelope { content, receipt_signer }, router.get_current_epoch() + epoch_offset);
+    let received = ReceivedEnvelope { id: EnvelopeId(rand::random()), epoch, content };
+    client
+        .store()
+        .write(|transaction| accept_envelope(router, transaction, mailbox.into(), &received, events))
+        .unwrap();
+}
+
 /// Lets the default mailbox of `client` accept `envelopes`. Returns the changes, and whether Bob wrote each message.
 fn accept_envelopes(client: &Client, envelopes: &[LegacyEnvelope]) -> (Vec<ContactChangeReason>, Vec<bool>) {
     let (router, link, mut events) = (client.router(), client.get_link(None).unwrap(), Vec::new());
@@ -101,13 +120,7 @@ fn accept_envelopes(client: &Client, envelopes: &[LegacyEnvelope]) -> (Vec<Conta
             advertised_key: None,
             part,
         };
-        let receipt_signer = ReceiptSigner::deserialize_reader(&mut std::io::repeat(0)).unwrap();
-        let (content, epoch) = (&OpenedEnvelope { content, receipt_signer }, router.get_current_epoch() + epoch_offset);
-        let received = ReceivedEnvelope { id: EnvelopeId(rand::random()), epoch, content };
-        let accept = |transaction: &mut dyn Transaction| {
-            accept_envelope(router, transaction, link.mailbox().into(), &received, &mut events)
-        };
-        client.store().write(accept).unwrap();
+        accept_content(client, link.mailbox(), (content, epoch_offset), &mut events);
     }
     let (mut reasons, mut has_name) = (Vec::new(), Vec::new());
     for event in events {
@@ -293,4 +306,56 @@ fn an_early_return_does_not_undo_a_later_move() {
     let client = create_client(&[]);
     accept_envelopes(&client, &[build_notice(&[0, 1], 1), build_notice(&[1, 0], 2)]);
     assert!(is_bob_at(&client, 1));
+}
+
+/// Returns whether the identity of `link` acknowledges the text for the group `group_id`, which Bob sends it.
+fn is_group_text_acknowledged(client: &Client, link: ContactLink, group_id: GroupId) -> bool {
+    let (router, route) = (client.router(), SignedRoute::from_mailbox(&derive_keys(0)));
+    let mut parts =
+        split_message(MessageSeed([1; 16]), MessageKind::TEXT, router.now(), b"text", client.parameters().coding);
+    let mut part = parts.as_mut().unwrap().remove(0);
+    part.header = ConversationHeader { sequence: 1, group_id: Some(group_id), ..Default::default() };
+    let content = EnvelopeContent {
+        certificate: *route.certificate(),
+        endorsement: None,
+        route_revision: 0,
+        route: Some(route),
+        recipient_id: link.certificate().identity_id(),
+        route_proof: None,
+        former_senders: Vec::new(),
+        advertised_key: None,
+        part,
+    };
+    accept_content(client, link.mailbox(), (content, 0), &mut Vec::new());
+    let list_acknowledgements = |transaction: &mut dyn Transaction| {
+        let conversations = contacts::find_contact(transaction, "bob")?.conversations;
+        let conversation = conversations.iter().find(|other| other.mailbox_id == link.mailbox().into()).unwrap();
+        Ok::<_, crate::ClientError>(
+            ConversationLog::load(transaction, conversation.id)?.list_acknowledgements(transaction)?.0,
+        )
+    };
+    client.store().read(list_acknowledgements).unwrap().iter().any(|stream| !stream.ranges.is_empty())
+}
+
+#[test]
+fn the_acknowledgement_of_a_group_text_does_not_depend_on_another_identity() {
+    for is_member_first in [false, true] {
+        let (client, id) = (create_client(&[]), GroupId([1; 16]));
+        let (link, tips_link) = (client.get_link(None).unwrap(), client.create_mailbox("tips").unwrap());
+        let save_group = |transaction: &mut dyn Transaction| {
+            let settings = GroupSettings { name: "team".into(), timer_seconds: None, confirms_immediately: false };
+            let mut administration = Administration::new(settings);
+            let route = SignedRoute::from_mailbox(&derive_keys(0));
+            administration.add_member(RemovalSecret([2; 16]), "bob".into(), route, None);
+            let (identity_id, mailbox_id) = (identities::find_identity_id(transaction, None)?, link.mailbox().into());
+            let (name, role) = ("team".into(), Role::Administrator(administration));
+            let group = GroupRecord { id, name, identity_id, mailbox_id, confirms_immediately: false, role };
+            Ok::<_, crate::ClientError>(save_group(transaction, &group)?)
+        };
+        client.store().write(save_group).unwrap();
+        for is_member in [is_member_first, !is_member_first] {
+            let is_acknowledged = is_group_text_acknowledged(&client, if is_member { link } else { tips_link }, id);
+            assert_eq!(is_acknowledged, is_member, "is_member_first={is_member_first}");
+        }
+    }
 }
