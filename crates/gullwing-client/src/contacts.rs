@@ -303,6 +303,12 @@ pub(crate) fn set_sender_blocked(
     }
 }
 
+/// Returns whether a sender is blocked whose contact is removed or replaced, so that nothing shows which links it has.
+pub(crate) fn has_detached_blocks(transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(!BLOCKED_SENDERS.list_first(transaction, 1)?.is_empty()
+        || !BLOCKED_MAILBOXES.list_first(transaction, 1)?.is_empty())
+}
+
 /// Applies the block of `contact`, or its absence, to the identities that it no longer stands for.
 pub(crate) fn update_replaced_blocks(
     transaction: &mut dyn Transaction,

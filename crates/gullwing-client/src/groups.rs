@@ -5,7 +5,7 @@ use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::message::{GroupId, MembershipId};
 use gullwing_protocol::time::{Epoch, Timestamp};
 
-use crate::model::group::{GroupState, Party, Role};
+use crate::model::group::{GroupState, Party, Role, RouteRank};
 use crate::model::ids::{ContactId, LocalIdentityId, MailboxId};
 use crate::store::{StoreError, Table, Transaction};
 use crate::{ClientError, names};
@@ -41,6 +41,7 @@ pub(crate) struct GroupRecord {
 pub(crate) struct Recipient {
     pub is_joined: bool,
     pub is_held: bool,
+    pub min_route_rank: Option<RouteRank>,
 }
 
 /// Returns the id under which the history lists the messages of the group `id`. No contact has it.
@@ -135,13 +136,12 @@ fn replace_group(
             .map(|name| IDS_BY_NAME.put(transaction, name, &id).and(NAMES.put(transaction, &id, name)))
             .transpose()?;
     }
-    let [old_entries, new_entries] =
-        [stored.as_ref(), group].map(|group| {
-            let parties = group.into_iter().flat_map(|group| group.role.list_recipients());
-            Vec::from_iter(parties.map(|Party { id: party_id, is_joined, is_held, .. }| {
-                ((id, party_id), Recipient { is_joined, is_held })
-            }))
-        });
+    let [old_entries, new_entries] = [stored.as_ref(), group].map(|group| {
+        let parties = group.into_iter().flat_map(|group| group.role.list_recipients());
+        Vec::from_iter(parties.map(|Party { id: party_id, is_joined, is_held, min_route_rank, .. }| {
+            ((id, party_id), Recipient { is_joined, is_held, min_route_rank })
+        }))
+    });
     for (key, _) in old_entries.iter().filter(|entry| !new_entries.contains(entry)) {
         RECIPIENTS.delete(transaction, key)?;
     }

@@ -39,6 +39,10 @@ impl MailboxKeys {
     /// The length of the encoding in bytes.
     pub const LENGTH: usize = 96;
 
+    /// Stands for keys that are withheld. It decodes, but has small orders, and so fails [`Self::is_valid`].
+    pub(crate) const REDACTED: Self =
+        Self { root_key: [0; 32], encryption_key: EncryptionKey([0; 32]), blinding_seed: [0; 32] };
+
     /// Decodes keys from authenticated local storage, without the subgroup checks that they passed before they were
     /// stored.
     pub fn deserialize_trusted(reader: &mut impl io::Read) -> io::Result<Self> {

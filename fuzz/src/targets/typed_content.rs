@@ -55,10 +55,11 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         removals: removals.clone(),
         scope: ListScope::Part { index: 0, count: 1, requested_at: time },
         starts: Vec::new(),
-        moved_ids: Vec::new(),
     };
     let (era_start, requested_at, routes) = (time, Some(time), vec![route]);
-    let report = MemberReport { membership_id, is_member: true, removals, era_start, requested_at, routes };
+    let permitted_ids = Some(vec![membership_id]);
+    let report =
+        MemberReport { membership_id, is_member: true, removals, era_start, requested_at, routes, permitted_ids };
     let invitation = Invitation {
         network_id: NetworkId([4; 32]),
         link: ContactLink::from_mailbox(mailbox.keys()),

@@ -207,7 +207,9 @@ impl ContactRecord {
 
     /// Returns whether the two records agree in all that a group depends on.
     pub(super) fn has_same_routes(&self, other: &Self) -> bool {
-        let get_ends = |other: &Conversation| (other.mailbox_id, other.peer.last_route().copied(), other.is_accepted);
+        let get_ends = |other: &Conversation| {
+            (other.mailbox_id, other.revision, other.peer.last_route().copied(), other.is_accepted)
+        };
         self.is_blocked == other.is_blocked
             && self.conversations.iter().map(get_ends).eq(other.conversations.iter().map(get_ends))
     }

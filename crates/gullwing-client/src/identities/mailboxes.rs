@@ -322,14 +322,22 @@ pub(crate) fn get_successor(transaction: &mut dyn Transaction, id: MailboxId) ->
     SUCCESSORS.get(transaction, &id)
 }
 
+/// Returns the retired mailboxes whose latest successor is the mailbox `id`.
+pub(crate) fn list_predecessors(
+    transaction: &mut dyn Transaction,
+    id: MailboxId,
+) -> Result<Vec<MailboxId>, StoreError> {
+    Ok(SUCCESSORS.list(transaction)?.into_iter().filter(|(_, other_id)| *other_id == id).map(|(id, _)| id).collect())
+}
+
 /// Makes `successor_id` the successor of the mailbox `id`, and of all its predecessors.
 pub(crate) fn set_successor(
     transaction: &mut dyn Transaction,
     id: MailboxId,
     successor_id: MailboxId,
 ) -> Result<(), StoreError> {
-    let predecessors = SUCCESSORS.list(transaction)?.into_iter().filter(|(_, other_id)| *other_id == id);
-    predecessors.map(|(id, _)| id).chain([id]).try_for_each(|id| SUCCESSORS.put(transaction, &id, &successor_id))
+    let mut ids = list_predecessors(transaction, id)?.into_iter().chain([id]);
+    ids.try_for_each(|id| SUCCESSORS.put(transaction, &id, &successor_id))
 }
 
 pub(crate) fn list_pending_retirements(

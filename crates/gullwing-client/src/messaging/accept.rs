@@ -205,8 +205,18 @@ fn update_contact(
         }
     };
     contact.merge_peer_state(index, state);
-    let needs_announcement = !matches!(attribution, Attribution::Forgeable | Attribution::Blocked)
-        && record_envelope(router, transaction, &mut contact, index, (attributed, proven_route))?;
+    let needs_announcement = match attribution {
+        // The route that a blocked peer proves is still the one that it uses after its block.
+        Attribution::Blocked
+            if proven_route.is_some() && !identities::get_binding(transaction, mailbox_id)?.is_revoked =>
+        {
+            let (conversation, written_at) =
+                (&mut contact.conversations[index], envelope.part.sent_at.min(router.now()));
+            moves::record_used_route(router, transaction, conversation, (attributed, proven_route), written_at)?
+        }
+        Attribution::Forgeable | Attribution::Blocked => false,
+        _ => record_envelope(router, transaction, &mut contact, index, (attributed, proven_route))?,
+    };
     contact_changes::save_changes(transaction, &mut contact, events)?;
     if needs_announcement {
         announcements::queue_announcement(router, transaction, contact.conversations[index].id, true)?;

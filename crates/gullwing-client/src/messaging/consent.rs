@@ -12,7 +12,7 @@ use super::lifecycle::is_unchecked;
 use super::members::{find_member, get_sender, is_administrator_revoked, is_party};
 use super::outbox::{OutboxRecord, Payload, get_oldest_retained_epoch, list_instruction_ids};
 use super::routes::{Destination, Hold, find_conversation, is_accepted};
-use crate::contacts::{self, ContactRecord, Conversation};
+use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
 use crate::conversations::FIRST_RECOVERY_GENERATION;
 use crate::groups::{self, GroupRecord};
 use crate::identities;
@@ -21,7 +21,7 @@ use crate::model::ids::ConversationId;
 use crate::received_ids::{is_message_delivered, record_delivered_id};
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
-use crate::unlisted::{BodySource, UnlistedMessage};
+use crate::unlisted::{Audience, BodySource, UnlistedMessage};
 
 /// Returns whether the peer of the conversation `id` may get messages that the user has not requested: the user has
 /// accepted it as a contact, or both are members of a group. A member list from a backup does not count.
@@ -109,7 +109,7 @@ pub(super) fn check_message(
         && report.routes.iter().any(|route| route.certificate().identity_id() == identity_id)
         && let Some(group) = groups::get_group(transaction, audience.group_id)?
         && let Some((_, conversation)) = find_conversation(transaction, id)?
-        && discloses_mailbox(transaction, &group, &conversation)?
+        && discloses_mailbox(transaction, (&group, &conversation), report.permitted_ids.as_deref())?
     {
         return Ok(Some(Hold::BlockedMember(group.name)));
     }
@@ -118,6 +118,13 @@ pub(super) fn check_message(
         && let Some(hold) = check_administrator(transaction, &group, destination)?
     {
         return Ok(Some(hold));
+    }
+    // A message to a mailbox that may be retired would be lost, so it waits for the member's route.
+    if let Some(Audience { group_id, membership_id: Some(membership_id) }) = copy
+        && let Some(recipient) = groups::find_recipient(transaction, (group_id, membership_id))?
+        && recipient.min_route_rank > Some(destination.get_recipient_rank())
+    {
+        return Ok(Some(Hold::NoRoute));
     }
     // A member would answer a copy that overtakes a removal to the removed member too, and an administrator would pass
     // on a route that overtakes its owner's leaving.
@@ -152,28 +159,41 @@ pub(super) fn is_permitted(
     Ok(is_requested || has_consent(transaction, record.conversation_id)?)
 }
 
-/// Returns whether listing the mailbox of `conversation`, which is with the administrator of `group`, would give a new
-/// link to a blocked member.
+/// Returns whether a blocked contact could get a new link if the administrator of `group` listed the mailbox of her
+/// `conversation` to the members with `permitted_ids`. Without those she lists it to all, including those that join later.
 pub(super) fn discloses_mailbox(
     transaction: &mut dyn Transaction,
-    group: &GroupRecord,
-    conversation: &Conversation,
+    (group, conversation): (&GroupRecord, &Conversation),
+    permitted_ids: Option<&[MembershipId]>,
 ) -> Result<bool, StoreError> {
-    if conversation.former_mailbox_ids.is_empty() {
+    let predecessor_ids = identities::list_predecessors(transaction, conversation.mailbox_id)?;
+    if conversation.former_mailbox_ids.is_empty() && predecessor_ids.is_empty() {
         return Ok(false);
     }
+    // The block may have withdrawn the announcement of a move, or have preceded the first message.
+    let has_mailbox = |other: &Conversation| {
+        other.mailbox_id == conversation.mailbox_id && other.route_status == RouteStatus::Acknowledged
+    };
     for party in group.role.list_recipients().iter().filter(|party| party.id != ADMINISTRATOR_ID) {
-        if contacts::is_sender_blocked(transaction, get_sender(party))?
-            && !find_member(transaction, group, party)?.is_some_and(|(member, index)| {
-                // The block may have withdrawn the announcement of a move.
-                let other = &member.conversations[index];
-                other.mailbox_id == conversation.mailbox_id && !other.is_moved()
-            })
+        if permitted_ids.is_none_or(|ids| ids.contains(&party.id))
+            && contacts::is_sender_blocked(transaction, get_sender(party))?
+            && !find_member(transaction, group, party)?
+                .is_some_and(|(member, index)| has_mailbox(&member.conversations[index]))
         {
             return Ok(true);
         }
     }
-    Ok(false)
+    if permitted_ids.is_some() {
+        return Ok(false);
+    }
+    // The block of a contact of an unrelated identity must have no effect that the administrator can see.
+    let is_related = |other: &Conversation| {
+        other.identity_id == conversation.identity_id || predecessor_ids.contains(&other.mailbox_id)
+    };
+    let lacks_mailbox = |ContactRecord { is_blocked, conversations, .. }: &ContactRecord| {
+        *is_blocked && conversations.iter().any(is_related) && !conversations.iter().any(has_mailbox)
+    };
+    Ok(contacts::has_detached_blocks(transaction)? || contacts::list_contacts(transaction)?.iter().any(lacks_mailbox))
 }
 
 /// Returns why the member list of `group` may have a thief's additions.

@@ -18,13 +18,13 @@ use super::late_copies::queue_late_copies;
 use super::members::{find_member, get_sender, is_party, move_to_successor, open_member};
 use super::outbox::{OutboxRecord, list_instruction_ids, sample_reaction_delay, withdraw_message};
 use super::routes::Hold;
-use super::{announcements, moves, release, routes};
-use crate::contacts::{self, ContactRecord, Conversation, RouteStatus, SenderKey};
+use super::{moves, release, routes};
+use crate::contacts::{self, ContactRecord, Conversation, SenderKey};
 use crate::groups::{self, GroupRecord};
 use crate::identities;
 use crate::limits::MAX_REPORTED_ROUTE_COUNT;
 use crate::model::event::Event;
-use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role};
+use crate::model::group::{ADMINISTRATOR_ID, Administration, GroupState, Participation, Party, Role, get_route_rank};
 use crate::model::ids::{ConversationId, MailboxId};
 use crate::provisional_times::{TimeKind, record_release, take_time};
 use crate::routing::Router;
@@ -34,14 +34,8 @@ use crate::unlisted::{Audience, UnlistedMessage};
 /// The longest delay of an instruction that a delivery causes. The poll that has fetched the delivery still sends it.
 const MAX_REACTION_DELAY: Duration = Duration::from_secs(8);
 
-/// Whether a member's report lets the administrator list the member's current mailbox.
-pub(crate) enum Listing {
-    Permitted(Box<SignedRoute>),
-    /// A blocked member would get it. Another report follows once that ends.
-    Withheld,
-    /// The report does not concern the listing.
-    Unchanged,
-}
+/// A member's own route, and the [`MemberReport::permitted_ids`] to which the administrator may list it.
+pub(crate) type Listing = (SignedRoute, Option<Vec<MembershipId>>);
 
 /// The instructions that one transaction has queued, and its events.
 pub(crate) struct GroupChanges<'a> {
@@ -171,57 +165,62 @@ impl<'a> GroupChanges<'a> {
         };
         // Anyone can invite the user and remove it, so such a membership permits no report by itself.
         let is_answered = group.role.get_state() == GroupState::Left || group.role.get_reading_end().is_some();
-        let mut listing = Listing::Unchanged;
-        if let Some((contact, index)) = administrator.as_ref().filter(|_| is_member) {
-            let conversation = &contact.conversations[*index];
-            listing = match discloses_mailbox(transaction, group, conversation)? {
-                true => {
-                    withdraw_held_reports(transaction, conversation.id, &group.name)?;
-                    Listing::Withheld
-                }
-                false => routes::sign_own_route(transaction, conversation)?
-                    .map_or(listing, |route| Listing::Permitted(route.into())),
-            };
+        let Some((contact, index)) = administrator else {
+            return self.inform_members(transaction, group, None).map(drop);
+        };
+        let conversation = &contact.conversations[index];
+        group.mailbox_id = conversation.mailbox_id;
+        let own_route = if is_member { routes::sign_own_route(transaction, conversation)? } else { None };
+        let is_withheld = is_member && discloses_mailbox(transaction, (group, conversation), None)?;
+        if is_withheld {
+            withdraw_held_reports(transaction, conversation.id, &group.name)?;
         }
+        // If both have recovered, neither may have the other's link. A named member has the user's, and passes it on.
+        let is_cut_off = own_route.is_some_and(|route| route.certificate().generation() > 1)
+            && routes::get_peer_version(transaction, conversation.id)?.is_none();
+        let unlisted_route = (is_withheld || is_cut_off).then_some((conversation.revision, is_withheld));
+        let unreachable_ids = self.inform_members(transaction, group, unlisted_route)?;
         let Role::Member(participation) = &mut group.role else { return Ok(()) };
-        let (mut own_route, mut withheld_revision) = (None, None);
-        if let Some((contact, index)) = administrator {
-            let conversation = &contact.conversations[index];
-            group.mailbox_id = conversation.mailbox_id;
-            withheld_revision = matches!(listing, Listing::Withheld).then_some(conversation.revision);
-            participation.administrator = conversation.peer.last_route().map_or(party.peer, |route| (*route).into());
-            let routes = if is_member && !is_blocked { participation.list_later_routes() } else { Vec::new() };
-            if is_answered || routes::is_accepted(transaction, conversation.id)? {
-                self.queue_report(transaction, (group.id, participation), (party.id, conversation), (listing, routes))?;
-            }
-            if routes::get_peer_version(transaction, conversation.id)?.is_none() {
-                own_route = routes::sign_own_route(transaction, conversation)?;
-            }
-        }
-        for party in group.role.list_recipients().iter().skip(1) {
-            let Some((mut contact, index)) = open_member(self.router, transaction, group, party, &mut self.events)?
-            else {
-                continue;
-            };
-            if let Some(revision) = withheld_revision.filter(|_| !party.is_held) {
-                announce_withheld_route(self.router, transaction, (&mut contact, index), (group.mailbox_id, revision))?;
-            }
-            // If both have recovered, neither may have the other's link. A named member has the user's, and passes it on.
-            if let Some(route) = own_route.filter(|route| route.certificate().generation() > 1)
-                && let conversation = &contact.conversations[index]
-                && conversation.mailbox_id == group.mailbox_id
-                && routes::is_accepted(transaction, conversation.id)?
-                && let Role::Member(participation) = &mut group.role
-            {
-                self.queue_report(
-                    transaction,
-                    (group.id, participation),
-                    (party.id, conversation),
-                    (Listing::Unchanged, vec![route]),
-                )?;
-            }
+        participation.administrator = conversation.peer.last_route().map_or(party.peer, |route| (*route).into());
+        let routes = if is_member && !is_blocked { participation.list_later_routes() } else { Vec::new() };
+        if is_answered || routes::is_accepted(transaction, conversation.id)? {
+            let listing = own_route.map(|route| (route, is_withheld.then_some(unreachable_ids)));
+            self.queue_report(transaction, (group.id, participation), (party.id, conversation), (listing, routes))?;
         }
         Ok(())
+    }
+
+    /// Gives each unblocked member of `group` a conversation. If the administrator does not list the user's route,
+    /// `unlisted_route` has its revision, and whether all members are told in place of only the named ones. Returns
+    /// those that cannot be told, because the user lacks their routes too.
+    fn inform_members(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        group: &mut GroupRecord,
+        unlisted_route: Option<(u32, bool)>,
+    ) -> Result<Vec<MembershipId>, StoreError> {
+        let mut unreachable_ids = Vec::new();
+        for party in group.role.list_recipients().iter().skip(1) {
+            let member = open_member(self.router, transaction, group, party, &mut self.events)?;
+            let (Some((mut contact, index)), Role::Member(participation)) = (member, &mut group.role) else { continue };
+            let Conversation { id, mailbox_id, peer, .. } = contact.conversations[index];
+            let route = peer.get_current_route().filter(|route| party.min_route_rank <= Some(get_route_rank(route)));
+            route.into_iter().for_each(|route| participation.complete_entry(party.id, *route));
+            let Some((revision, is_withheld)) = unlisted_route else { continue };
+            if is_withheld && !party.is_held {
+                if route.is_none() || routes::get_peer_version(transaction, id)?.is_none() {
+                    unreachable_ids.push(party.id);
+                    continue;
+                }
+                raise_route(self.router, transaction, (&mut contact, index), (group.mailbox_id, revision))?;
+            } else if mailbox_id != group.mailbox_id || !routes::is_accepted(transaction, id)? {
+                continue;
+            }
+            let conversation = &contact.conversations[index];
+            let routes = Vec::from_iter(routes::sign_own_route(transaction, conversation)?);
+            self.queue_report(transaction, (group.id, participation), (party.id, conversation), (None, routes))?;
+        }
+        Ok(unreachable_ids)
     }
 
     fn queue_report(
@@ -229,7 +228,7 @@ impl<'a> GroupChanges<'a> {
         transaction: &mut dyn Transaction,
         (group_id, participation): (GroupId, &mut Participation),
         (party_id, conversation): (MembershipId, &Conversation),
-        routes: (Listing, Vec<SignedRoute>),
+        routes: (Option<Listing>, Vec<SignedRoute>),
     ) -> Result<(), StoreError> {
         let report =
             if self.defers_reports { None } else { take_report(participation, (party_id, conversation), routes) };
@@ -265,14 +264,14 @@ impl<'a> GroupChanges<'a> {
         instruction: Instruction,
     ) -> Result<(), StoreError> {
         let (router, audience) = (self.router, Some(Audience { group_id, membership_id }));
-        let delay = self.is_reaction.then(|| sample_reaction_delay(router, MAX_REACTION_DELAY));
-        self.message_ids.push(queue_instruction(
-            router,
-            transaction,
-            (conversation_id, audience),
-            &instruction,
-            delay,
-        )?);
+        // A block ends the memberships of all identities at once, and simultaneous instructions would relate them.
+        let is_postponed = membership_id.is_none()
+            && contacts::find_by_conversation(transaction, conversation_id)?
+                .is_some_and(|contact| contact.is_blocked && contact.get_reply_conversation().id != conversation_id);
+        let max_delay = if is_postponed { Some(Duration::MAX) } else { self.is_reaction.then_some(MAX_REACTION_DELAY) };
+        let delay = max_delay.map(|limit| sample_reaction_delay(router, limit));
+        let id = queue_instruction(router, transaction, (conversation_id, audience), &instruction, delay)?;
+        self.message_ids.extend((!is_postponed).then_some(id));
         Ok(())
     }
 }
@@ -281,42 +280,38 @@ impl<'a> GroupChanges<'a> {
 pub(crate) fn take_report(
     participation: &mut Participation,
     (party_id, conversation): (MembershipId, &Conversation),
-    (listing, routes): (Listing, Vec<SignedRoute>),
+    (listing, routes): (Option<Listing>, Vec<SignedRoute>),
 ) -> Option<MemberReport> {
-    let ends = (conversation.mailbox_id, conversation.peer.last_route(), matches!(listing, Listing::Withheld));
+    let permitted_ids = listing.as_ref().and_then(|(_, ids)| ids.as_ref());
+    let ends = (conversation.mailbox_id, conversation.peer.last_route(), permitted_ids);
     let mut report = participation.take_report(party_id, ends, routes)?;
-    if let Listing::Permitted(route) = listing {
-        report.routes.insert(0, *route);
+    if let Some((route, permitted_ids)) = listing {
+        report.routes.insert(0, route);
         report.routes.truncate(MAX_REPORTED_ROUTE_COUNT);
+        report.permitted_ids = permitted_ids;
     }
     Some(report)
 }
 
-/// Tells a member the route to `mailbox_id` with `revision`, which the administrator does not list, unless its
-/// conversation with `index` has acknowledged or is announcing that route or a later one.
-fn announce_withheld_route(
+/// Gives the conversation of `contact` with `index` the route to `mailbox_id` with `revision`, unless it has a later one.
+/// A member writes to no lower route than the administrator has.
+fn raise_route(
     router: &Router,
     transaction: &mut dyn Transaction,
     (contact, index): (&mut ContactRecord, usize),
     (mailbox_id, revision): (MailboxId, u32),
 ) -> Result<(), StoreError> {
     let conversation = &mut contact.conversations[index];
-    let is_moved = conversation.revision < revision
-        && identities::is_in_use(transaction, mailbox_id)?
-        && moves::change_route(router, transaction, conversation, mailbox_id)?;
-    let id = conversation.id;
-    if is_moved
-        || (conversation.route_status == RouteStatus::Unacknowledged
-            && identities::is_in_use(transaction, conversation.mailbox_id)?)
-    {
-        conversation.route_status = RouteStatus::Moved(router.now());
-        contacts::save_contact(transaction, contact)?;
-        announcements::queue_announcement(router, transaction, id, false)?;
+    if conversation.revision >= revision || !identities::is_in_use(transaction, mailbox_id)? {
+        return Ok(());
     }
-    Ok(())
+    if !moves::change_route(router, transaction, conversation, mailbox_id)? {
+        conversation.revision = revision;
+    }
+    contacts::save_contact(transaction, contact)
 }
 
-/// Withdraws the reports in the conversation `id` that a block in the group `name` holds. One without the route replaces them.
+/// Withdraws the reports in the conversation `id` that a block in the group `name` holds. Another replaces them.
 fn withdraw_held_reports(transaction: &mut dyn Transaction, id: ConversationId, name: &str) -> Result<(), StoreError> {
     for id in list_instruction_ids(transaction, id)? {
         if find_hold(transaction, id)? == Some(Hold::BlockedMember(name.to_owned())) {

@@ -207,7 +207,7 @@ fn apply_update(
         if previous.is_some() && certificate.generation() > participation.get_generation() {
             groups::record_takeover(transaction, (id, certificate.generation()))?;
         }
-        update.members.retain(|entry| entry.route.is_valid());
+        update.members.retain(|entry| entry.route.is_valid_or_redacted());
         participation.apply_update(certificate.generation(), update, router.now());
     } else if precedes_recovery(router, transaction, participation, message)? {
         participation.merge_removals(certificate.generation(), &update);
@@ -253,8 +253,9 @@ fn repeat_leave(
         return Ok(());
     }
     record_delivered_id(transaction, answer_id)?;
-    let (removals, requested_at, routes) = Default::default();
-    let report = MemberReport { membership_id, is_member: false, removals, era_start, requested_at, routes };
+    let (removals, requested_at, routes, permitted_ids) = Default::default();
+    let report =
+        MemberReport { membership_id, is_member: false, removals, era_start, requested_at, routes, permitted_ids };
     let target = (message.conversation_id, Some(Audience { group_id: message.group_id, membership_id: None }));
     let delay = sample_reaction_delay(router, Duration::MAX);
     queue_instruction(router, transaction, target, &Instruction::MemberReport(report), Some(delay)).map(drop)
@@ -281,13 +282,14 @@ fn apply_report(
     let get_generation = |route: &SignedRoute| route.certificate().generation();
     report.routes.truncate(if sender.removed_at.is_none() { MAX_REPORTED_ROUTE_COUNT } else { 0 });
     for route in report.routes.iter().filter(|route| route.is_valid()) {
-        let owner = Party { peer: (*route).into(), name: String::new(), ..sender.clone() };
+        let owner = Party { peer: (*route).into(), min_route_rank: None, name: String::new(), ..sender.clone() };
         let Some((contact, index)) = find_member(transaction, &group, &owner)? else { continue };
         let known_route = contact.conversations[index].peer.last_route();
         if let Role::Administrator(administration) = &mut group.role
             && contact.id == message.contact.id
         {
-            administration.permit_route(sender.id, *route);
+            let sequence = message.message.record.origin.map_or(0, |origin| origin.order.sequence);
+            administration.permit_route(&report, *route, (message.message.get_written_time(), sequence));
         }
         match &mut group.role {
             Role::Member(participation) if contact.id == message.contact.id => {

@@ -64,8 +64,7 @@ pub(crate) fn open_member(
         return Ok(None);
     }
     let local_end = (group.identity_id, group.mailbox_id);
-    // A message to a mailbox that may be retired would be lost, so it waits for the member's announcement.
-    let listed_peer = if party.has_moved { party.peer.without_route() } else { party.peer };
+    let listed_peer = if party.min_route_rank.is_some() { party.peer.without_route() } else { party.peer };
     let (mut contact, index, mut is_changed) = match (stored, index) {
         (Some(contact), Some(index)) => (contact, index, false),
         (Some(mut contact), None) => {

@@ -13,6 +13,7 @@ use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 use rand::RngExt as _;
 
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus, SenderKey};
+use crate::model::group::{RouteRank, get_route_rank};
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
 use crate::model::peer_state::{PeerState, PeerVersion, RouteError};
 use crate::routing::Router;
@@ -58,6 +59,10 @@ impl Destination {
     /// Returns the identity that an envelope addresses, and the proof of its route.
     pub(crate) fn compute_recipient_fields(&self) -> (IdentityId, RouteProof) {
         (self.recipient_route.get_recipient_id(), self.recipient_route.compute_proof())
+    }
+
+    pub(crate) fn get_recipient_rank(&self) -> RouteRank {
+        get_route_rank(&self.recipient_route)
     }
 
     pub(crate) fn derive_guard_half(&self) -> GuardHalf {

@@ -8,6 +8,7 @@ mod member_list;
 mod participation;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::identity::SignedRoute;
 use gullwing_protocol::message::{GroupSettings, MembershipId};
 use gullwing_protocol::time::Timestamp;
 use serde::Serialize;
@@ -36,6 +37,13 @@ pub enum GroupState {
 /// The administrator's generation, and when it has started to number its changes anew.
 pub(crate) type Era = (u16, Timestamp);
 
+/// The device's generation, with 0 counted as 1, and the revision of a route.
+pub(crate) type RouteRank = (u16, u32);
+
+pub(crate) fn get_route_rank(route: &SignedRoute) -> RouteRank {
+    (route.certificate().generation().max(1), route.route().revision)
+}
+
 /// Which end of a conversation has returned with an old disk, as its peer's header claims.
 #[derive(Clone, Copy)]
 pub(crate) enum Rollback {
@@ -54,8 +62,8 @@ pub(crate) enum Role {
 pub(crate) struct Party {
     pub id: MembershipId,
     pub peer: PeerState,
-    /// Whether it has left the mailbox in `peer`, so that only its own announcement gives the user a route.
-    pub has_moved: bool,
+    /// Present if the route in `peer` is redacted. The member may have retired the mailbox of any lower one.
+    pub min_route_rank: Option<RouteRank>,
     /// What the administrator calls it. Empty for the administrator.
     pub name: String,
     pub is_joined: bool,

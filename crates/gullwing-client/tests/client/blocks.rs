@@ -1,5 +1,7 @@
 //! What a blocked contact is sent, and what a block in a group costs the other members.
 
+mod listed_routes;
+
 use gullwing_client::PollMode::Full;
 use gullwing_client::{GroupState, Retirement};
 
@@ -198,4 +200,23 @@ async fn a_block_ends_a_membership_even_if_a_recovery_follows_before_the_other_e
         assert!(!knows_mailbox(other, user), "is_administrator={is_administrator}");
         assert_eq!(user.list_outbox().unwrap(), []);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_does_not_end_the_memberships_of_two_identities_at_once() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_team(&network).await;
+    gusta.add_contact("pseudonym", &bob.create_mailbox("other").unwrap()).unwrap();
+    gusta.create_group("second", &["pseudonym"], TIMEOUT).await.unwrap();
+    bob.run_poll(Full).await;
+    bob.accept_group("second", TIMEOUT).await.unwrap();
+    exchange_messages(&[&gusta, &bob]).await;
+    let count_members = || gusta.list_groups(None).unwrap().iter().map(|group| group.members.len()).sum::<usize>();
+    assert_eq!(count_members(), 2);
+    bob.block_contact("gusta").unwrap();
+    bob.send_move_notices(TIMEOUT).await.unwrap();
+    gusta.run_poll(Full).await;
+    assert_eq!(count_members(), 1);
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!(count_members(), 0);
 }

@@ -263,25 +263,6 @@ async fn a_confirmation_for_a_revoked_member_leaves_the_outbox_with_its_removal(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the blocked contact has the new link")]
-async fn a_blocked_contact_that_joins_a_group_later_gets_no_new_link() {
-    let network = TestNetwork::new();
-    let [gusta, bob, carol] = create_users(&network);
-    bob.add_contact("carol", &carol.get_link(None).unwrap()).unwrap();
-    bob.block_contact("carol").unwrap();
-    gusta.create_group("team", &["bob", "carol"], TIMEOUT).await.unwrap();
-    for user in [&bob, &carol] {
-        user.run_poll(Full).await;
-        user.accept_group("team", TIMEOUT).await.unwrap();
-        if std::ptr::eq(user, &bob) {
-            crate::moves::retire_mailbox(&bob, "default", "new").await;
-        }
-        exchange_messages(&[&gusta, user]).await;
-    }
-    assert!(!knows_mailbox(&carol, &bob), "the blocked contact has the new link");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_restored_contact_gets_back_the_timer_that_its_restore_has_overtaken() {
     let network = TestNetwork::new();
     let [gusta, old_device] = create_users(&network);

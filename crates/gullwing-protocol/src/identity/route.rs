@@ -86,6 +86,22 @@ impl SignedRoute {
         self.signature.is_none()
     }
 
+    /// Returns this route without its mailbox and its signature. The result fails [`Self::is_valid`], and only states
+    /// which device has replaced its routes of lower revisions.
+    pub fn redact_mailbox(&self) -> Self {
+        Self { route: Route { mailbox: MailboxKeys::REDACTED, ..self.route }, signature: None, ..*self }
+    }
+
+    /// Returns whether this is a result of [`Self::redact_mailbox`].
+    pub fn is_redacted(&self) -> bool {
+        self.route.mailbox == MailboxKeys::REDACTED
+    }
+
+    /// Like [`Self::is_valid`], but a redacted route needs only a valid certificate and endorsement.
+    pub fn is_valid_or_redacted(&self) -> bool {
+        self.certificate.is_valid_with(self.endorsement()) && (self.is_redacted() || self.is_route_valid())
+    }
+
     /// Verifies everything but the certificate and the endorsement.
     pub(crate) fn is_route_valid(&self) -> bool {
         let Self { certificate, endorsement, route, signature } = self;

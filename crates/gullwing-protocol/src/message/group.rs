@@ -43,7 +43,7 @@ pub struct MemberEntry {
     pub version: u32,
     /// What the administrator calls it.
     pub name: String,
-    /// Not verified by the decoder.
+    /// Not verified by the decoder. It is redacted unless the member has permitted the recipient to get its mailbox.
     pub route: SignedRoute,
 }
 
@@ -81,9 +81,6 @@ pub struct GroupUpdate {
     /// member gives no message an earlier timestamp.
     #[borsh(deserialize_with = "read_appended_field")]
     pub starts: Vec<(MembershipId, Timestamp)>,
-    /// Those of `members` that have left their listed mailbox, and have not permitted the listing of the new one.
-    #[borsh(deserialize_with = "read_appended_field")]
-    pub moved_ids: Vec<MembershipId>,
 }
 
 impl GroupUpdate {
@@ -136,7 +133,10 @@ pub struct MemberReport {
     /// Since when the sender waits for the whole list, because it may lack updates.
     #[borsh(deserialize_with = "read_appended_field")]
     pub requested_at: Option<Timestamp>,
-    /// The routes of recovered members that the list lacks. Not verified by the decoder.
+    /// The sender's own route, and those of recovered members that the list lacks. Not verified by the decoder.
     #[borsh(deserialize_with = "read_appended_field")]
     pub routes: Vec<SignedRoute>,
+    /// The only members to which the administrator may list the sender's own mailbox. Absent for all, also later ones.
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub permitted_ids: Option<Vec<MembershipId>>,
 }

@@ -10,7 +10,7 @@ use gullwing_protocol::message::{
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use crate::groups::{self, GroupRecord};
-use crate::messaging::group_changes::{Listing, take_report};
+use crate::messaging::group_changes::take_report;
 use crate::messaging::members::find_member;
 use crate::migration::{delete_table, take_table};
 use crate::model::group::{ADMINISTRATOR_ID, Administration, Era, GroupState, Membership, Participation, Role};
@@ -99,7 +99,6 @@ fn convert_participation(released: ReleasedParticipation, now: Timestamp) -> Par
         removals: Vec::new(),
         scope: ListScope::Changes,
         starts: Vec::new(),
-        moved_ids: Vec::new(),
     };
     let (mut participation, answer) =
         (Participation::new(released.administrator, &empty, time), answers.remove(&membership_id));
@@ -161,7 +160,7 @@ pub(super) fn record_sent_reports(_: &Router, transaction: &mut dyn Transaction)
             // The administrator may have no report yet that lets it list the new mailbox.
             && !contact.conversations[index].is_moved()
         {
-            take_report(participation, (party.id, &contact.conversations[index]), (Listing::Unchanged, Vec::new()));
+            take_report(participation, (party.id, &contact.conversations[index]), (None, Vec::new()));
             groups::save_group(transaction, &group)?;
         }
     }

@@ -44,10 +44,9 @@ pub(crate) struct Membership {
     name: String,
     /// The latest route that is known, from any source.
     route: SignedRoute,
-    /// The route that the other members are sent. Only the member knows who may have another mailbox of it.
-    listed_route: SignedRoute,
-    /// The latest route that the member has put into a report, and so permitted to be listed.
-    permitted_route: SignedRoute,
+    permission: Permission,
+    /// Whether `permission` covers a member or a mailbox that it did not at the last change of the entry.
+    has_wider_permission: bool,
     pub is_joined: bool,
     /// The version from which the other members are sent its entry, or a later one.
     pub listed_version: Option<u32>,
@@ -68,6 +67,24 @@ pub(crate) struct Membership {
     precedes_rollback: bool,
 }
 
+/// To whom a member lets the administrator list its mailbox. Only the member knows who may have it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Permission {
+    /// From the member's latest report, or from its invitation. It covers every route to the same mailbox.
+    route: SignedRoute,
+    /// The time and the sequence number of that report.
+    order: (Timestamp, u32),
+    /// The [`MemberReport::permitted_ids`].
+    member_ids: Option<Vec<MembershipId>>,
+}
+
+impl Permission {
+    fn covers_member(&self, route: &SignedRoute, id: &MembershipId) -> bool {
+        route.route().mailbox == self.route.route().mailbox
+            && self.member_ids.as_ref().is_none_or(|ids| ids.contains(id))
+    }
+}
+
 /// Counts an event in `epoch`, unless `counter` has reached `max_count` for that.
 fn increment_counter(counter: &mut (Epoch, u8), epoch: Epoch, max_count: u8) -> bool {
     let count = if counter.0 == epoch { counter.1 } else { 0 };
@@ -81,8 +98,8 @@ impl Membership {
             secret,
             name,
             route,
-            listed_route: route,
-            permitted_route: route,
+            permission: Permission { route, order: (Timestamp(0), 0), member_ids: None },
+            has_wider_permission: false,
             is_joined: false,
             listed_version: None,
             started_at: None,
@@ -101,18 +118,11 @@ impl Membership {
         self.is_witness && self.removed_at.is_none()
     }
 
-    /// Returns the route to list if the member's current one is `route`.
-    fn select_listed_route(&self, route: SignedRoute) -> SignedRoute {
-        let is_permitted = route.route().mailbox == self.permitted_route.route().mailbox;
-        if is_permitted { route } else { self.listed_route }
-    }
-
-    fn has_moved(&self) -> bool {
-        self.listed_route.route().mailbox != self.route.route().mailbox
-    }
-
-    fn build_entry(&self, id: MembershipId) -> MemberEntry {
-        MemberEntry { id, version: self.version, name: self.name.clone(), route: self.listed_route }
+    /// Returns the entry that the member `recipient_id` is sent.
+    fn build_entry(&self, id: MembershipId, recipient_id: MembershipId) -> MemberEntry {
+        let is_permitted = self.permission.covers_member(&self.route, &recipient_id);
+        let route = if is_permitted { self.route } else { self.route.redact_mailbox() };
+        MemberEntry { id, version: self.version, name: self.name.clone(), route }
     }
 
     fn get_removal(&self) -> Option<Removal> {
@@ -162,7 +172,7 @@ impl Administration {
         let build_party = |(&id, membership): (_, &Membership)| Party {
             id,
             peer: membership.route.into(),
-            has_moved: false,
+            min_route_rank: None,
             name: membership.name.clone(),
             is_joined: membership.is_joined,
             is_held: membership.is_unconfirmed && witness_count > usize::from(membership.can_confirm()),
@@ -241,39 +251,44 @@ impl Administration {
         others.for_each(|(_, other)| other.is_unconfirmed = false);
     }
 
-    /// Records that the member `id` has reported its own verified `route`.
-    pub(crate) fn permit_route(&mut self, id: MembershipId, route: SignedRoute) {
-        let Some(membership) = self.memberships.get_mut(&id) else { return };
-        let get_rank = |route: &SignedRoute| (route.certificate().generation(), route.route().revision);
+    /// Records that `report`, which has `order` among those of its sender, has the sender's own verified `route`.
+    pub(crate) fn permit_route(&mut self, report: &MemberReport, route: SignedRoute, order: (Timestamp, u32)) {
+        let Some(membership) = self.memberships.get_mut(&report.membership_id) else { return };
+        let get_rank = |route: &SignedRoute, order| (route.certificate().generation(), route.route().revision, order);
         // The ranks of two successors of one generation 0 are not comparable.
-        let (certificate, permitted_route) = (route.certificate(), &membership.permitted_route);
+        let (certificate, previous) = (route.certificate(), &membership.permission);
         let is_other_successor =
-            certificate.generation() > 0 && certificate.identity_id() != permitted_route.certificate().identity_id();
-        if get_rank(&route) >= get_rank(permitted_route)
+            certificate.generation() > 0 && certificate.identity_id() != previous.route.certificate().identity_id();
+        if get_rank(&route, order) >= get_rank(&previous.route, previous.order)
             || (is_other_successor && certificate == membership.route.certificate())
         {
-            membership.permitted_route = route;
+            let member_ids = report.permitted_ids.as_ref().map(|ids| ids[..ids.len().min(MAX_GROUP_SIZE)].to_vec());
+            membership.has_wider_permission |= match &member_ids {
+                Some(ids) => !ids.iter().all(|id| previous.covers_member(&route, id)),
+                None => previous.member_ids.is_some() || route.route().mailbox != previous.route.route().mailbox,
+            };
+            membership.permission = Permission { route, order, member_ids };
         }
     }
 
-    /// Records the current `route` of the member `id`. If that has changed, as at each restore, or the member has asked,
-    /// it is sent everything again. Returns false if that must wait for a later epoch than `epoch`.
+    /// Records the current `route` of the member `id`. If that has changed, as at each restore, the others are sent its
+    /// entry again, and it is sent everything, as it is if it has asked. Returns false if that must wait for a later
+    /// epoch than `epoch`.
     pub(crate) fn refresh_member(&mut self, id: MembershipId, route: SignedRoute, epoch: Epoch) -> bool {
         let Some(membership) = self.memberships.get_mut(&id) else { return true };
-        let (listed_route, needs_list) =
-            (membership.select_listed_route(route), membership.route != route || membership.request.1);
-        if !needs_list && listed_route == membership.listed_route {
+        let has_new_entry = membership.route != route || membership.has_wider_permission;
+        let needs_list = membership.route != route || membership.request.1;
+        if !needs_list && !has_new_entry {
             return true;
         }
         if !increment_counter(&mut membership.refreshes, epoch, MAX_REFRESH_COUNT) {
             return false;
         }
-        let get_keys = |route: &SignedRoute| (*route.certificate(), route.route().mailbox);
-        if get_keys(&listed_route) != get_keys(&membership.listed_route) {
+        if has_new_entry {
             self.version += 1;
             membership.version = self.version;
         }
-        (membership.route, membership.listed_route, membership.request.1) = (route, listed_route, false);
+        (membership.route, membership.has_wider_permission, membership.request.1) = (route, false, false);
         membership.sent_version.take_if(|_| needs_list);
         true
     }
@@ -361,7 +376,6 @@ impl Administration {
             removals: vec![],
             scope: ListScope::Changes,
             starts: self.list_starts([membership_id]),
-            moved_ids: vec![],
         }
     }
 
@@ -369,16 +383,18 @@ impl Administration {
         ids.into_iter().filter_map(|id| Some((id, self.memberships.get(&id)?.started_at?))).collect()
     }
 
-    /// Returns the entries of the latest former members that were members together with `recipient`. Its backup may lack
+    /// Returns the entries of the latest former members that were members together with `recipient_id`. Its backup may lack
     /// them, and their earlier messages can still arrive. They fit the first update, which has their removals.
-    fn list_former_members(&self, recipient: &Membership, now: Timestamp) -> Vec<MemberEntry> {
+    fn list_former_members(&self, recipient_id: MembershipId, now: Timestamp) -> Vec<MemberEntry> {
+        let recipient = &self.memberships[&recipient_id];
         let is_selected = |(_, other): &(&MembershipId, &Membership)| {
             other.listed_version.is_some()
                 && other.removed_at.is_some_and(|time| now < time + MAX_FORMER_MEMBER_AGE)
                 && recipient.listed_version.is_some_and(|version| version < other.version)
         };
-        let mut entries =
-            Vec::from_iter(self.memberships.iter().filter(is_selected).map(|(id, other)| other.build_entry(*id)));
+        let mut entries = Vec::from_iter(
+            self.memberships.iter().filter(is_selected).map(|(id, other)| other.build_entry(*id, recipient_id)),
+        );
         entries.sort_by_key(|entry| Reverse(entry.version));
         entries.truncate(MAX_ENTRY_COUNT);
         entries
@@ -394,13 +410,13 @@ impl Administration {
         }
         let (mut members, mut removals) = (Vec::new(), Vec::new());
         if recipient.sent_version.is_none() {
-            members = self.list_former_members(recipient, now);
+            members = self.list_former_members(id, now);
         }
         for (&other_id, other) in &self.memberships {
             match other.get_removal() {
                 _ if other_id == id || Some(other.version) <= recipient.sent_version => {}
                 Some(removal) => removals.push(removal),
-                None if other.is_joined => members.push(other.build_entry(other_id)),
+                None if other.is_joined => members.push(other.build_entry(other_id, id)),
                 None => {}
             }
         }
@@ -409,7 +425,6 @@ impl Administration {
         let (count, requested_at) = (batches.clone().count() as u8, recipient.request.0);
         let build_update = |(members, index): (&[MemberEntry], u8)| GroupUpdate {
             members: members.to_vec(),
-            moved_ids: members.iter().map(|entry| entry.id).filter(|id| self.memberships[id].has_moved()).collect(),
             starts: self.list_starts(members.iter().map(|entry| entry.id).chain([id])),
             removals: std::mem::take(&mut removals),
             scope: recipient

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use gullwing_protocol::identity::SignedRoute;
 use gullwing_protocol::message::{ListScope, MemberEntry, MembershipId};
 use gullwing_protocol::time::Timestamp;
 
@@ -77,9 +78,13 @@ impl MemberList {
         now: Timestamp,
     ) -> Option<Timestamp> {
         for entry in entries.into_iter().filter(|entry| entry.id != ADMINISTRATOR_ID) {
+            // A restored administrator lists outdated routes. Her thief's redacted ones are unsigned, and end with it.
+            let known = self.entries.get(&entry.id).filter(|listed| listed.rank.era.0 == rank.era.0);
+            let (id, routes) = (entry.id, [known.map(|listed| listed.entry.route), known.map(|_| entry.route)]);
             if self.entries.get(&entry.id).map_or_else(|| self.has_room(rank), |listed| listed.rank < rank) {
                 self.entries.insert(entry.id, ListedEntry { entry, rank, dropped_at: None });
             }
+            routes.into_iter().flatten().for_each(|route| self.merge_route(id, route));
         }
         let (min_rank, answered_time) = match scope {
             ListScope::Unknown => (Rank { version: 0, ..rank }, None),
@@ -92,6 +97,17 @@ impl MemberList {
         };
         self.drop_entries(min_rank, now);
         answered_time
+    }
+
+    /// Makes `route` that of the entry `id`, if it is a later one of the same device, or has the mailbox that the entry lacks.
+    pub(super) fn merge_route(&mut self, id: MembershipId, route: SignedRoute) {
+        let get_rank = |route: &SignedRoute| (route.route().revision, !route.is_redacted());
+        if let Some(ListedEntry { entry, .. }) = self.entries.get_mut(&id)
+            && entry.route.certificate() == route.certificate()
+            && get_rank(&entry.route) < get_rank(&route)
+        {
+            entry.route = route;
+        }
     }
 
     /// Limits the entries per generation, so that a thief's leave room for those of the recovered administrator.

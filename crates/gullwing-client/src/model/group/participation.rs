@@ -9,7 +9,7 @@ use gullwing_protocol::message::{GroupSettings, GroupUpdate, MemberReport, Membe
 use gullwing_protocol::time::{Epoch, Timestamp};
 
 use super::member_list::{MemberList, Rank};
-use super::{ADMINISTRATOR_ID, Era, GroupState, Party, Rollback};
+use super::{ADMINISTRATOR_ID, Era, GroupState, Party, Rollback, RouteRank, get_route_rank};
 use crate::limits::{MAX_GROUP_SIZE, MAX_MEMBERSHIP_COUNT, MAX_REPORTED_ROUTE_COUNT};
 use crate::model::peer_state::PeerState;
 
@@ -24,8 +24,6 @@ pub(crate) struct Participation {
     removals: BTreeMap<MembershipId, Removal>,
     /// The merged [`GroupUpdate::starts`].
     starts: BTreeMap<MembershipId, Timestamp>,
-    /// The highest revision of each member's listed routes that [`GroupUpdate::moved_ids`] has declared outdated.
-    outdated_revisions: BTreeMap<MembershipId, u32>,
     answers: BTreeMap<MembershipId, Answer>,
     /// Whether the administrator's latest update ends the user's membership, so that it needs no report.
     is_dismissed: bool,
@@ -61,7 +59,6 @@ impl Participation {
             members: MemberList::default(),
             removals: BTreeMap::new(),
             starts: BTreeMap::new(),
-            outdated_revisions: BTreeMap::new(),
             answers: BTreeMap::new(),
             is_dismissed: false,
             requested_at: Some(now),
@@ -98,10 +95,15 @@ impl Participation {
         later.clone().find(|(other, _)| **other > 1).or(later.next()).map(|(other, time)| (*other, *time))
     }
 
-    fn has_moved(&self, id: MembershipId) -> bool {
-        self.members
-            .get_entry(id)
-            .is_some_and(|entry| self.outdated_revisions.get(&id) == Some(&entry.route.route().revision))
+    /// Keeps the `route` that the member `id` has sent itself, if its entry is redacted. It outlasts the member's contact.
+    pub(crate) fn complete_entry(&mut self, id: MembershipId, route: SignedRoute) {
+        if self.find_min_route_rank(id).is_some() {
+            self.members.merge_route(id, route);
+        }
+    }
+
+    fn find_min_route_rank(&self, id: MembershipId) -> Option<RouteRank> {
+        self.members.get_entry(id).filter(|entry| entry.route.is_redacted()).map(|entry| get_route_rank(&entry.route))
     }
 
     pub(super) fn get_start(&self, id: MembershipId) -> Option<Timestamp> {
@@ -143,7 +145,7 @@ impl Participation {
             Party {
                 id,
                 peer,
-                has_moved: self.has_moved(id),
+                min_route_rank: self.find_min_route_rank(id),
                 name: name.to_owned(),
                 is_joined: true,
                 is_held,
@@ -181,11 +183,8 @@ impl Participation {
         let rank = Rank { era: (generation, update.era_start), version: update.version };
         self.merge_removals(generation, &update);
         self.takeovers.entry(generation).or_insert(update.era_start);
-        update.members.iter().for_each(|entry| self.insert_route(entry.id, entry.route));
-        for entry in update.members.iter().filter(|entry| update.moved_ids.contains(&entry.id)) {
-            let revision = self.outdated_revisions.entry(entry.id).or_default();
-            *revision = entry.route.route().revision.max(*revision);
-        }
+        let entries = update.members.iter().filter(|entry| !entry.route.is_redacted());
+        entries.for_each(|entry| self.insert_route(entry.id, entry.route));
         if rank >= self.rank {
             if self.membership_id != update.membership_id {
                 // The user was sent no removal between its two memberships.
@@ -196,7 +195,6 @@ impl Participation {
             (self.rank, self.membership_id, self.settings) = (rank, update.membership_id, update.settings);
         }
         let answered_time = self.members.merge_entries(rank, update.scope, update.members, now);
-        self.outdated_revisions.retain(|id, _| self.members.get_entry(*id).is_some());
         self.starts.extend(update.starts);
         self.starts.retain(|id, _| *id == self.membership_id || self.members.get_entry(*id).is_some());
         self.requested_at.take_if(|time| rank.era == self.rank.era && Some(*time) <= answered_time);
@@ -279,8 +277,9 @@ impl Participation {
         if state == GroupState::Invited || self.is_dismissed || self.report_hashes.insert(id, hash) == Some(hash) {
             return None;
         }
-        let removals = self.removals.values().copied().take(MAX_MEMBERSHIP_COUNT).collect();
-        let requested_at = self.requested_at.filter(|_| is_member);
-        Some(MemberReport { membership_id, is_member, removals, era_start: self.rank.era.1, requested_at, routes })
+        let max_count = if id == ADMINISTRATOR_ID { MAX_MEMBERSHIP_COUNT } else { 0 };
+        let removals = self.removals.values().copied().take(max_count).collect();
+        let (era_start, requested_at) = (self.rank.era.1, self.requested_at.filter(|_| is_member));
+        Some(MemberReport { membership_id, is_member, removals, era_start, requested_at, routes, permitted_ids: None })
     }
 }

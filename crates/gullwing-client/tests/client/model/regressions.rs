@@ -200,3 +200,20 @@ async fn a_block_only_delays_the_message_that_tells_a_member_which_route_is_used
     exchange_automatic_messages(&network, &[&carol, &bob]).await;
     assert_eq!(carol.get_safety_number("bob").unwrap(), bob.get_safety_number("carol").unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_contact_that_follows_a_listed_route_during_its_block_has_the_same_safety_number_afterwards() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    bob.add_contact("carol", &carol.get_link(None).unwrap()).unwrap();
+    carol.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    carol.create_mailbox("work").unwrap();
+    carol.move_contact("gusta", "work").unwrap();
+    poll_users(&[&carol, &gusta]).await;
+    carol.block_contact("bob").unwrap();
+    carol.leave_group("team", TIMEOUT).await.unwrap();
+    exchange_automatic_messages(&network, &[&bob, &carol]).await;
+    carol.unblock_contact("bob").unwrap();
+    exchange_automatic_messages(&network, &[&carol, &bob]).await;
+    assert_eq!(carol.get_safety_number("bob").unwrap(), bob.get_safety_number("carol").unwrap());
+}
