@@ -203,7 +203,7 @@ impl Client {
                 renew_dismissals(transaction, &contact)?;
                 for conversation in &contact.conversations {
                     resume_timer(router, transaction, (&contact, conversation.id), &mut events)?;
-                    lifecycle::requeue_withdrawn_control(router, transaction, conversation.id)?;
+                    lifecycle::queue_deferred_control(router, transaction, conversation.id)?;
                     links::report_restored_route(router, transaction, conversation)?;
                     if conversation.is_moved() {
                         announcements::queue_announcement(router, transaction, conversation.id, false)?;

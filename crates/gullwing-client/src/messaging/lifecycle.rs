@@ -27,8 +27,8 @@ use crate::{contacts, groups, timers};
 
 /// The conversations of a restored store whose contact the user has not checked. The backup may predate a block.
 const UNCHECKED_IDS: Index<(), ConversationId> = Index::local("unchecked_conversations");
-/// The conversations whose control message a block has withdrawn.
-const WITHDRAWN_CONTROLS: Index<(), ConversationId> = Index::backed_up("withdrawn_controls");
+/// The conversations whose control message waits for an unblock or for the user's next message.
+const DEFERRED_CONTROLS: Index<(), ConversationId> = Index::backed_up("deferred_controls");
 
 /// Returns the queued messages of `log`, with the user's in the order in which they were written.
 fn list_queued_messages(
@@ -54,7 +54,7 @@ pub(crate) fn withdraw_conversation_messages(
 ) -> Result<(), StoreError> {
     let log = ConversationLog::load(transaction, id)?;
     if find_control_record(transaction, &log)?.is_some() {
-        WITHDRAWN_CONTROLS.insert(transaction, &(), &id)?;
+        defer_control(transaction, id)?;
     }
     for id in list_queued_messages(transaction, &log)?.into_iter().rev().map(|(record, _)| record.seed.derive_id()) {
         if !UnlistedMessage::load(transaction, id)?.is_some_and(|message| message.ends_membership()) {
@@ -67,13 +67,18 @@ pub(crate) fn withdraw_conversation_messages(
     Ok(())
 }
 
-/// Queues the control message of the conversation `id` that its block has withdrawn, if there was one.
-pub(crate) fn requeue_withdrawn_control(
+/// Makes the next [`queue_deferred_control`] of the conversation `id` queue a control message.
+pub(crate) fn defer_control(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    DEFERRED_CONTROLS.insert(transaction, &(), &id).map(drop)
+}
+
+/// Queues the control message of the conversation `id` that a block has withdrawn or an upgrade has deferred, if any.
+pub(crate) fn queue_deferred_control(
     router: &Router,
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<(), StoreError> {
-    if !WITHDRAWN_CONTROLS.remove(transaction, &(), &id)? || !has_consent(transaction, id)? {
+    if !DEFERRED_CONTROLS.remove(transaction, &(), &id)? || !has_consent(transaction, id)? {
         return Ok(());
     }
     let mut log = ConversationLog::load(transaction, id)?;
@@ -90,7 +95,7 @@ pub(crate) fn delete_conversation(
     delete_unlisted_messages(router, transaction, id)?;
     withdraw_conversation_messages(transaction, id)?;
     UNCHECKED_IDS.remove(transaction, &(), &id)?;
-    WITHDRAWN_CONTROLS.remove(transaction, &(), &id)?;
+    DEFERRED_CONTROLS.remove(transaction, &(), &id)?;
     delete_refresh_epoch(transaction, id)?;
     timers::delete_setting(transaction, id)?;
     let identity_id = get_local_identity(transaction, id)?;

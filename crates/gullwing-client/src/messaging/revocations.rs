@@ -75,17 +75,28 @@ pub(crate) fn list_required_lookups(transaction: &mut dyn Transaction) -> Result
 pub(crate) fn apply_new_revocations(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
     for id in take_new_revocations(transaction)? {
         let Some(contact) = contacts::find_by_revocation(transaction, id)? else { continue };
-        let certificate = *contact.get_shared_state().certificate();
+        if contact.get_shared_state().certificate().revocation_id() == id {
+            disown_revoked_device(transaction, &contact)?;
+        }
         for conversation in &contact.conversations {
-            // Only a recovery revokes a generation, and its announcement may never arrive.
-            if certificate.revocation_id() == id {
-                let mut log = ConversationLog::load(transaction, conversation.id)?;
-                log.record_generation(certificate.generation().saturating_add(1));
-                log.save(transaction)?;
-            }
             lifecycle::record_peer_change(transaction, conversation.id)?;
             groups::request_synchronization(transaction, Epoch(0))?;
         }
+    }
+    Ok(())
+}
+
+/// Disowns the messages of `contact`, whose latest known device is revoked. Only a recovery revokes a generation, and its
+/// announcement may never arrive.
+pub(crate) fn disown_revoked_device(
+    transaction: &mut dyn Transaction,
+    contact: &ContactRecord,
+) -> Result<(), StoreError> {
+    let generation = contact.get_shared_state().certificate().generation();
+    for conversation in &contact.conversations {
+        let mut log = ConversationLog::load(transaction, conversation.id)?;
+        log.record_generation(generation.saturating_add(1));
+        log.save(transaction)?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ mod confirmations;
 mod files;
 mod groups;
 mod issued_routes;
+mod recoveries;
 
 use crate::routing::Router;
 use crate::store::{StoreError, Transaction};
@@ -20,6 +21,7 @@ const CONVERSIONS: &[Conversion] = &[
     confirmations::convert_immediate_confirmations,
     confirmations::mark_former_members_copies,
     files::revoke_descriptor_acknowledgements,
+    recoveries::convert_recoveries,
 ];
 
 pub(super) fn convert_records(router: &Router, transaction: &mut dyn Transaction) -> Result<(), StoreError> {

@@ -14,6 +14,7 @@ use crate::contacts::ContactRecord;
 use crate::conversations::SentMessage;
 use crate::history::{HistoryRecord, Origin};
 use crate::messaging::content::{insert_notice, queue_instruction};
+use crate::messaging::lifecycle::queue_deferred_control;
 use crate::messaging::routes::{find_conversation, get_mailbox_name, get_peer_version, is_accepted};
 use crate::messaging::submission::delete_sent_messages;
 use crate::model::content::Notice;
@@ -127,6 +128,7 @@ pub(crate) fn reconcile_values(
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<(), StoreError> {
+    queue_deferred_control(router, transaction, id)?;
     SHARED_VALUES.into_iter().try_for_each(|value| reconcile_value(router, transaction, (id, value), None).map(drop))
 }
 

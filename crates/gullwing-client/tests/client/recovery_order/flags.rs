@@ -207,3 +207,44 @@ async fn the_message_of_a_copy_is_flagged_for_a_member_that_gets_no_statement() 
         assert!(history.iter().find(|message| message.body == b"forged").unwrap().may_be_forged, "order={order:?}");
     }
 }
+
+/// Returns a client of a copy of the store of `user`, which converts it as one of release 0.4.0 without groups.
+fn upgrade_store(user: &User) -> User {
+    user.store.write(|transaction| transaction.put_record("record_version", &[], &4_u32.to_le_bytes())).unwrap();
+    user.copy_identity(30)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_flags_the_messages_of_a_device_whose_revocation_is_known() {
+    let (network, alice, phone, _) = create_recoverable_contacts();
+    phone.save_text("alice", "forged").await;
+    alice.run_poll(Full).await;
+    let logs = alice.store.read(|transaction| transaction.list_records("conversation_logs", 1)).unwrap();
+    network.certify_revocations(&[phone.get_link(None).unwrap().certificate().revocation_id()]);
+    sleep(REVOCATION_DELAY).await;
+    alice.run_poll(Full).await;
+    // Release 0.4.0 left the streams as they were.
+    alice.store.write(|transaction| transaction.put_record("conversation_logs", &logs[0].0, &logs[0].1)).unwrap();
+    assert!(get_contact(&alice, "bob").is_revoked && list_flagged_texts(&alice).is_empty());
+    assert_eq!(list_flagged_texts(&upgrade_store(&alice)), ["forged"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_message_after_an_upgrade_vouches_for_the_streams_that_an_announcement_has_omitted() {
+    let (network, alice, phone, code) = create_recoverable_contacts();
+    phone.save_text("alice", "first").await;
+    let bob = phone.restore_identity(3);
+    bob.save_text("alice", "second").await;
+    alice.run_poll(Full).await;
+    bob.run_recovery(&code, &RecoveryOptions::default()).await;
+    // Like an announcement of release 0.4.0, a text has no statement.
+    take_envelopes(&network);
+    bob.save_text("alice", "recovered").await;
+    alice.run_poll(Full).await;
+    assert_eq!(list_flagged_texts(&alice), ["first"]);
+    let bob = upgrade_store(&bob);
+    assert_eq!(bob.list_outbox().unwrap(), []);
+    bob.save_text("alice", "upgraded").await;
+    exchange_automatic_messages(&network, &[&bob, &alice]).await;
+    assert_eq!(list_flagged_texts(&alice), [""; 0]);
+}
