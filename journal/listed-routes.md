@@ -11,21 +11,27 @@ therefore held all its messages to her. A tester (a model) showed that this dead
 | A report that names the members who must not get the route | Rejected: it tells the administrator who is blocked |
 | A report that permits the listing, by containing the member's own route | Chosen. No order of arrival lists a mailbox without it, and the field exists |
 
-A membership now has the route at which the administrator writes, the permitted one, and the listed one. A new certificate or revision of the permitted mailbox
-is listed without a report, because neither makes a member send one.
-
-A report with the route can be queued before the block. The gate of each seal holds it, and the next synchronization replaces it by one without the route.
+A report with the route can be queued before the block. The gate of each seal holds it, and the next synchronization replaces it.
 My first version counted a blocked member as knowing the mailbox once its conversation was moved. The test of that order failed, because the block withdraws the announcement.
 
-**Cost.** A report is one route longer. The administrator can infer that the member blocks someone. Until the block or the membership ends, the other members get the route
-only from its owner. An upgrade from 0.4.0 sends one report if the administrator has not acknowledged a move.
+## Redacted routes
 
-## A blocked contact that joins later (open)
+At first the administrator kept listing the last permitted route, marked as outdated, and a permission covered all later members. A tester (a model) found
+[five faults](bugs/members-keep-outdated-routes.md) in that, and a blocked contact that joined later got the new link.
 
-A report permits a route for all later members. Three repairs were considered, and none was built:
+Now each entry has the member's current route, and every change of it is passed on. Where it is not permitted, it has no mailbox, and members seal no copy to a lower one.
+A member withholds its route while any related blocked contact lacks it, and reports it to each unblocked member itself. That replaced the listed route, the list of moved
+members, the outdated revisions, and a special announcement.
 
 | Option | Result |
 | --- | --- |
-| Withhold the route while any contact is blocked | Each later member gets a retired mailbox, and its first messages are lost |
-| Report hashes of the blocked identities | The administrator can test every identity that she knows |
-| Permit the route only for the members that its owner has seen, and list it without a route to the others until its next report | Loses and discloses nothing. It needs entries without any route, a report per join, and pending copies for a newcomer while the owner is offline |
+| Report hashes of the blocked identities | Rejected: the administrator can test every identity that she knows |
+| A route to a dummy mailbox | Rejected: a client that took it for real would lose messages. A redacted route fails every verification |
+| Always permit the route for a list of members | Rejected: the omission tells the administrator who is blocked |
+| Permit it only for the members whose own route the reporter lacks | Chosen. Two members that both withhold could otherwise never reach each other |
+| Withhold for a block at any identity | Rejected: a source that is blocked at a tip line could see the effect as an administrator |
+
+**Cost.** A member's restore costs the administrator a token per member. A member that withholds pays a token per member, and again whenever either route changes, and a new
+member's copies to it are `pending` until it polls. The administrator can infer that it blocks someone, and whom if that member withholds too and is never told.
+
+**Limits.** A contact that joins before the administrator has the report of its block gets the link, as does one that a restored administrator adds before the member's next report.

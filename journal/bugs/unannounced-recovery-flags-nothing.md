@@ -6,4 +6,4 @@
 - Fix: `apply_new_revocations` disowns them too. A later statement vouches for the genuine messages, as before.
 - Test: `a_revocation_flags_all_messages_until_an_announcement_vouches_for_some`.
 - Cost: Genuine messages have the flag from the revocation until a statement arrives, as the manual says.
-- Open: A revocation that 0.4.0 has already applied flags nothing until the next generation is known. That is read from the code, and has no test.
+- Upgrade: The migration does the same for a revocation that 0.4.0 has applied. Test: `an_upgrade_flags_the_messages_of_a_device_whose_revocation_is_known`.

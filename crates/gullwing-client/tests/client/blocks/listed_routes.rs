@@ -142,7 +142,7 @@ async fn check_scenario(seed: u64) {
             }
             4 => {
                 let other = &users[[1, 3][rng.random_range(0..2)]];
-                find_name(&users[index], other).map(|name| users[index].remove_contact(&name).unwrap());
+                find_name(&users[index], other).iter().for_each(|name| users[index].remove_contact(name).unwrap());
             }
             _ => {
                 index = rng.random_range(0..users.len());
