@@ -86,7 +86,8 @@ describe("forms", { concurrency: true }, () => {
     await page.getByLabel("Name of the tip line").fill("DESK");
     await page.clickButton("Open");
     await page.waitForText("You already have a mailbox with this name");
-    assert.deepEqual([(await alice.run("mailbox", "list")).length, await alice.run("group", "list")], [2, []]);
+    assert.equal((await alice.run("mailbox", "list")).length, 2);
+    assert.equal((await page.callMethod("conversation.list")).length, 1);
   });
 
   test("a voucher that is cancelled while offline is not stored", async (t) => {
