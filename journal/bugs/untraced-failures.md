@@ -36,9 +36,4 @@ a less loaded machine, with the same binary.
 
 These leads come from reading, and nobody has run them:
 
-- Blocking an administrator whose groups two of your identities have accepted sends both leaves at once, which could link them.
-- A group's text that one identity has shown is acknowledged at another that does not know the group.
-- A stranger's text for a group is not looked up in a long revocation log if it precedes the group's invitation.
-- `verify_route_proof` accepts a revoked generation 0, which may let a thief link new mailboxes.
-- `recover --mailbox` marks the groups of other identities as restored.
 - Four members with permanently unreadable slots renew their losses at a joint restart.
