@@ -15,13 +15,17 @@ token per envelope and epoch on them. That does not apply if it had the same lag
 
 **Failed attempt.** The first version did not store the acknowledgements of such a message. Each retry repeated the puts, which restarted the send's timeout for ever.
 
-**What cannot be fixed.** Take two executions. In the first, all clocks are right and the validators have been down for five days. In the second they have
-just failed, and the sender and the relays are five days ahead. The sender has the same clock, directory, tokens and responses in both. Sending must work in the first,
-so it reports `saved` in the second. The message is late until the sender polls with the right time, or until its epoch starts.
+**A wrong conclusion.** That fix still trusted a device that shared the wrong clock, because it seemed unable to tell that from a right clock after five days without validators.
+But its boot clock can: a certified timestamp has passed when the device sees it, and so has the time that this clock has measured since.
+
+**Second fix.** Only that lower bound now confirms an epoch, and the device's calendar clock no longer does. It is stored with the boot time, and replaces the stored lag of the clock.
+
+**Its cost.** After a reboot in an outage of the validators, messages are `pending` from the next rollover on, although they arrive, and each is sealed again daily. Files wait. A slow
+device that has not rebooted now reports `saved`. A day's first send can wait up to 5 s for the bound, and a poll writes it once per boot.
 
 | Option | Why not |
 | --- | --- |
-| Report `saved` only for an epoch near the certified time | Every outage that spans a rollover makes all sends `pending`. Each message then spends a token a day, while no token can be issued |
+| Report `saved` only for an epoch near the newest certificate | Every outage that spans a rollover makes all sends `pending`. Each message then spends a token a day, while no token can be issued |
 | Seal for the certified epoch during an outage | The address stops rotating, and after an outage of over a week the message expires when the validators return |
 | Seal for both epochs | Doubles the tokens of every outage, and shows a middle two addresses at once |
 | Poll future epochs | Any number may be needed. Tomorrow's storage relays are today's guards |

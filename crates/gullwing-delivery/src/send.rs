@@ -81,11 +81,8 @@ pub enum SendError {
     /// The message was saved, withdrawn, given another recipient or sealed again during the attempt.
     #[error("the message is no longer queued for this recipient")]
     NotQueued,
-    /// The relays acknowledged the message under an epoch that has opened only by their own clocks.
-    #[error(
-        "the relays have the message, but their date is ahead of this device's and no validator confirms it: check the \
-         device's clock"
-    )]
+    /// The relays acknowledged the message under an epoch that no certified time has reached.
+    #[error("the relays have the message, but no validator confirms their date: it is saved once one does")]
     UnconfirmedEpoch,
     /// The local store failed.
     #[error(transparent)]

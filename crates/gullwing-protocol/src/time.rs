@@ -174,6 +174,11 @@ impl Calendar {
         self.get_epoch(time + self.get_max_clock_difference() / 2)
     }
 
+    /// Returns the first time for which [`Self::get_newest_saveable_epoch`] returns `epoch`.
+    pub fn get_save_opening(&self, epoch: Epoch) -> Timestamp {
+        self.get_start(epoch) - self.get_max_clock_difference() / 2
+    }
+
     /// Returns the newest epoch that can have a saved message when a recipient's corrected clock shows `time`.
     pub fn get_newest_polled_epoch(&self, time: Timestamp) -> Epoch {
         self.get_epoch(time + self.get_max_clock_difference())

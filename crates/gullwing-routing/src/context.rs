@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::Priority;
+use crate::certified_time::CertifiedTime;
 use crate::circuit::CircuitTable;
 use crate::clock::{ClockOffset, ClockReading};
 use crate::directory_pushes::ServedVersions;
@@ -76,6 +77,7 @@ pub(crate) struct Context {
     pub clock_disputed_at: Option<Instant>,
     /// When several guards last agreed with the clock.
     pub clock_confirmed_at: Option<ClockReading>,
+    pub certified_time: CertifiedTime,
     pub samples: Samples,
     /// The half of the latest send. Token requests accompany a send, and must not show its time to the other half.
     pub guard_half: GuardHalf,

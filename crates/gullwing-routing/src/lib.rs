@@ -15,6 +15,7 @@
 //! All but the last layer are synchronous: they take an event and the time, and queue cells, events and tasks.
 
 mod budget;
+mod certified_time;
 mod checked_time;
 mod circuit;
 mod circuit_id;

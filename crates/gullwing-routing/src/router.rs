@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::Priority;
+use crate::certified_time::CertifiedTime;
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::clock::ClockOffset;
 use crate::context::Context;
@@ -80,6 +81,7 @@ impl Router {
                 clock_verified_at: None,
                 clock_disputed_at: None,
                 clock_confirmed_at: None,
+                certified_time: CertifiedTime { timestamp: directory.timestamp(), instant: Instant::now() },
                 samples,
                 guard_half: GuardHalf(rng.random()),
                 links,

@@ -1,13 +1,13 @@
 //! Saves under an epoch that has not opened, which no recipient polls.
 //!
 //! Without validators, relays use their hosts' clocks and clients follow their guards. A wrong clock that most relays
-//! share then looks like a slow device clock, so the puts are sent in both cases. But the message counts as saved only
-//! once a source other than the relays agrees that its epoch has opened.
+//! share then looks like a long outage, so the puts are sent in both cases. But the message counts as saved only once the
+//! [certified time](crate::routing::Router::read_certified_time) shows that its epoch has opened.
 
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
-use gullwing_protocol::time::{Epoch, Timestamp};
+use gullwing_protocol::time::Epoch;
 
 use crate::Client;
 use crate::conversations::ConversationLog;
@@ -16,23 +16,29 @@ use crate::routing::CheckedTime;
 use crate::send::SendError;
 use crate::store::{StoreError, Table, Transaction};
 
-/// By how many milliseconds the device's clock is behind, as far as a directory has shown at a save.
-const CERTIFIED_CLOCK_LAG: Table<(), u64> = Table::local("certified_clock_lag");
+/// The longest time for which an attempt waits for the certified time, which lags by the age of the newest certificate.
+const MAX_CERTIFICATION_WAIT: Duration = Duration::from_secs(5);
+
 /// The greatest epoch of a save.
 const NEWEST_SAVE_EPOCH: Table<(), Epoch> = Table::local("newest_save_epoch");
 
-/// Fails unless the device's clock or the newest certified directory shows that `epoch` has opened.
+/// Fails unless the certified time shows that `epoch` has opened.
 pub(super) async fn verify_epoch_opening(client: &Client, epoch: Epoch) -> Result<(), SendError> {
-    if !has_epoch_opened(client, epoch)? {
+    if measure_time_to_opening(client, epoch)? > MAX_CERTIFICATION_WAIT {
         client.router().synchronize_through(Direction::Send).await?;
     }
-    if has_epoch_opened(client, epoch)? { Ok(()) } else { Err(SendError::UnconfirmedEpoch) }
+    match measure_time_to_opening(client, epoch)? {
+        Duration::ZERO => {}
+        duration if duration <= MAX_CERTIFICATION_WAIT => tokio::time::sleep(duration).await,
+        _ => return Err(SendError::UnconfirmedEpoch),
+    }
+    Ok(())
 }
 
-fn has_epoch_opened(client: &Client, epoch: Epoch) -> Result<bool, StoreError> {
-    let lag_ms = client.store().read(|transaction| CERTIFIED_CLOCK_LAG.get(transaction, &()))?.unwrap_or_default();
-    let time = (client.clock().now() + Duration::from_millis(lag_ms)).max(client.router().get_directory().timestamp());
-    Ok(epoch <= client.parameters().calendar.get_newest_saveable_epoch(time))
+/// Returns by how much the certified time must advance until a save under `epoch` can be reported.
+fn measure_time_to_opening(client: &Client, epoch: Epoch) -> Result<Duration, StoreError> {
+    let time = client.store().read(|transaction| client.router().read_certified_time(transaction))?;
+    Ok(client.parameters().calendar.get_save_opening(epoch).saturating_duration_since(time))
 }
 
 /// Records a save under `epoch`.
@@ -44,20 +50,19 @@ pub(super) fn record_save_epoch(
     if NEWEST_SAVE_EPOCH.get(transaction, &())? < Some(epoch) {
         NEWEST_SAVE_EPOCH.put(transaction, &(), &epoch)?;
     }
-    let Some(now) = client.router().get_checked_time() else { return Ok(()) };
-    let compute_lag_ms = |time: Timestamp| time.0.saturating_sub(client.clock().now().0);
-    // The directory's age makes its lag too small, so a greater one stays while the guards bear it out.
-    let stored_lag_ms = CERTIFIED_CLOCK_LAG.get(transaction, &())?.unwrap_or_default();
-    let lag_ms = stored_lag_ms
-        .min(compute_lag_ms(now.timestamp()))
-        .max(compute_lag_ms(client.router().get_directory().timestamp()));
-    if lag_ms != stored_lag_ms {
-        CERTIFIED_CLOCK_LAG.put(transaction, &(), &lag_ms)?;
-    }
-    Ok(())
+    client.router().save_certified_time(transaction)
 }
 
-/// Queues the messages again whose epoch has still not opened, because the device shared the relays' wrong clock.
+/// Stores the certified time, which a send needs if the validators fail before the next call.
+pub(super) fn save_certified_time(client: &Client) -> Result<(), StoreError> {
+    match client.store().read(|transaction| client.router().has_unsaved_certified_time(transaction))? {
+        true => client.store().write(|transaction| client.router().save_certified_time(transaction)),
+        false => Ok(()),
+    }
+}
+
+/// Queues the messages again whose epoch has still not opened, because the validators shared the relays' wrong clock, or
+/// an earlier release saved them by the device's.
 pub(super) fn repeat_future_saves(client: &Client, now: CheckedTime) -> Result<(), StoreError> {
     let router = client.router();
     let newest_epoch = client.parameters().calendar.get_newest_saveable_epoch(now.timestamp());

@@ -12,7 +12,7 @@ use gullwing_protocol::time::{Epoch, Timestamp};
 use parking_lot::Mutex;
 
 use super::erasure::settle_times;
-use super::future_epochs::repeat_future_saves;
+use super::future_epochs::{repeat_future_saves, save_certified_time};
 use super::poll_report::PollReport;
 use super::reports::{
     record_answered_poll, record_complete_fetch, record_connection_state, record_relay_answer, report_lost_envelopes,
@@ -134,6 +134,7 @@ impl Inbox for ClientInbox<'_> {
             ReceiveEvent::Waiting(wait) => client.emit_events([Event::Waiting(wait)]),
             ReceiveEvent::ClockChecked(now) => {
                 settle_times(client)?;
+                save_certified_time(client)?;
                 repeat_future_saves(client, now)?;
             }
             ReceiveEvent::ConnectionTested { is_connected } => record_connection_state(client, is_connected),

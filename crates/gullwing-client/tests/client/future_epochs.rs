@@ -7,12 +7,19 @@ use gullwing_client::SendStatus;
 use tokio::time::{sleep, timeout};
 
 use crate::network::{DAY, HOUR, TestNetwork};
-use crate::user::{TIMEOUT, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation};
 
 fn set_clock_advance(network: &TestNetwork, advance: Duration) {
     let faults = &mut network.lock().faults;
     faults.clock_advances = network.genesis.directory.relays.iter().map(|relay| (relay.index, advance)).collect();
     faults.storage_clock_advance = advance;
+}
+
+/// Sends a text after a restart with a clock that is five days ahead, and asserts that it stays pending.
+async fn send_with_shared_error(sender: &User) {
+    let sender = sender.restart_with_clock_advance(5 * DAY);
+    sender.mint_tokens(1);
+    assert_eq!(sender.send("bob", b"hello", TIMEOUT).await.unwrap().status, SendStatus::Pending);
 }
 
 #[tokio::test(start_paused = true)]
@@ -22,7 +29,7 @@ async fn a_wrong_clock_of_all_relays_saves_no_message_under_a_future_epoch() {
     alice.mint_tokens(3);
     let report = alice.send("bob", b"hello", TIMEOUT).await.unwrap();
     assert_eq!(report.status, SendStatus::Pending);
-    assert!(report.pending_reason.as_ref().unwrap().contains("check the device's clock"), "{report:?}");
+    assert!(report.pending_reason.as_ref().unwrap().contains("no validator confirms"), "{report:?}");
     set_clock_advance(&network, Duration::ZERO);
     alice.suspend();
     alice.run_poll(Full).await;
@@ -36,11 +43,11 @@ async fn a_wrong_clock_of_all_relays_saves_no_message_under_a_future_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeats_a_message_that_was_saved_while_the_device_shared_the_wrong_clock() {
+async fn repeats_a_message_that_was_put_while_the_device_shared_the_wrong_clock() {
     for is_following in [false, true] {
         let (network, alice, bob) = create_conversation();
         set_clock_advance(&network, 5 * DAY);
-        alice.restart_with_clock_advance(5 * DAY).save_text("bob", "hello").await;
+        send_with_shared_error(&alice).await;
         set_clock_advance(&network, Duration::ZERO);
         alice.mint_tokens(1);
         match is_following {
@@ -53,21 +60,35 @@ async fn repeats_a_message_that_was_saved_while_the_device_shared_the_wrong_cloc
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_device_clock_blocks_no_message_during_an_outage_of_the_validators() {
-    for is_lag_certified in [false, true] {
+    let (_network, alice, bob) = create_conversation();
+    let alice = alice.restart_with_clock_delay(3 * DAY);
+    sleep(2 * DAY).await;
+    alice.save_text("bob", "hello").await;
+    assert_eq!(bob.receive_texts(Full).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_validators_leaves_a_message_pending_only_after_a_reboot() {
+    for (has_rebooted, has_polled) in itertools::iproduct!([false, true], [false, true]) {
         let (network, alice, bob) = create_conversation();
-        let alice = alice.restart_with_clock_delay(3 * DAY);
-        if is_lag_certified {
-            alice.save_text("bob", "first").await;
+        match has_polled {
+            true => drop(alice.run_poll(Full).await),
+            false => drop(alice.save_text("bob", "first").await),
         }
         alice.suspend();
         sleep(2 * DAY).await;
+        let alice = match has_rebooted {
+            // This clock has no boot time.
+            true => alice.restart_with_clock_advance(Duration::ZERO),
+            false => User::open(&network, alice.store.clone(), 3),
+        };
         alice.mint_tokens(1);
         let status = alice.send("bob", b"hello", TIMEOUT).await.unwrap().status;
-        assert_eq!(status == SendStatus::Saved, is_lag_certified);
+        assert_eq!(status == SendStatus::Pending, has_rebooted, "has_polled={has_polled}");
         assert!(bob.receive_texts(Full).await.contains(&"hello".into()));
         network.publish_directory(&[]);
         alice.retry_outbox(TIMEOUT).await.unwrap();
-        assert!(alice.list_outbox().unwrap().is_empty(), "is_lag_certified={is_lag_certified}");
+        assert!(alice.list_outbox().unwrap().is_empty(), "has_rebooted={has_rebooted}");
     }
 }
 
@@ -75,8 +96,7 @@ async fn a_slow_device_clock_blocks_no_message_during_an_outage_of_the_validator
 async fn a_message_whose_sender_shared_the_wrong_clock_and_stays_offline_arrives_in_its_epoch() {
     let (network, alice, bob) = create_conversation();
     set_clock_advance(&network, 5 * DAY);
-    // The sender cannot distinguish this from a right clock after the validators have been down for five days.
-    alice.restart_with_clock_advance(5 * DAY).save_text("bob", "hello").await;
+    send_with_shared_error(&alice).await;
     set_clock_advance(&network, Duration::ZERO);
     for day in 0..=5 {
         network.publish_directory(&[]);
@@ -86,13 +106,17 @@ async fn a_message_whose_sender_shared_the_wrong_clock_and_stays_offline_arrives
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a complete poll has missed a saved message")]
 async fn a_wrong_clock_that_the_sender_shares_with_the_relays_hides_no_saved_message() {
     let (network, alice, bob) = create_conversation();
     set_clock_advance(&network, 5 * DAY);
-    alice.restart_with_clock_advance(5 * DAY).save_text("bob", "hello").await;
+    let alice = alice.restart_with_clock_advance(5 * DAY);
+    alice.mint_tokens(1);
+    let is_saved = alice.send("bob", b"hello", TIMEOUT).await.unwrap().status == SendStatus::Saved;
     set_clock_advance(&network, Duration::ZERO);
     network.publish_directory(&[]);
     let report = bob.run_poll(Full).await;
-    assert!(!report.is_complete || !report.delivered.is_empty(), "a complete poll has missed a saved message");
+    assert!(
+        !(is_saved && report.is_complete && report.delivered.is_empty()),
+        "a complete poll has missed a saved message"
+    );
 }

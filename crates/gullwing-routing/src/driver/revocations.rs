@@ -113,6 +113,7 @@ impl Shared {
             Progress::Reached { has_new_revocations: false } => {}
         }
         self.update_context(|context| {
+            context.certified_time.record_timestamp(offer.head.timestamp, context.now);
             context.revocations.record_response(offer.scope, offer.received_at, Some(offer.head))
         });
         Ok(None)
