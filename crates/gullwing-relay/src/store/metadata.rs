@@ -18,9 +18,11 @@ pub(super) struct Metadata {
     /// Absent for a store that may replace a lost one, until `losses` has the time of that. Up to release 0.4.0 it was
     /// then the first epoch that opened afterwards.
     pub first_intact_epoch: Option<Epoch>,
-    /// The slot's padding gives this and `losses` their defaults in the records of earlier releases.
+    /// The slot's padding gives this and the later fields their defaults in the records of earlier releases.
     pub version: u32,
     pub losses: LossTimes,
+    /// The first of the slots whose read errors are reported as losses.
+    pub unreadable_slots: Vec<u32>,
 }
 
 impl Metadata {

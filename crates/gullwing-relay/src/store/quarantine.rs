@@ -19,6 +19,9 @@ use super::{GroupId, TokenPrefix};
 /// The mailbox tag of a slot's fragment, if the slot was indexed, and the slot's number.
 type SlotKey = (Option<u32>, u32);
 
+/// The most unreadable slots that fit the metadata's slot. With so many, further ones may be unrecorded.
+const MAX_RECORDED_SLOT_COUNT: usize = 48;
+
 #[derive(Default)]
 pub(super) struct Quarantine {
     /// The group and the token of each slot that was indexed. Any other slot stays until it has been read.
@@ -75,6 +78,25 @@ impl State {
     pub(crate) fn quarantine_unindexed_slot(&mut self, slot_number: u32) {
         self.damaged_record_count += 1;
         self.quarantine.slots.insert((None, slot_number), None);
+    }
+
+    /// Copies the numbers of the unreadable slots that may have a fragment to the metadata.
+    pub(crate) fn record_unreadable_slots(&mut self) {
+        let Quarantine { slots, unknown_slots, .. } = &self.quarantine;
+        let indexed_slots = slots.keys().filter_map(|&(mailbox_tag, slot_number)| mailbox_tag.map(|_| slot_number));
+        self.metadata.unreadable_slots =
+            indexed_slots.chain(unknown_slots.iter().copied()).take(MAX_RECORDED_SLOT_COUNT).collect();
+    }
+
+    /// Returns whether a slot that the previous process could not read may have been dropped, as by a copy of the disk
+    /// that skips bad sectors. Nothing else would show its loss.
+    pub(crate) fn has_dropped_unreadable_slot(&self) -> bool {
+        let is_dropped = |&slot_number: &u32| match self.slots.read_slot(slot_number) {
+            Ok(slot) => slot.is_empty(),
+            Err(_) => !self.quarantine.unknown_slots.contains(&slot_number),
+        };
+        self.metadata.unreadable_slots.len() >= MAX_RECORDED_SLOT_COUNT
+            || self.metadata.unreadable_slots.iter().any(is_dropped)
     }
 
     /// Erases the unreadable fragments of a token, whose deletion the owner of `address` has ordered.

@@ -167,6 +167,7 @@ impl SlotStore {
     async fn write_metadata(&self) -> Result<(), StoreError> {
         let metadata = {
             let mut state = self.state.lock();
+            state.record_unreadable_slots();
             if state.metadata == state.durable_metadata {
                 return Ok(());
             }
