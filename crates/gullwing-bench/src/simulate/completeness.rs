@@ -39,6 +39,10 @@ const FULL_POLL_PERIOD: u32 = 3;
 const FINALITY_DELAY: Duration = Duration::from_mins(3);
 /// The age in epochs from which a closed address is relisted.
 const FIRST_RELISTING_AGE: u32 = 4;
+/// The age in epochs of its second relisting.
+const SECOND_RELISTING_AGE: u32 = 7;
+/// The most polls for one relisting: one that starts it, and one that asks its deferred relays.
+const MAX_RELISTING_POLL_COUNT: u32 = 2;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The size of the scenario.
@@ -81,6 +85,8 @@ pub struct CompletenessCounts {
     pub polls_of_closed_epochs: u32,
     /// Those that did so later.
     pub relistings: u32,
+    /// Their fetches beyond two for each address and relisting, and beyond one new relisting for each poll.
+    pub excess_relistings: u32,
 }
 
 /// The result of `gullwing-bench completeness`.
@@ -93,12 +99,14 @@ pub struct CompletenessReport {
 }
 
 impl CompletenessReport {
-    /// Counts the falsely complete polls and those of closed epochs, plus 1 if 0.5% of the full polls were incomplete.
+    /// Counts the falsely complete polls, those of closed epochs and the excess relistings, plus 1 if
+    /// 0.5% of the full polls were incomplete.
     pub fn count_violations(&self) -> u64 {
         let counts = self.counts;
         let is_often_incomplete =
             f64::from(counts.incomplete_polls) >= MAX_INCOMPLETE_SHARE * f64::from(counts.full_polls.max(1));
-        u64::from(counts.false_complete_polls + counts.polls_of_closed_epochs) + u64::from(is_often_incomplete)
+        u64::from(counts.false_complete_polls + counts.polls_of_closed_epochs + counts.excess_relistings)
+            + u64::from(is_often_incomplete)
     }
 }
 
@@ -110,6 +118,25 @@ struct Observations {
     /// The recipient of each saved message.
     saved_messages: BTreeMap<MessageId, u32>,
     delivered_ids: BTreeSet<MessageId>,
+    relistings: RelistingCounts,
+}
+
+/// The routine polls that have fetched each closed address, by whether its second relisting could be due.
+#[derive(Default)]
+struct RelistingCounts(BTreeMap<(MailboxAddress, bool), u32>);
+
+impl RelistingCounts {
+    /// Records one poll's `fetches`, each of an address and its age in epochs. Returns how many exceed a limit.
+    fn record_poll(&mut self, fetches: impl Iterator<Item = (MailboxAddress, u32)>) -> u32 {
+        let (mut new_count, mut excess_count) = (0_u32, 0);
+        for (address, age) in fetches {
+            let poll_count = self.0.entry((address, age >= SECOND_RELISTING_AGE)).or_default();
+            *poll_count += 1;
+            new_count += u32::from(*poll_count == 1);
+            excess_count += u32::from(*poll_count > MAX_RELISTING_POLL_COUNT);
+        }
+        excess_count + new_count.saturating_sub(1)
+    }
 }
 
 struct ObservedStore {
@@ -244,16 +271,20 @@ impl Device {
         if let Err(error) = self.client.poll(PollMode::Routine, TIMEOUT).await {
             tracing::debug!(%error, "a routine poll failed");
         }
-        let Observations { counts, fetched_addresses, .. } = &mut *self.observations.lock();
+        let Observations { counts, fetched_addresses, relistings, .. } = &mut *self.observations.lock();
         counts.routine_polls += 1;
         // The cutoff is in the epoch after that of the address.
         let get_epoch = |time| self.calendar.get_epoch(time);
-        let is_old = |cutoff| get_epoch(cutoff) + FIRST_RELISTING_AGE <= get_epoch(self.clock.now()) + 1;
+        let get_age = |cutoff| get_epoch(self.clock.now()).0 + 1 - get_epoch(cutoff).0;
+        let is_old = |cutoff| get_age(cutoff) >= FIRST_RELISTING_AGE;
         let fetches = self
             .addresses
             .iter()
             .filter(|(_, address)| closed_addresses.contains(address) && fetched_addresses.contains(address));
         counts.relistings += u32::from(fetches.clone().any(|&(cutoff, _)| is_old(cutoff)));
+        let old_fetches = fetches.clone().filter(|&&(cutoff, _)| is_old(cutoff));
+        counts.excess_relistings +=
+            relistings.record_poll(old_fetches.map(|&(cutoff, address)| (address, get_age(cutoff))));
         if fetches.clone().any(|&(cutoff, _)| !is_old(cutoff)) {
             tracing::info!(device = self.index, "a routine poll asked a closed epoch");
             counts.polls_of_closed_epochs += 1;
@@ -264,6 +295,16 @@ impl Device {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn counts_repeated_and_simultaneous_relistings_as_excess() {
+        let mut counts = RelistingCounts::default();
+        let mut record_poll = |fetches: &[(u8, u32)]| {
+            counts.record_poll(fetches.iter().map(|&(byte, age)| (MailboxAddress([byte; _]), age)))
+        };
+        assert_eq!([4, 4, 5, 7, 7, 7].map(|age| record_poll(&[(0, age)])), [0, 0, 1, 0, 0, 1]);
+        assert_eq!([record_poll(&[(1, 4), (2, 7)]), record_poll(&[(1, 4), (3, 7)])], [1, 0]);
+    }
 
     #[test]
     fn polls_are_complete_and_ask_no_closed_epoch_under_churn() {

@@ -12,6 +12,7 @@ use rand::SeedableRng as _;
 use rand::rngs::StdRng;
 
 use super::fault::{DiskState, FaultKind, FaultSchedule};
+use super::holder_losses::damage_fragments;
 use super::recorder::Recorder;
 use super::world::{Disks, World};
 use crate::history::{Digest, History, Save, SavedEnvelope};
@@ -41,21 +42,26 @@ pub(super) fn list_unread_ids(history: &History, recipient: u32) -> Vec<Digest> 
 /// Describes each honest relay that acknowledged a message saved just now, but could lose it to a power loss.
 pub(super) fn check_acknowledgements(recorder: &Recorder, schedule: &FaultSchedule, disks: &Disks) -> Vec<String> {
     let (now, mut descriptions) = (schedule.now(), Vec::new());
-    let has_disk_fault = |machine| {
+    let has_disk_fault = |machine, sent_at| {
         let mut faults =
             schedule.faults.iter().filter(|fault| fault.interval.start <= now && fault.targets.contains(machine));
         faults.any(|fault| match fault.kind {
             FaultKind::PowerLoss(state) => state != DiskState::Intact,
-            FaultKind::DamagedSlots => true,
+            // It damages only the slots that exist at that moment.
+            FaultKind::DamagedSlots => fault.interval.start >= sent_at,
             FaultKind::ReadErrors => fault.interval.contains(&now),
             FaultKind::Rollback => fault.interval.end <= now,
             kind => kind == FaultKind::Dishonesty(EventKind::DiscardWrites),
         })
     };
-    for (_, envelope) in list_unread_envelopes(&recorder.history).filter(|(save, _)| save.time == now) {
+    for (save, envelope) in list_unread_envelopes(&recorder.history).filter(|(save, _)| save.time == now) {
+        let mut messages = recorder.history.messages.iter();
+        let sent_at = messages.find(|message| message.save.as_ref() == Some(save)).map_or(now, |message| message.time);
         // A recipient can commit and erase a message before it reports the delivery, which waits for earlier messages.
         let holders = envelope.relays.iter().filter(|relay| !recorder.erasures.contains(&(relay.index, envelope.id)));
-        for machine in holders.map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine)) {
+        for machine in
+            holders.map(|relay| Machine::Relay(relay.index)).filter(|&machine| !has_disk_fault(machine, sent_at))
+        {
             let disk = disks.lock()[&machine].copy_after_power_loss(&mut StdRng::seed_from_u64(envelope.id.0));
             if !list_stored_manifests(&disk)
                 .is_ok_and(|stored| stored.iter().any(|(manifest, _)| envelope.id == manifest.into()))
@@ -82,8 +88,8 @@ fn list_byzantine_relays(world: &World, schedule: &FaultSchedule) -> BTreeSet<Ma
     relays.filter(|(_, operator)| operators.contains(operator)).map(|(machine, _)| machine).collect()
 }
 
-/// Returns the stored envelopes of which honest relays have fewer than k indexes. Their repair cannot start before the
-/// sender's next attempt, or a Byzantine member, adds one.
+/// Returns the stored envelopes of which honest relays have fewer than k indexes, or a damaged slot. Their repair cannot
+/// start before the sender's next attempt, or a Byzantine member, adds one, or before a fetch or an audit reads that slot.
 pub(super) fn list_unrepairable_envelopes(
     schedule: &FaultSchedule,
     world: &World,
@@ -94,7 +100,15 @@ pub(super) fn list_unrepairable_envelopes(
         let honest_holders = holders.iter().filter(|(machine, _)| !byzantine_relays.contains(machine));
         count_indexes(honest_holders) < world.genesis.parameters.coding.required_count.into()
     });
-    Ok(envelopes.into_keys().collect())
+    let mut ids: BTreeSet<_> = envelopes.into_keys().collect();
+    let faults = schedule.faults.iter().filter(|fault| fault.kind == FaultKind::DamagedSlots);
+    for relay in faults.flat_map(|fault| fault.targets.relays.clone()) {
+        // A relay erases a damaged slot when it detects it. Inverting the damage makes exactly the others readable.
+        let disk = world.disks.lock()[&Machine::Relay(relay)].copy_disk();
+        damage_fragments(&disk)?;
+        ids.extend(list_stored_manifests(&disk)?.iter().map(|(manifest, _)| Digest::from(manifest)));
+    }
+    Ok(ids)
 }
 
 /// Describes each unread envelope that `is_due` and could be repaired, but does not have all n indexes.
@@ -130,13 +144,8 @@ pub(super) fn check_repairs(
             && count_indexes(honest_holders.filter(|(machine, _)| !is_retired(machine))) < expected_count;
         is_unrepaired.then(|| format!("unrepaired: {envelope:?}: holders={holders:?}, honest_members={honest_members:?}, byzantine_members={byzantine_members:?}"))
     };
-    // A running relay finds a damaged slot only when a fetch or an audit reads it.
-    let has_latent_damage = |envelope: &SavedEnvelope| {
-        let mut faults = schedule.faults.iter().filter(|fault| fault.kind == FaultKind::DamagedSlots);
-        faults.any(|fault| envelope.relays.iter().any(|relay| fault.targets.relays.contains(&relay.index)))
-    };
     Ok(list_unread_envelopes(history)
-        .filter(|(_, envelope)| is_due(&envelope.id) && !has_latent_damage(envelope))
+        .filter(|(_, envelope)| is_due(&envelope.id))
         .filter_map(describe_envelope)
         .collect())
 }
