@@ -186,7 +186,7 @@ pub fn seal_encoded_envelope(
     let shards = complete_shards(coding, (0..).zip(envelope.chunks(coding.shard_length()).map(<[u8]>::to_vec)))?;
     let fragment_hashes = shards.iter().map(|shard| compute_fragment_hash(shard)).collect();
     let receipt_hashes = derive_receipt_hashes(&envelope_secret, recipient, coding);
-    let seal_tag = input.part.seed.derive_tag_key().compute_tag(&token.token().compute_id());
+    let seal_tag = input.part.seed.derive_tag_key().compute_tag(&token.token().compute_id(), recipient);
     let private = PrivateManifest { address, fragment_hashes, seal_tag };
     let manifest = sign_manifest(token, epoch, input.group, receipt_hashes, private);
     Ok((0..).zip(shards).map(|(index, data)| Fragment { manifest: manifest.clone(), index, data }).collect())
@@ -263,7 +263,7 @@ pub fn open_compact_fragments(
     let content = decrypt_envelope(&envelope, &token, (epoch, address), coding, recipient, key_chain).ok()?;
 
     let fragment_hashes = envelope_shards.into_iter().map(compute_fragment_hash).collect();
-    let seal_tag = content.part.seed.derive_tag_key().compute_tag(&token.compute_id());
+    let seal_tag = content.part.seed.derive_tag_key().compute_tag(&token.compute_id(), recipient.keys());
     let private = PrivateManifest { address, fragment_hashes, seal_tag };
     let (receipt_hashes, private_hash) = (content.receipt_signer.compute_hashes(coding), private.compute_hash());
     let public = PublicManifest { token, epoch, group, receipt_hashes, private_hash, signature };

@@ -5,7 +5,7 @@ use std::mem::{replace, take};
 use gullwing_client::Event;
 use gullwing_client::PollMode::{self, Full, Immediate, Routine};
 use gullwing_client::store::AccessMode;
-use gullwing_protocol::fragment::sign_manifest;
+use gullwing_protocol::fragment::{Manifest, sign_manifest};
 use gullwing_protocol::message::{MessageKind, MessagePart, MessageSeed, split_message};
 use itertools::{Itertools as _, iproduct};
 use tokio::time::sleep;
@@ -197,6 +197,26 @@ async fn a_follower_reports_an_expired_seal() {
     let events = bob.record_events();
     tokio::time::timeout(HOUR / 3, bob.follow()).await.unwrap_err();
     assert_eq!(events.try_iter().filter(|event| matches!(event, Event::Missing(_))).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_envelope_that_a_relay_has_invented_is_not_reported_as_missing() {
+    // On the first day, an envelope without a link mark may be of an earlier release.
+    for (is_invented, is_first_day) in iproduct!([false, true], [false, true]) {
+        let (network, alice, bob) = create_conversation();
+        bob.run_poll(Full).await;
+        skip_days(&network, &bob, (!is_first_day).into()).await;
+        store_part(&network, &alice, &bob, "default", &build_parts(&network, 1, 1)[0], 1);
+        let token = TOKEN_SIGNER.mint_token(&mut network.lock().token_rng);
+        for fragment in network.lock().nodes.fragments.values_mut().flatten().filter(|_| is_invented) {
+            let Manifest { public, private } = fragment.manifest.clone();
+            fragment.manifest = sign_manifest(&token, public.epoch, public.group, public.receipt_hashes, private);
+        }
+        assert_eq!(bob.run_poll(Full).await.pending.len(), 1);
+        skip_days(&network, &bob, 9).await;
+        let is_reported = !bob.run_poll(Full).await.missing.is_empty();
+        assert_eq!(is_reported, !is_invented || is_first_day, "is_invented={is_invented}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ use gullwing_runtime::store::{StoreError, Table};
 use super::receiver::Receiver;
 use super::{
     acknowledgement, closure, cover, deferral, envelopes, failures, old_epochs, progress, replacement_holders,
+    superseded,
 };
 
 /// The epoch before which all receive state and keys have been erased.
@@ -32,6 +33,7 @@ impl Receiver<'_> {
 
     fn delete_expired_state(&self, oldest_epoch: Epoch) -> Result<(), StoreError> {
         self.store().write(|transaction| {
+            superseded::delete_invented_seals(self, transaction, oldest_epoch)?;
             envelopes::delete_expired_records(transaction, oldest_epoch)?;
             closure::CLOSURES.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;
             cover::COVER_PROGRESS.delete_matching(transaction, |address, _| address.epoch < oldest_epoch)?;

@@ -18,6 +18,7 @@ use gullwing_runtime::store::{StoreError, Table, Transaction};
 use super::address::AddressId;
 use super::envelopes::is_envelope_committed;
 use super::progress::PendingEnvelope;
+use super::receiver::Receiver;
 use crate::inbox::MailboxId;
 
 /// The most keys per mailbox, and so the most hashes for one incomplete envelope. The oldest key is overwritten, and
@@ -39,6 +40,8 @@ const INCOMPLETE_SEALS: Table<AddressId, Vec<IncompleteSeal>> = Table::local("in
 const LOST_ENVELOPES: Table<EnvelopeId, Epoch> = Table::local("lost_envelopes");
 /// The incomplete seals of expired addresses, until a complete poll has searched for later seals of their messages.
 const EXPIRED_SEALS: Table<EnvelopeId, (Epoch, TokenId, SealTag)> = Table::local("expired_seals");
+/// The first epoch whose envelopes cannot have been sealed by release 0.4.0, which wrote no link mark.
+const FIRST_MARKED_EPOCH: Table<(), Epoch> = Table::local("first_marked_epoch");
 
 /// What recognizing and deleting an unopened envelope needs.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -191,6 +194,27 @@ fn save_seals(
     } else {
         INCOMPLETE_SEALS.put(transaction, &address, &seals)
     }
+}
+
+/// Forgets the incomplete seals before `oldest_epoch` whose senders lacked the mailbox's link. None was a message.
+pub(super) fn delete_invented_seals(
+    receiver: &Receiver<'_>,
+    transaction: &mut dyn Transaction,
+    oldest_epoch: Epoch,
+) -> Result<(), StoreError> {
+    let Some(first_epoch) = FIRST_MARKED_EPOCH.get(transaction, &())? else {
+        let epoch = receiver.parameters().calendar.get_newest_open_epoch(receiver.router().now()) + 1;
+        return FIRST_MARKED_EPOCH.put(transaction, &(), &epoch);
+    };
+    for (address, mut seals) in INCOMPLETE_SEALS.list(transaction)? {
+        if (first_epoch..oldest_epoch).contains(&address.epoch)
+            && let Some(secrets) = receiver.inbox.get_secrets(transaction, address.mailbox_id)?
+        {
+            seals.retain(|seal| seal.tag.has_link_mark(&seal.token_id, secrets.secret.keys()));
+            save_seals(transaction, address, seals)?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn delete_expired_records(transaction: &mut dyn Transaction, oldest_epoch: Epoch) -> Result<(), StoreError> {
