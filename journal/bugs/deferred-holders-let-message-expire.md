@@ -20,7 +20,7 @@ These are the messages that 20 identities had when their full poll began to wait
 
 All 120 polls still had to wait for messages. The first address also lost two of its holders to later ones, so that its deletions waited too. The change was dropped.
 
-**A second attempt** uses a maximum matching, and [delivers more](immediate-poll-links-addresses.md) before the wait.
+**A second attempt** uses a maximum matching, and [delivers more](immediate-poll-links-addresses.md) before the wait. In one run of the tester's script, 5 of 20 messages then expired.
 
 **Why no assignment works.** Epochs three apart share a phase, and can have the same five holders. Each needs three of them, so one relay must be asked about both.
 Asking it at once links the two addresses, and asking it later needs the device. Privacy and exit code 3 therefore stay.

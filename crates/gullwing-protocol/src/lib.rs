@@ -21,6 +21,7 @@ pub mod envelope;
 pub mod fragment;
 pub mod genesis;
 pub mod hash;
+pub mod hint;
 pub mod identity;
 pub mod invitation;
 pub mod kem;

@@ -202,7 +202,8 @@ pub enum Response {
         /// What the relay knew of the mailbox's group before it read the page.
         status: GroupStatus,
         /// The seconds since a relay outside the first n of the preference list last reported a fragment of the
-        /// mailbox, or since this relay started. It saturates, and is zero if this relay is not among the first n.
+        /// mailbox, or since this relay started. It is zero if this relay is not among the first n, and
+        /// [`HintStatus`](crate::hint::HintStatus) defines its large values.
         hint_age_s: u16,
     },
     /// A fragment that arrived during a subscription's lease, or cover that the fetch scheduled.

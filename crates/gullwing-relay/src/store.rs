@@ -1,5 +1,6 @@
 //! Durable storage of fragments, tombstones and receipts. `docs/storage.md` specifies the files.
 
+mod abandoned_seals;
 mod admission;
 mod checkpoint;
 mod decorator;
@@ -42,6 +43,7 @@ use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::Tombstone;
 use serde::{Deserialize, Serialize};
 
+pub use self::abandoned_seals::MAX_ABANDONED_COUNT;
 pub use self::decorator::StoreDecorator;
 pub use self::inspection::{list_stored_manifests, list_stored_receipts, list_stored_tokens};
 pub use self::inventory::{Digest, EnvelopeKey, EnvelopeTag, GroupId, Inventory, KeyRange, TokenPrefix};

@@ -142,3 +142,24 @@ async fn a_slow_holder_makes_no_other_repeat_its_backlog() {
     assert_eq!(bob.poll(Routine, Duration::from_secs(6)).await.unwrap().delivered.len(), 40);
     assert_eq!(network.lock().nodes.storage.full_fetch_count, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_send_puts_its_first_fragments_again() {
+    for (holder_count, is_repeated) in [(2, true), (3, false)] {
+        let (network, alice, bob) = create_conversation();
+        let relays = crate::possible_holders::get_placement(&network, &bob).preference_list.clone();
+        network.set_silent_relays(&relays[holder_count..]);
+        alice.mint_tokens(1);
+        alice.send("bob", b"hello", Duration::from_secs(20)).await.unwrap();
+        assert_eq!(network.lock().nodes.count_fragments(), holder_count);
+        network.set_silent_relays(&[]);
+        network.lock().nodes.observations.clear();
+        assert_eq!(alice.retry_outbox(TIMEOUT).await.unwrap()[0].status, gullwing_client::SendStatus::Saved);
+        let nodes = &network.lock().nodes;
+        let was_put = |&relay| {
+            let destination = gullwing_transport::cell::Destination::Relay(relay);
+            nodes.observations.iter().any(|observation| observation.destinations.contains(&destination))
+        };
+        assert_eq!(relays[..2].iter().map(was_put).collect::<Vec<_>>(), [is_repeated; 2]);
+    }
+}

@@ -565,15 +565,54 @@ async fn false_hints_do_not_delay_a_displaced_message() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "false hints widened every routine poll")]
-async fn false_hints_do_not_widen_every_routine_poll() {
-    let (network, _, bob) = create_conversation();
-    for _ in 0..20 {
-        sleep(TIMEOUT).await;
-        add_hint(&network);
-        bob.run_poll(Routine).await;
+async fn one_lying_relay_does_not_widen_every_routine_poll() {
+    let faults = [(StorageFault::ReportsFalseHints, 4), (StorageFault::InventsOneFragment, 6)];
+    for ((fault, max_fetch_count), rank) in itertools::iproduct!(faults, 0..3) {
+        let (network, alice, bob) = create_conversation();
+        // An invented fragment is a modified copy of another mailbox's.
+        alice.add_contact("carol", &User::new(&network, 3).get_link(None).unwrap()).unwrap();
+        alice.save_text("carol", "hello").await;
+        network.set_storage_fault(&[get_placement(&network, &bob).preference_list[rank]], fault);
+        for _ in 0..20 {
+            sleep(TIMEOUT).await;
+            assert_eq!(bob.run_poll(Routine).await.retry_deadline, None);
+        }
+        let fetch_count = network.lock().nodes.storage.fetch_count;
+        assert!((20 * 3 + 1..=20 * max_fetch_count).contains(&fetch_count), "{fault:?}: fetch_count={fetch_count}");
     }
-    assert!(network.lock().nodes.storage.fetch_count < 20 * 10, "false hints widened every routine poll");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_routine_poll_finds_a_displaced_message_whichever_two_first_choices_deny_its_hint() {
+    for (first_rank, second_rank) in itertools::iproduct!(0..5, 0..5).filter(|(first, second)| first < second) {
+        let (network, alice, bob) = create_conversation();
+        sleep(TIMEOUT).await;
+        save_displaced_text(&network, &alice, &bob).await;
+        let mut relays = get_placement(&network, &bob).preference_list[..5].to_vec();
+        relays.remove(second_rank);
+        relays.remove(first_rank);
+        network.set_storage_fault(&relays, StorageFault::ReportsFalseHints);
+        assert_eq!(bob.receive_texts(Routine).await, ["hello"], "ranks={first_rank}, {second_rank}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_hint_reveals_a_message_with_one_displaced_and_two_lying_holders() {
+    let (network, alice, bob) = create_conversation();
+    let holders = alice.save_text("bob", "hello").await;
+    let relays = get_placement(&network, &bob).preference_list.clone();
+    move_fragments(&network, &holders, &relays[1..6]);
+    network.set_storage_fault(&relays[1..3], StorageFault::ReturnsEmptyPages);
+    assert!(bob.receive_texts(Routine).await.is_empty());
+    add_old_hint(&network);
+    assert_eq!(bob.receive_texts(Routine).await, ["hello"]);
+}
+
+/// Makes the relays report a repeated hint, after one that preceded the epoch.
+fn add_old_hint(network: &TestNetwork) {
+    let time = network.get_time() - DAY;
+    let storage = &mut network.lock().nodes.storage;
+    (storage.hint_time, storage.has_repeated_hint) = (Some(time), true);
 }
 
 #[tokio::test(start_paused = true)]

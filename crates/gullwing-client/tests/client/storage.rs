@@ -7,6 +7,7 @@ use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, Fragment};
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::hint::HintStatus;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
 use gullwing_protocol::request::{
@@ -39,6 +40,10 @@ pub enum StorageFault {
     InventsEnvelopes,
     /// The same for the first page, and does not answer for the second.
     InventsEnvelopesAndStalls,
+    /// Serves one compact fragment of a new token id, and none in the full form.
+    InventsOneFragment,
+    /// Reports a hint of this moment.
+    ReportsFalseHints,
     DropsAcknowledgements,
     /// Has no cached authorization.
     EvictsChannels,
@@ -75,6 +80,8 @@ pub struct StorageState {
     pub forged_pages: BTreeMap<RelayIndex, Vec<Vec<Fragment>>>,
     /// The time of the newest hint, at every relay and for every mailbox.
     pub hint_time: Option<Timestamp>,
+    /// Whether every relay reports a repeated hint.
+    pub has_repeated_hint: bool,
     /// The repair time that every relay reports, whatever it stores.
     pub repair_time: Option<Timestamp>,
     /// The relays that report an unrepaired loss.
@@ -207,6 +214,11 @@ impl Nodes {
                 let prefixes: BTreeSet<TokenPrefix> = page.iter().map(|entry| compute_token_id(entry).into()).collect();
                 next_start = prefixes.range(start..).nth(1).copied();
             }
+            Some(StorageFault::InventsOneFragment) if form == FragmentForm::Compact => {
+                page = self.fragments.values().flatten().take(1).cloned().collect();
+                page[0].manifest.public.token.one_time_key =
+                    compute_hash("gullwing/v1/example", &self.storage.fetch_count);
+            }
             Some(StorageFault::PagesEndlessly) => {
                 next_start.insert(TokenPrefix::MIN).0[8..]
                     .copy_from_slice(&(self.storage.fetch_count as u64).to_be_bytes());
@@ -215,6 +227,8 @@ impl Nodes {
             Some(
                 StorageFault::CorruptsLaterPages
                 | StorageFault::ServesOnlyProofs
+                | StorageFault::InventsOneFragment
+                | StorageFault::ReportsFalseHints
                 | StorageFault::DropsAcknowledgements
                 | StorageFault::RefusesAcknowledgements
                 | StorageFault::RefusesLowRanges
@@ -228,7 +242,10 @@ impl Nodes {
             next_start = (!page.is_empty()).then(|| TokenPrefix((page_index as u128 + 1).to_be_bytes()));
         }
         let hint_age = self.storage.hint_time.map(|hint_time| time.saturating_duration_since(hint_time));
-        let hint_age_s = hint_age.and_then(|age| age.as_secs().try_into().ok()).unwrap_or(u16::MAX);
+        let hint_age_s = match self.storage.faults.get(&relay) {
+            Some(StorageFault::ReportsFalseHints) => 0,
+            _ => HintStatus { age: hint_age, has_repeated_hint: self.storage.has_repeated_hint }.encode(),
+        };
         let state = match time >= self.directory.parameters().calendar.get_put_cutoff(mailbox.epoch) {
             _ if self.storage.lost_stores.contains(&relay) => StoreState::Lost,
             true => StoreState::Final,

@@ -34,6 +34,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(15);
 const SPARE_RELEASE_DELAY: Duration = Duration::from_secs(2);
 /// The time between the hedges of an upload that starts after the last release, with k holders of each envelope.
 const RESUMED_HEDGE_INTERVAL: Duration = Duration::from_secs(3);
+/// The time with fewer than k indexes after which an envelope's holders may mark it as an abandoned seal, with a margin.
+const STALL_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct FragmentPosition {
@@ -95,6 +97,8 @@ pub(super) struct Upload<'a> {
     resumed_hedge_time: Option<Instant>,
     /// The relays that have refused a fragment because they have reserved another index for a repair.
     reserving_relays: BTreeSet<RelayIndex>,
+    /// For each envelope that has not had k acknowledgements, from when it counts as stalled. `None` before the first.
+    stall_times: BTreeMap<usize, Option<Instant>>,
     last_error: PutError,
 }
 
@@ -129,6 +133,11 @@ impl<'a> Upload<'a> {
             |envelope: &EnvelopeProgress| envelope.holders.iter().flatten().count() >= coding.required_count.into();
         let resumed_hedge_time = (release_times.is_empty() && progress.envelopes.iter().all(has_enough_holders))
             .then(|| Instant::now() + RESUMED_HEDGE_INTERVAL);
+        let stall_time = Instant::now() + (first_put_time + STALL_DURATION).saturating_duration_since(now);
+        let stall_times = (progress.envelopes.iter().enumerate())
+            .filter(|(_, envelope)| !has_enough_holders(envelope))
+            .map(|(index, envelope)| (index, envelope.holders.iter().any(Option::is_some).then_some(stall_time)))
+            .collect();
         let spare_release_time = progress.envelopes[0].has_spares().then(|| Instant::now() + SPARE_RELEASE_DELAY);
         Self {
             router,
@@ -152,6 +161,7 @@ impl<'a> Upload<'a> {
             resumed_hedge_time,
             relays_refusing_token: BTreeSet::new(),
             reserving_relays: BTreeSet::new(),
+            stall_times,
             last_error: PutError::TooFewRelays,
         }
     }
@@ -336,6 +346,21 @@ impl<'a> Upload<'a> {
         }
         if (0..self.coding.fragment_count).all(|index| envelope.is_acknowledged(index)) {
             (self.message.record_progress)();
+        }
+        self.discard_stalled_acknowledgements(position.envelope_index, relay);
+    }
+
+    /// Makes the earlier holders of a stalled envelope get their puts again, once `relay` has the k-th index. They would
+    /// otherwise take it for an abandoned seal if its other holders left, and confirm a repair that lacks it.
+    fn discard_stalled_acknowledgements(&mut self, envelope_index: usize, relay: Candidate) {
+        let Some(stall_time) = self.stall_times.get_mut(&envelope_index) else { return };
+        let stall_time = *stall_time.get_or_insert(Instant::now() + STALL_DURATION);
+        let holders = &mut self.progress.envelopes[envelope_index].holders;
+        if holders.iter().flatten().count() >= self.coding.required_count.into() {
+            self.stall_times.remove(&envelope_index);
+            if stall_time <= Instant::now() {
+                holders.iter_mut().for_each(|holder| *holder = holder.filter(|&id| id == relay.id));
+            }
         }
     }
 

@@ -4,20 +4,16 @@
 //! prevent every confirmation. So its holders remember that they have seen it while fewer were absent. Only they keep
 //! scanning the group, and so notice a sender's later attempt.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::time::Epoch;
 use itertools::Itertools as _;
-use parking_lot::Mutex;
 
 use super::group_view::GroupView;
+use super::index_scan::IndexScan;
 use super::wire::{MAX_LISTED_FRAGMENTS, Request, Response};
-use crate::store::{EnvelopeKey, GroupId};
-
-/// The most abandoned seals of a group that are remembered, at about 30 bytes each.
-const MAX_ABANDONED_COUNT: usize = 256;
+use crate::store::{EnvelopeKey, MAX_ABANDONED_COUNT};
 
 /// An envelope that lacks indexes, and cannot be repaired now.
 pub(super) struct PartialEnvelope {
@@ -28,40 +24,18 @@ pub(super) struct PartialEnvelope {
     pub is_settled: bool,
 }
 
-/// The abandoned seals of which this relay has a fragment.
-#[derive(Default)]
-pub(super) struct AbandonedSeals(Mutex<BTreeMap<GroupId, BTreeSet<EnvelopeKey>>>);
-
-impl AbandonedSeals {
-    /// Records the settled ones of `envelopes` that have fewer than the `min_index_count` of a saved envelope.
-    pub(crate) fn record_scan(
-        &self,
-        group_view: &GroupView<'_>,
-        envelopes: &[PartialEnvelope],
-        min_index_count: usize,
-    ) {
-        let (GroupView { node, group, .. }, mut groups) = (group_view, self.0.lock());
-        let mut keys = groups.remove(group).unwrap_or_default();
-        keys.retain(|&key| node.has_fragment(*group, key));
-        let seals = envelopes.iter().filter(|envelope| envelope.is_settled && envelope.index_count < min_index_count);
-        keys.extend(seals.map(|envelope| envelope.key).take(MAX_ABANDONED_COUNT - keys.len()));
-        groups.extend((!keys.is_empty()).then_some((*group, keys)));
+/// Marks the settled ones of the envelopes of `scan` that have fewer than the `min_index_count` of a saved envelope.
+pub(super) fn mark_seals(group_view: &GroupView<'_>, scan: &IndexScan, min_index_count: usize) {
+    let GroupView { node, group, .. } = *group_view;
+    for key in node.replica().list_abandoned_seals(group).into_iter().filter(|&key| !node.has_fragment(group, key)) {
+        node.replica().remove_abandoned_seal(group, key);
     }
-
-    pub(crate) fn remove_seal(&self, group: GroupId, key: EnvelopeKey) {
-        self.0.lock().entry(group).and_modify(|keys| _ = keys.remove(&key));
-    }
-
-    pub(crate) fn contains_seal(&self, group: GroupId, key: EnvelopeKey) -> bool {
-        self.0.lock().get(&group).is_some_and(|keys| keys.contains(&key))
-    }
-
-    pub(crate) fn has_seal(&self, group: GroupId) -> bool {
-        self.0.lock().get(&group).is_some_and(|keys| !keys.is_empty())
-    }
-
-    pub(crate) fn remove_epochs_before(&self, epoch: Epoch) {
-        self.0.lock().retain(|group, _| group.epoch >= epoch);
+    let envelopes = scan.partial_envelopes.iter();
+    let seals = envelopes.filter(|envelope| envelope.is_settled && envelope.index_count < min_index_count);
+    // A repeated put counts like a new fragment.
+    let min_age = Duration::from_secs(node.timers.min_repair_age_s.into());
+    if let Some(idle_since) = scan.started_at.and_then(|time| time.checked_sub(min_age)) {
+        node.replica().add_abandoned_seals(group, &seals.map(|envelope| envelope.key).collect_vec(), idle_since);
     }
 }
 
@@ -71,7 +45,8 @@ pub(super) async fn are_abandoned(
     envelopes: impl Iterator<Item = &PartialEnvelope>,
 ) -> bool {
     let GroupView { node, group, ref members, .. } = *group_view;
-    let envelopes = envelopes.filter(|envelope| !node.abandoned_seals.contains_seal(group, envelope.key));
+    let local_keys = node.replica().list_abandoned_seals(group);
+    let envelopes = envelopes.filter(|envelope| !local_keys.contains(&envelope.key));
     let keys =
         envelopes.flat_map(|envelope| envelope.holders.iter().map(|&holder| (holder, envelope.key))).into_group_map();
     let requests = members.iter().flat_map(|member| {

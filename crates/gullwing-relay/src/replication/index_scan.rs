@@ -10,6 +10,7 @@ use futures::future::join_all;
 use gullwing_protocol::directory::RelayIndex;
 use itertools::Itertools as _;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::abandoned_seals::PartialEnvelope;
 use super::group_view::{GroupView, Member};
@@ -37,6 +38,7 @@ pub(super) struct Defect {
 
 #[derive(Default)]
 pub(super) struct IndexScan {
+    pub started_at: Option<Instant>,
     /// Fewest survivors first.
     pub defects: Vec<Defect>,
     /// The first [`MAX_DEFECT_COUNT`] of the other envelopes that lack an index.
@@ -77,7 +79,8 @@ struct Search<'a> {
 /// Visits the ranges in descending order from `start_key`, and wraps around. So defects that cannot be repaired do not
 /// keep every scan from reaching the others.
 pub(super) async fn scan_indexes(group_view: &GroupView<'_>, is_exhaustive: bool, start_key: u64) -> IndexScan {
-    let search = Search { group_view, is_exhaustive, failed_positions: Mutex::default(), scan: Mutex::default() };
+    let scan = Mutex::new(IndexScan { started_at: Some(Instant::now()), ..IndexScan::default() });
+    let search = Search { group_view, is_exhaustive, failed_positions: Mutex::default(), scan };
     // Tombstones may have erased local fragments since the group view's summaries.
     let local_digest = group_view.node.replica().compute_digest(group_view.group, Inventory::Fragments, KeyRange::ALL);
     let digests =
@@ -290,7 +293,7 @@ impl Search<'_> {
             }
         }
         if is_recoverable_with(0) {
-            node.abandoned_seals.remove_seal(group, key);
+            node.replica().remove_abandoned_seal(group, key);
         }
         let is_repairable =
             count_indexes(holders.iter().filter(|(_, entry)| has_repair_age(entry))) >= node.required_count();

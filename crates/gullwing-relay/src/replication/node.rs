@@ -18,7 +18,6 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::abandoned_seals::AbandonedSeals;
 use super::audit::Suspicions;
 use super::gaps::Gaps;
 use super::helper::HelperState;
@@ -76,7 +75,6 @@ pub(super) struct Node {
     pub retirement_started_at: OnceLock<Instant>,
     catch_up: CatchUpStatus,
     pub hints: HintTable,
-    pub abandoned_seals: AbandonedSeals,
     pub turns: Turns,
     pub helper: HelperState,
     pub repair_limiter: RepairLimiter,
@@ -118,7 +116,6 @@ impl Node {
             retirement_started_at: OnceLock::new(),
             hints: context.catch_up.hints().clone(),
             catch_up: context.catch_up.clone(),
-            abandoned_seals: AbandonedSeals::default(),
             turns: Turns::default(),
             helper: HelperState::new(context.identity.clone()),
             repair_limiter: RepairLimiter::new(),

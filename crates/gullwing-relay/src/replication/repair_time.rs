@@ -20,7 +20,7 @@ use gullwing_protocol::time::Timestamp;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
-use super::abandoned_seals::are_abandoned;
+use super::abandoned_seals::{are_abandoned, mark_seals};
 use super::group_view::{GroupView, Member};
 use super::index_scan::{IndexScan, MAX_DEFECT_COUNT};
 use super::node::Node;
@@ -72,7 +72,7 @@ impl Confirmation {
 /// Remembers the envelopes of `scan` that have too few indexes for a saved one.
 pub(super) fn record_abandoned_seals(group_view: &GroupView<'_>, scan: &IndexScan) {
     let min_index_count = compute_min_index_count(group_view, &scan.failed_members);
-    group_view.node.abandoned_seals.record_scan(group_view, &scan.partial_envelopes, min_index_count);
+    mark_seals(group_view, scan, min_index_count);
 }
 
 /// Returns the holders that may have lost a fragment between their summary and their listing.

@@ -156,7 +156,7 @@ pub(super) async fn run_round(node: &Node, group: GroupId, history: &mut GroupHi
         send_round_requests(&group_view, holders.into_iter().map(|holder| (holder, false)).collect()).await;
     }
     // Only a holder's scans notice that the sender has completed a seal.
-    let watches_seal = node.abandoned_seals.has_seal(group)
+    let watches_seal = !node.replica().list_abandoned_seals(group).is_empty()
         && group_view.directory.timestamp() < node.parameters.calendar.get_put_cutoff(group.epoch);
     RoundOutcome {
         is_finished,

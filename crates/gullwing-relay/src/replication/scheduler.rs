@@ -144,7 +144,6 @@ impl<'a> Scheduler<'a> {
         self.hand_over_groups.iter_mut().for_each(|groups| groups.retain(is_live));
         self.node.suspicions.lock().remove_epochs_before(Epoch(*epochs.start()));
         self.node.gaps.lock().remove_epochs_before(Epoch(*epochs.start()));
-        self.node.abandoned_seals.remove_epochs_before(Epoch(*epochs.start()));
         self.node.turns.remove_epochs_before(Epoch(*epochs.start()));
         let directory = self.node.get_directory();
         let stored_groups = if self.catch_up.is_complete() { self.list_stored_groups() } else { BTreeSet::new() };

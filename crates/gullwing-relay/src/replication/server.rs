@@ -117,6 +117,10 @@ impl Server<'_> {
                 let response = match request {
                     _ if !is_member => None,
                     Request::GetManifest(key) => read_granted_manifest(node, peer, group, key).map(Response::Manifest),
+                    Request::AddHint(ref mailboxes) => {
+                        node.hints.add_hint(group, peer, mailboxes.as_deref());
+                        Some(Response::Accepted)
+                    }
                     Request::ListHints => repeat_hints(node, peer, group),
                     _ => answer_query(node, group, &request).ok(),
                 };
@@ -162,23 +166,21 @@ pub(super) fn answer_query(node: &Node, group: GroupId, request: &Request) -> Re
             }
             None => find_tombstones(node, group, &[key.prefix])?,
         },
-        Request::AddHint(ref mailboxes) => {
-            node.hints.add_hint(group, mailboxes.as_deref());
-            Response::Accepted
-        }
         Request::StartRound { is_exhaustive } => {
             *node.requested_rounds.lock().entry(group).or_default() |= is_exhaustive;
             node.round_requested.notify_one();
             Response::Accepted
         }
         Request::CheckAbandonedSeals(ref keys)
-            if keys.iter().all(|&key| node.abandoned_seals.contains_seal(group, key)) =>
+            if node.replica().list_abandoned_seals(group).is_superset(&keys.iter().copied().collect()) =>
         {
             Response::Accepted
         }
-        Request::GetManifest(_) | Request::GetTerm(_) | Request::ListHints | Request::CheckAbandonedSeals(_) => {
-            Response::Refused
-        }
+        Request::GetManifest(_)
+        | Request::GetTerm(_)
+        | Request::AddHint(_)
+        | Request::ListHints
+        | Request::CheckAbandonedSeals(_) => Response::Refused,
     })
 }
 

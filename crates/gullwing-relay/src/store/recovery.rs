@@ -9,6 +9,7 @@ use gullwing_protocol::token::IssuerKeyId;
 use gullwing_runtime::disk::Disk;
 use tokio::time::Instant;
 
+use super::abandoned_seals::AbandonedSeals;
 use super::admission::{Admission, IssuerTag};
 use super::checkpoint::decode_journaled_receipt;
 use super::format::{RecordFile, read_header};
@@ -113,6 +114,7 @@ pub(super) async fn recover_state(
         admission: Admission::new(limits.capacity_bytes),
         reservations: Default::default(),
         repair_times,
+        abandoned_seals: AbandonedSeals::load(disk)?,
         metadata: Metadata::default(),
         durable_metadata: Metadata::default(),
         damaged_record_count: 0,
@@ -126,7 +128,7 @@ pub(super) async fn recover_state(
     state.load_slots()?;
     state.durable_metadata = state.metadata.clone();
     // A torn slot counts too: nothing tells it from a damaged one, or shows its group.
-    if !state.damaged_slots.is_empty() {
+    if !state.damaged_slots.is_empty() || state.has_dropped_unreadable_slot() {
         state.record_loss(None);
     }
     let mut damaged_logs = BTreeMap::new();

@@ -11,6 +11,7 @@ use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::tombstone::Tombstone;
+use tokio::time::Instant;
 
 use super::slot_file::SLOT_FILE_NAME;
 use super::slot_store::{ACTIVE_REGION_COUNT, MAINTENANCE_REGION_COUNT};
@@ -155,6 +156,16 @@ pub trait Replica: Send + Sync {
 
     /// Raises the repair time of every group to `time`, if an earlier release was the last to open the store.
     fn initialize_repair_times(&self, time: Timestamp);
+
+    /// Returns the envelopes of `group` that are marked as abandoned seals.
+    fn list_abandoned_seals(&self, group: GroupId) -> BTreeSet<EnvelopeKey>;
+
+    /// Marks those of `keys` whose senders have repeated no put since `idle_since`. This and the removal of a mark are
+    /// durable after the next [`Replica::run_maintenance`].
+    fn add_abandoned_seals(&self, group: GroupId, keys: &[EnvelopeKey], idle_since: Instant);
+
+    /// Removes the mark of `key`, if it has one.
+    fn remove_abandoned_seal(&self, group: GroupId, key: EnvelopeKey);
 
     /// Divides the capacity of a busy store among `issuers`, by escrow.
     fn set_issuers(&self, issuers: &[IssuerEntry]);
@@ -348,6 +359,18 @@ impl Replica for SlotStore {
         self.state.lock().repair_times.initialize_upgrade_time(time);
     }
 
+    fn list_abandoned_seals(&self, group: GroupId) -> BTreeSet<EnvelopeKey> {
+        self.state.lock().abandoned_seals.list_seals(group)
+    }
+
+    fn add_abandoned_seals(&self, group: GroupId, keys: &[EnvelopeKey], idle_since: Instant) {
+        self.state.lock().abandoned_seals.add_seals(group, keys, idle_since);
+    }
+
+    fn remove_abandoned_seal(&self, group: GroupId, key: EnvelopeKey) {
+        self.state.lock().abandoned_seals.remove_seal(group, key);
+    }
+
     fn set_issuers(&self, issuers: &[IssuerEntry]) {
         self.state.lock().admission.set_issuers(issuers);
     }
@@ -362,8 +385,10 @@ impl Replica for SlotStore {
         let result = result.and(self.commit().await);
         self.state.lock().maintenance_error = result.as_ref().err().map(ToString::to_string);
         let oldest_epoch = self.state.lock().parameters.calendar.get_oldest_retained_epoch(now);
-        if let Err(error) = self.save_repair_times(oldest_epoch).await {
-            tracing::debug!(%error, "cannot save the repair times");
+        if let Err(error) =
+            self.save_repair_times(oldest_epoch).await.and(self.save_abandoned_seals(oldest_epoch).await)
+        {
+            tracing::debug!(%error, "cannot save the repair times or the abandoned seals");
         }
         result.and(checkpoint_result)
     }

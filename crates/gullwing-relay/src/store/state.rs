@@ -12,6 +12,7 @@ use gullwing_protocol::token::{IssuerKeyId, TokenId};
 use gullwing_protocol::tombstone::TombstoneTarget;
 use tokio::time::Instant;
 
+use super::abandoned_seals::AbandonedSeals;
 use super::admission::Admission;
 use super::erased_manifests::ErasedManifests;
 use super::fragment_index::FragmentIndex;
@@ -81,6 +82,7 @@ pub(super) struct State {
     pub admission: Admission,
     pub reservations: Reservations,
     pub repair_times: RepairTimes,
+    pub abandoned_seals: AbandonedSeals,
     /// Decides which puts are refused.
     pub metadata: Metadata,
     /// Decides which answers are final.
@@ -171,6 +173,8 @@ impl State {
         }
         for stored in &stored_fragments {
             if stored.fragment.index == fragment.index {
+                let group = GroupId { epoch: fragment.manifest.public.epoch, group: fragment.manifest.public.group };
+                self.abandoned_seals.record_repeated_put(group, keys.get_envelope_key());
                 // After an earlier process's failed fsync, the slot may exist in the page cache only. Rewriting any
                 // other would make each retry to a slow disk wait for a further commit.
                 if self.fragments.is_loaded(stored.slot_number) {

@@ -257,7 +257,6 @@ async fn confirms_a_loss_that_an_earlier_release_has_dated_by_the_next_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss has ended")]
 async fn a_reported_read_error_outlasts_a_copy_of_the_disk_without_that_slot() {
     let mut group = QuietGroup::start(0).await;
     block_repairs(&group.cluster, true);
@@ -276,7 +275,6 @@ async fn a_reported_read_error_outlasts_a_copy_of_the_disk_without_that_slot() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is_restarted=true")]
 async fn a_restart_of_its_holders_does_not_make_an_abandoned_seal_prevent_confirmations() {
     for is_restarted in [false, true] {
         let (mut cluster, seals) = (Cluster::start().await, seal_envelopes(2, 1));
@@ -295,5 +293,28 @@ async fn a_restart_of_its_holders_does_not_make_an_abandoned_seal_prevent_confir
         let time = unlist_together(&mut cluster, &[4]).await;
         sleep_seconds(300).await;
         assert!(count_confirmations(&cluster, time) > 0, "is_restarted={is_restarted}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_seal_is_not_abandoned_after_its_sender_has_repeated_the_puts() {
+    for is_restarted in [false, true] {
+        let (mut cluster, seals) = (Cluster::start().await, seal_envelopes(2, 1));
+        sleep_seconds(5).await;
+        for rank in [3, 4] {
+            cluster.put_fragments(&seals, rank, rank).await;
+        }
+        sleep_seconds(200).await;
+        for rank in 0..5 {
+            cluster.put_fragments(&seals, rank, rank).await;
+        }
+        let time = unlist_together(&mut cluster, &[0, 1, 2]).await;
+        sleep_seconds(3).await;
+        for rank in [3, 4].into_iter().filter(|_| is_restarted) {
+            let disk = cluster.stop_relay(rank);
+            cluster.start_relay(rank, disk).await;
+        }
+        sleep_seconds(300).await;
+        assert_eq!(count_confirmations(&cluster, time), 0, "is_restarted={is_restarted}");
     }
 }

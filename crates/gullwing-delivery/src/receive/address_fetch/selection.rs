@@ -4,6 +4,7 @@
 //! immediate poll that needs it, is asked last. If it holds a fragment it is not left out: it has earned a receipt, and its peers
 //! would tell it the time of the deletion anyway.
 
+use gullwing_protocol::genesis::Coding;
 use gullwing_routing::Overlap;
 use tokio::time::Instant;
 
@@ -21,9 +22,9 @@ impl AddressFetch<'_> {
                 source.overlap = source.overlap.max(self.exchange.get_overlap(source.relay));
             }
         }
-        let may_have_displaced_fragments = self.may_have_displaced_fragments();
-        if matches!(self.plan.scope, Scope::Top(1..)) && may_have_displaced_fragments {
-            self.plan.scope = Scope::All;
+        self.record_hints();
+        if let Scope::Top(relay_count @ 1..) = self.plan.scope {
+            self.plan.scope = self.widen_scope(relay_count);
         }
         match self.plan.scope {
             Scope::All => self.query_all_candidates(),
@@ -43,17 +44,40 @@ impl AddressFetch<'_> {
         self.search_for_holders(now);
     }
 
-    /// Returns whether a relay has sent a new hint, or has substituted for a first choice and gets no hints.
-    fn may_have_displaced_fragments(&mut self) -> bool {
-        let first_choices = self.sources.iter_mut().filter(|source| source.is_first_choice);
-        let hint_age = first_choices.filter_map(|source| source.hint_age.take()).min();
-        let hint_time = hint_age.map(|age| self.receiver.router().now() - age);
-        self.has_new_hint |= hint_time.is_some_and(|time| self.plan.is_hint_new(time));
-        self.resume_listed_sources(hint_time);
-        let coding = self.plan.coding();
+    fn record_hints(&mut self) {
+        let mut newest_time = None;
+        for source in self.sources.iter_mut().filter(|source| source.is_first_choice) {
+            let time = source.hint_age.take().map(|age| self.receiver.router().now() - age);
+            source.has_new_hint |= time.is_some_and(|time| self.plan.is_hint_new(time));
+            self.has_new_hint |= source.has_new_hint;
+            newest_time = newest_time.max(time);
+        }
+        self.resume_listed_sources(newest_time);
+    }
+
+    /// Returns the scope that replaces `Scope::Top(relay_count)`. That needs the listings of n-k+1 first choices without a
+    /// new hint, of which one is honest, and of one more after a repeated hint. So a false hint adds only one request.
+    fn widen_scope(&mut self, relay_count: usize) -> Scope {
+        let Coding { required_count, fragment_count } = self.plan.coding();
+        let hint_count = self.count_sources(|source| source.has_new_hint);
+        let is_witness = |source: &FetchSource| source.is_first_choice && !source.has_new_hint;
+        let has_repeated_hint = self.sources.iter().any(|source| is_witness(source) && source.has_repeated_hint);
+        let needed_count = usize::from(fragment_count - required_count + 1) + usize::from(has_repeated_hint);
+        let usable_count = self.count_sources(|source| is_witness(source) && source.may_complete_listing());
+        // A relay that substitutes for a first choice gets no hints.
         let has_substitute = self.sources.iter().any(|source| !source.is_first_choice && source.has_responded);
-        let usable_count = self.count_sources(|source| source.is_first_choice && source.may_complete_listing());
-        self.has_new_hint || (has_substitute && usable_count <= (coding.fragment_count - coding.required_count).into())
+        if has_substitute && usable_count < needed_count {
+            return Scope::All;
+        }
+        if !self.has_new_hint && !has_repeated_hint {
+            return Scope::Top(relay_count);
+        }
+        self.sources.iter_mut().for_each(|source| source.is_omitted = false);
+        let unqueried_count = self.count_sources(|source| is_witness(source) && source.state == SourceState::Unqueried);
+        match usable_count + unqueried_count < needed_count {
+            true => Scope::All,
+            false => Scope::Top(relay_count.max(needed_count + hint_count)),
+        }
     }
 
     /// Reduces the `relay_count` of [`Scope::Top`] to the number of first choices that are not deferred.
@@ -113,7 +137,19 @@ impl AddressFetch<'_> {
             return;
         }
         let (coding, is_explicit) = (self.plan.coding(), self.plan.is_explicit);
-        let is_unopened = |assembly: &Assembly| !assembly.is_opened();
+        // A fragment that only one relay has may be invented. Once the other first choices have answered, it is requested
+        // with its manifest, and only a valid one widens the search.
+        let can_answer =
+            |source: &FetchSource| source.is_usable() || (source.state == SourceState::Unqueried && !source.is_silent);
+        let awaits_manifests = matches!(self.plan.scope, Scope::Top(_))
+            && !self.has_backlog()
+            && self.sources.iter().filter(|source| source.is_first_choice).all(can_answer);
+        let is_doubtful =
+            |assembly: &Assembly| awaits_manifests && assembly.lacks_manifest() && assembly.relays.len() == 1;
+        self.query_sources(self.count_missing_holders(now, coding.fragment_count, is_doubtful), |source| {
+            source.is_first_choice
+        });
+        let is_unopened = |assembly: &Assembly| !assembly.is_opened() && !is_doubtful(assembly);
         // After one miss, the other candidates are asked together: finding the holders in turn takes up to four rounds.
         let ended_count = self.count_sources(|source| {
             source.state != SourceState::Unqueried && !source.is_deferred() && !source.is_responsive()

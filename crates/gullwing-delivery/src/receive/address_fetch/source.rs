@@ -6,6 +6,7 @@ use std::time::Duration;
 use gullwing_protocol::compact::{PossessionProof, ProofNonce, TokenPrefix};
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::hint::HintStatus;
 use gullwing_protocol::placement::Listing;
 use gullwing_protocol::request::{
     FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response, StoreState,
@@ -113,6 +114,10 @@ pub(crate) struct FetchSource {
     pub has_responded: bool,
     /// The age of its newest hint that a relay outside the first n has a fragment.
     pub hint_age: Option<Duration>,
+    /// Whether it has reported a hint since the last full poll.
+    pub has_new_hint: bool,
+    /// See [`HintStatus::has_repeated_hint`].
+    pub has_repeated_hint: bool,
     /// That of its first page.
     pub group_status: Option<GroupStatus>,
     /// The cover that its first page asks for.
@@ -177,6 +182,8 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         started_at: None,
         has_responded: false,
         hint_age: None,
+        has_new_hint: false,
+        has_repeated_hint: false,
         group_status: None,
         cover: CoverRequest::default(),
         form: FragmentForm::Compact,
@@ -360,7 +367,8 @@ impl FetchSource {
         match *kind {
             EventKind::Completed(Response::FetchEnd { fragment_count, next_start, status, hint_age_s }) => {
                 self.group_status.get_or_insert(status);
-                self.hint_age = (hint_age_s < u16::MAX).then(|| Duration::from_secs(hint_age_s.into()));
+                HintStatus { age: self.hint_age, has_repeated_hint: self.has_repeated_hint } =
+                    HintStatus::decode(hint_age_s);
                 self.is_final &= status.is_final();
                 self.has_loss |= status.get_store_state() == StoreState::Lost;
                 self.page_count += 1;
