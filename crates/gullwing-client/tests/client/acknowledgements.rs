@@ -113,3 +113,30 @@ async fn a_full_poll_ends_one_timeout_after_its_holders_have_failed_during_a_bac
     // The other holders respond for some seconds.
     assert!(failure_time.elapsed() < poll_timeout * 3 / 2, "duration={:?}", failure_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_answer_no_acknowledgement_delay_no_later_message() {
+    for mode in [Full, Routine] {
+        let ((network, alice, bob), poll_timeout) = (create_conversation(), Duration::from_secs(10));
+        let holders = save_backlog(&alice, 600).await;
+        network.set_storage_fault(&holders[..2], StorageFault::DropsAcknowledgements);
+        bob.run_poll(mode).await;
+        assert_eq!(bob.list_received_texts().len(), 600, "{mode:?}");
+        // Anti-entropy has erased their fragments.
+        network.lock().nodes.fragments.clear();
+        for index in 1..=3 {
+            bob.suspend();
+            network.publish_directory(&[]);
+            alice.save_text("bob", "later").await;
+            let count_texts = async {
+                sleep(Duration::from_secs(3)).await;
+                bob.list_received_texts().len()
+            };
+            let (report, text_count) = tokio::join!(bob.poll(mode, poll_timeout), count_texts);
+            assert_eq!((text_count, report.unwrap().retry_deadline), (600 + index, None), "{mode:?}");
+        }
+        network.lock().nodes.storage.faults.clear();
+        bob.run_poll(Full).await;
+        assert_acknowledged(&network, 603);
+    }
+}

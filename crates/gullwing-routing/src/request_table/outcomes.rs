@@ -209,7 +209,11 @@ impl RequestTable {
         let request = self.requests.get_mut(&request_id).filter(|request| request.kind == RequestKind::Acknowledgement);
         let Some(request) = request.filter(|request| !request.is_queued) else { return };
         (request.is_queued, request.transmit_time) = (true, None);
-        request.attempts.last_mut().into_iter().for_each(|attempt| attempt.backoff = QUEUED_ALLOWANCE);
+        if let Some(attempt) = request.attempts.last_mut() {
+            attempt.backoff = QUEUED_ALLOWANCE;
+            // It has crossed the link, so a stalled disk must not keep the other requests from the window.
+            attempt.reservation.release_all();
+        }
         request.start_deadline(&context.circuits[self.circuit_id], Duration::ZERO, context.now);
         let queued_requests = self.requests.values().filter(|request| request.is_queued);
         let required_count = usize::from(context.directory.parameters().coding.required_count);

@@ -1,11 +1,14 @@
 //! The transmission of stored tombstones and receipts.
 
-use std::collections::{BTreeMap, VecDeque};
+mod relay_queues;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gullwing_protocol::cover::Padding;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::fragment::{EnvelopeId, PublicManifest};
+use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::receipt::{ReceiptRecord, ReceiptSigner};
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
@@ -16,19 +19,22 @@ use gullwing_transport::cell::Destination;
 use itertools::Itertools as _;
 use tokio::time::Instant;
 
+use self::relay_queues::RelayQueues;
 use super::source::submit_authorized_request;
 use crate::receive::acknowledgement::{ACKNOWLEDGEMENTS, Acknowledgement};
 use crate::receive::envelopes::load_receipt_signer;
 use crate::receive::plan::Plan;
 use crate::receive::receiver::Receiver;
 
-/// The most acknowledgements that await a response on one circuit.
+/// The most acknowledgements that await a response on one circuit. Each relay has at most one n-th of them.
 const MAX_IN_FLIGHT_COUNT: usize = 2560;
 /// The same while a fast link fetches pages. An acknowledgement waits for its relay's commit, and would occupy most of
 /// the link's window. On any other link they would fall seconds behind, and the end of a poll would leave them unsent.
 const MAX_IN_FLIGHT_COUNT_WHILE_PAGING: usize = 480;
-/// With this many unsent acknowledgements, fetching pauses.
-const MAX_WAITING_COUNT: usize = 5_000;
+/// Fetching pauses while more than n - k relays each have this many unsent acknowledgements.
+const MAX_WAITING_COUNT: usize = 1_000;
+/// The most envelopes whose signing keys are kept. The relays' queues are at different envelopes.
+const MAX_CACHED_KEY_COUNT: usize = 1_024;
 
 /// The least time between a subscription's batches of acknowledgements. Those of a busy mailbox then share packets.
 const BATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -75,7 +81,9 @@ impl Acknowledgement {
 /// Sends stored acknowledgements during one fetch.
 #[derive(Default)]
 pub(crate) struct AcknowledgementQueue {
-    waiting: VecDeque<(Acknowledgement, RequestForm)>,
+    waiting: RelayQueues<(Acknowledgement, RequestForm)>,
+    /// n - k, once it has had an entry.
+    tolerated_count: usize,
     /// By request, and index within it.
     in_flight: BTreeMap<(RequestId, usize), (Acknowledgement, RequestForm)>,
     /// Whether the entries belong to a listing of more than one page.
@@ -83,8 +91,8 @@ pub(crate) struct AcknowledgementQueue {
     /// Absent until [`Self::start_batching`] or a retry.
     next_batch_at: Option<Instant>,
     retry_count: u32,
-    /// Those of the last envelope that was signed. Its entries are usually consecutive.
-    signing_keys: Option<(EnvelopeId, Tombstone, Option<ReceiptSigner>)>,
+    /// Those of the envelopes that were signed last.
+    signing_keys: BTreeMap<EnvelopeId, (Tombstone, Option<ReceiptSigner>)>,
     completed: Vec<Acknowledgement>,
     failed: Vec<Acknowledgement>,
     /// The keys of the entries that are not known to be completed, each with whether it is of cover.
@@ -102,13 +110,26 @@ enum RequestForm {
 }
 
 impl AcknowledgementQueue {
-    pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>) {
-        self.unconfirmed_keys.extend(entries.iter().map(|entry| (entry.key(), entry.is_cover())));
-        self.waiting.extend(entries.into_iter().map(|entry| (entry, RequestForm::Batch)));
+    pub(crate) fn extend(&mut self, entries: Vec<Acknowledgement>, coding: Coding) {
+        self.tolerated_count = (coding.fragment_count - coding.required_count).into();
+        for entry in entries {
+            self.unconfirmed_keys.insert(entry.key(), entry.is_cover());
+            self.waiting.push_back(entry.relay, (entry, RequestForm::Batch));
+        }
+    }
+
+    /// Sends only a few acknowledgements to the relays of `entries` until they respond. An earlier fetch has left those.
+    pub(crate) fn limit_relays(&mut self, entries: &[Acknowledgement]) {
+        entries.iter().for_each(|entry| self.waiting.reset_limit(entry.relay));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.in_flight.is_empty()
+        !self.has_unsent_entries() && self.in_flight.is_empty()
+    }
+
+    /// Returns whether more relays than may be faulty have acknowledgements to answer.
+    pub(crate) fn awaits_working_relay(&self) -> bool {
+        self.waiting.count_busy_relays() > self.tolerated_count
     }
 
     /// Returns whether k active holders of one envelope have not confirmed its tombstone, and can still rebuild it.
@@ -122,15 +143,15 @@ impl AcknowledgementQueue {
 
     /// Returns whether fetching should pause until more acknowledgements are sent.
     pub(crate) fn is_full(&self) -> bool {
-        self.waiting.len() >= MAX_WAITING_COUNT
+        self.waiting.count_long_queues(MAX_WAITING_COUNT) > self.tolerated_count
     }
 
     pub(crate) fn count_unsent_entries(&self) -> usize {
-        self.waiting.len()
+        self.waiting.count_waiting_entries()
     }
 
     pub(crate) fn has_unsent_entries(&self) -> bool {
-        !self.waiting.is_empty()
+        self.count_unsent_entries() > 0
     }
 
     /// Separates later submissions by [`BATCH_INTERVAL`], unless the queue is full.
@@ -140,7 +161,7 @@ impl AcknowledgementQueue {
 
     /// Returns when the acknowledgements that are withheld at `now` are due, if there are any.
     pub(crate) fn get_batch_time(&self, now: Instant) -> Option<Instant> {
-        self.next_batch_at.filter(|&time| time > now && !self.waiting.is_empty() && !self.is_full())
+        self.next_batch_at.filter(|&time| time > now && self.has_unsent_entries() && !self.is_full())
     }
 
     fn sign_entry(
@@ -150,13 +171,15 @@ impl AcknowledgementQueue {
         entry: &mut Acknowledgement,
     ) -> Result<(), StoreError> {
         let id = entry.envelope_id;
-        let (_, tombstone, signer) = match &mut self.signing_keys {
-            Some(keys) if keys.0 == id => keys,
-            keys => {
-                let signer = receiver.store().read(|transaction| load_receipt_signer(transaction, id))?;
-                keys.insert((id, plan.key.sign_tombstone(TombstoneTarget::new(entry.token_prefix, id)), signer))
+        if !self.signing_keys.contains_key(&id) {
+            if self.signing_keys.len() >= MAX_CACHED_KEY_COUNT {
+                self.signing_keys.clear();
             }
-        };
+            let signer = receiver.store().read(|transaction| load_receipt_signer(transaction, id))?;
+            self.signing_keys
+                .insert(id, (plan.key.sign_tombstone(TombstoneTarget::new(entry.token_prefix, id)), signer));
+        }
+        let (tombstone, signer) = &self.signing_keys[&id];
         let sign_receipt = |&(_, index): &(_, u8)| {
             Some(signer.as_ref()?.sign_receipt(index, &plan.directory.get_relay(entry.relay)?.node.id))
         };
@@ -173,7 +196,7 @@ impl AcknowledgementQueue {
         now: Instant,
     ) -> Result<(), StoreError> {
         self.has_backlog = is_paging || (self.has_backlog && !self.is_empty());
-        if self.waiting.is_empty() || self.get_batch_time(now).is_some() {
+        if !self.has_unsent_entries() || self.get_batch_time(now).is_some() {
             return Ok(());
         }
         self.next_batch_at = self.next_batch_at.map(|_| now + BATCH_INTERVAL);
@@ -184,7 +207,8 @@ impl AcknowledgementQueue {
         };
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         while self.in_flight.len() < max_count
-            && let Some((mut entry, form)) = self.waiting.pop_front()
+            && let Some((mut entry, form)) =
+                self.waiting.pop_entry(max_count / usize::from(plan.coding().fragment_count))
         {
             if entry.signatures.is_none() {
                 self.sign_entry(receiver, plan, &mut entry)?;
@@ -200,10 +224,11 @@ impl AcknowledgementQueue {
                 self.submit_entry(exchange, plan, entry, form);
             }
         }
-        let expects_more = is_paging || !self.waiting.is_empty();
-        for entry in batches.into_values().flatten() {
+        let is_continued = |relay| is_paging || self.waiting.has_waiting_entries(relay);
+        let entries = batches.into_values().flatten().map(|entry| (is_continued(entry.relay), entry));
+        for (expects_more, entry) in entries.collect_vec() {
             match expects_more {
-                true => self.waiting.push_front((entry, RequestForm::Batch)),
+                true => self.waiting.requeue_entry(entry.relay, (entry, RequestForm::Batch)),
                 false => self.submit_entry(exchange, plan, entry, RequestForm::Compact),
             }
         }
@@ -212,8 +237,9 @@ impl AcknowledgementQueue {
 
     fn submit_entry(&mut self, exchange: &mut Exchange, plan: &Plan, entry: Acknowledgement, form: RequestForm) {
         let form = form.max(RequestForm::Compact);
-        if let Some(request_id) = entry.submit_request(exchange, plan, form) {
-            self.in_flight.insert((request_id, 0), (entry, form));
+        match entry.submit_request(exchange, plan, form) {
+            Some(request_id) => _ = self.in_flight.insert((request_id, 0), (entry, form)),
+            None => self.waiting.record_failure(entry.relay, self.tolerated_count),
         }
     }
 
@@ -249,28 +275,39 @@ impl AcknowledgementQueue {
                     if form == RequestForm::Batch
                         && !matches!(refusal, Refusal::Overloaded | Refusal::UnknownManifest) =>
                 {
-                    self.waiting.push_front((entry, RequestForm::Compact));
+                    self.waiting.requeue_entry(entry.relay, (entry, RequestForm::Compact));
                 }
                 EventKind::Completed(Response::Refused(Refusal::Unauthorized)) if form == RequestForm::Compact => {
-                    self.waiting.push_front((entry, RequestForm::WithAuthorization));
+                    self.waiting.requeue_entry(entry.relay, (entry, RequestForm::WithAuthorization));
                 }
                 EventKind::Completed(Response::Refused(Refusal::UnknownManifest)) => match entry.receipt {
                     Some(_) if form != RequestForm::WithManifest => {
-                        self.waiting.push_front((entry, RequestForm::WithManifest))
+                        self.waiting.requeue_entry(entry.relay, (entry, RequestForm::WithManifest))
                     }
-                    _ => self.completed.push(entry),
+                    _ => self.record_success(entry),
                 },
                 EventKind::Completed(Response::Saved | Response::Refused(Refusal::Invalid)) => {
-                    self.completed.push(entry)
+                    self.record_success(entry)
                 }
                 EventKind::Failed(RoutingError::Overloaded | RoutingError::Timeout | RoutingError::NotForwarded(_)) => {
                     let envelope_id = entry.envelope_id;
-                    self.failed.push(entry);
+                    self.record_failure(entry);
                     self.retry_if_recoverable(router, exchange, plan, envelope_id);
                 }
-                _ => self.failed.push(entry),
+                _ => self.record_failure(entry),
             }
         }
+    }
+
+    fn record_success(&mut self, entry: Acknowledgement) {
+        self.waiting.record_success(entry.relay);
+        self.completed.push(entry);
+    }
+
+    /// The other entries of a relay that keeps failing stay in the store, for a later fetch.
+    fn record_failure(&mut self, entry: Acknowledgement) {
+        self.waiting.record_failure(entry.relay, self.tolerated_count);
+        self.failed.push(entry);
     }
 
     /// Queues the failed acknowledgements of `envelope_id` again if their holders can still rebuild it. The next poll
@@ -281,12 +318,12 @@ impl AcknowledgementQueue {
         if failed_count < plan.coding().required_count.into() {
             return;
         }
-        if self.waiting.is_empty() {
+        if !self.has_unsent_entries() {
             self.retry_count += 1;
             self.next_batch_at = Some(Instant::now() + router.draw_retry_delay(Priority::Foreground, self.retry_count));
         }
         let entries = self.failed.extract_if(.., |entry| entry.envelope_id == envelope_id);
-        self.waiting.extend(entries.map(|entry| (entry, RequestForm::Compact)));
+        entries.for_each(|entry| self.waiting.push_back(entry.relay, (entry, RequestForm::Compact)));
         exchange.set_priority(Priority::Foreground);
     }
 
@@ -315,9 +352,11 @@ impl AcknowledgementQueue {
     /// Leaves the outstanding acknowledgements to a later fetch. It sends `overdue_entries` before it lists anything, so
     /// that polls which are too short for a search make progress.
     pub(crate) fn abandon_requests(&mut self, overdue_entries: impl Iterator<Item = Acknowledgement>) {
-        self.waiting.clear();
-        self.extend(overdue_entries.collect());
-        self.failed.extend(self.waiting.drain(..).map(|(entry, _)| entry));
+        self.waiting = RelayQueues::default();
+        for entry in overdue_entries {
+            self.unconfirmed_keys.insert(entry.key(), entry.is_cover());
+            self.failed.push(entry);
+        }
         self.failed.extend(std::mem::take(&mut self.in_flight).into_values().map(|(entry, _)| entry));
     }
 }

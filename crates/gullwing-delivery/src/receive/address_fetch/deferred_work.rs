@@ -24,6 +24,9 @@ impl AddressFetch<'_> {
         {
             self.withhold_acknowledgements();
         }
+        if !self.has_response() {
+            self.acknowledgements.limit_relays(&entries);
+        }
         self.resume_searches(&entries);
         self.queue_acknowledgements(entries);
     }
@@ -58,7 +61,7 @@ impl AddressFetch<'_> {
                 !is_withheld && !deferral.relays.contains(&entry.relay)
             });
         }
-        self.acknowledgements.extend(self.interrupted_searches.retain_entries(entries));
+        self.acknowledgements.extend(self.interrupted_searches.retain_entries(entries), self.plan.coding());
     }
 
     /// Counts the deferred sources that satisfy `predicate` and that this fetch would otherwise ask. A postponed one

@@ -51,9 +51,10 @@ impl AddressFetch<'_> {
         self.listing_time = is_backlog.then(|| now + deadline.saturating_duration_since(now) / 2);
     }
 
-    /// Ends that wait once they are answered or one is late. Returns whether it continues.
+    /// Ends that wait once all but n - k relays have answered them, or one has failed. Returns whether it continues.
     pub(super) fn update_postponement(&mut self, now: Instant) -> bool {
-        self.listing_time.take_if(|time| *time <= now || self.has_failure || self.acknowledgements.is_empty());
+        self.listing_time
+            .take_if(|time| *time <= now || self.has_failure || !self.acknowledgements.awaits_working_relay());
         self.listing_time.is_some()
     }
 
