@@ -61,7 +61,7 @@ mod unsent_texts;
 mod withheld;
 
 use gullwing_delivery::receive;
-pub use gullwing_delivery::receive::PollMode;
+pub use gullwing_delivery::receive::{IncompleteCause, PollMode};
 pub use gullwing_delivery::{send, tokens};
 pub use gullwing_protocol::contact_link::ContactLink;
 pub use gullwing_protocol::genesis::{Genesis, NetworkId};

@@ -62,5 +62,5 @@ pub use self::envelopes::{count_discarded_envelopes, delete_parts};
 pub use self::follow::Follower;
 pub use self::progress::clear_final_responses;
 pub use self::receiver::{ReceiveState, Receiver};
-pub use self::report::{PollMode, PollOutcome};
+pub use self::report::{IncompleteCause, PollMode, PollOutcome};
 pub use self::superseded::{count_lost_envelopes, delete_tag_keys, take_lost_envelopes};

@@ -238,7 +238,7 @@ fn build_report(
     mode: PollMode,
     outcome: &PollOutcome,
 ) -> Result<PollReport, StoreError> {
-    let &PollOutcome { is_complete, is_narrow, is_directory_overdue, answer_count, .. } = outcome;
+    let &PollOutcome { is_complete, incomplete_cause, is_narrow, is_directory_overdue, answer_count, .. } = outcome;
     let (receiver, oldest_epoch) = (inbox.create_receiver(), get_oldest_retained_epoch(client.router()));
     let pending = client.store().read(|transaction| {
         let mut pending = receiver.list_pending_envelopes(transaction)?;
@@ -246,7 +246,14 @@ fn build_report(
         pending.retain(|message| message.epoch >= oldest_epoch);
         Ok::<_, StoreError>(pending)
     })?;
-    let mut report = PollReport { pending, is_complete, is_directory_overdue, answer_count, ..inbox.take_report() };
+    let mut report = PollReport {
+        pending,
+        is_complete,
+        incomplete_cause,
+        is_directory_overdue,
+        answer_count,
+        ..inbox.take_report()
+    };
     // A message that one mailbox lacks may be waiting in another.
     let is_conclusive = is_complete && inbox.mailbox_id.is_none();
     if is_conclusive {

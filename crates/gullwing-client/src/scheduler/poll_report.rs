@@ -2,6 +2,7 @@
 
 use gullwing_protocol::time::Timestamp;
 
+use crate::IncompleteCause;
 use crate::model::event::{Delivery, MissingMessage, PendingMessage};
 
 /// The result of [`crate::Client::poll`].
@@ -18,6 +19,8 @@ pub struct PollReport {
     pub is_complete: bool,
     /// Whether the poll used an overdue directory, so that a message may be at relays that it did not ask.
     pub is_directory_overdue: bool,
+    /// The cause of a `retry_deadline`, unless that is only `is_directory_overdue` or the timeout.
+    pub incomplete_cause: Option<IncompleteCause>,
     /// If too few of the relays that the poll needed answered, or it is not routine and `is_directory_overdue`, when
     /// the first message that it may have missed expires.
     pub retry_deadline: Option<Timestamp>,

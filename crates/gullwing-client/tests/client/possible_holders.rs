@@ -805,3 +805,32 @@ async fn a_poll_with_an_overdue_directory_reports_no_message_as_missing() {
         assert_eq!((report.delivered.len(), report.missing.len()), (usize::from(!is_lost), usize::from(is_lost)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_poll_names_its_cause() {
+    use gullwing_client::IncompleteCause::{SilentRelays, UncertifiedExpiry, UnconfirmedDeletion, UnrepairedLoss};
+    type Fault = fn(&TestNetwork, &[RelayIndex]);
+    let faults: [(Fault, _); 6] = [
+        (|_, _| {}, None),
+        (|network, holders| network.set_silent_relays(holders), Some(SilentRelays)),
+        (|network, holders| network.lock().nodes.storage.lost_stores.extend(holders), Some(UnrepairedLoss)),
+        (
+            |network, holders| {
+                network.set_silent_relays(holders);
+                network.publish_directory(holders);
+            },
+            Some(UnrepairedLoss),
+        ),
+        (
+            |network, holders| network.set_storage_fault(holders, StorageFault::RefusesAcknowledgements),
+            Some(UnconfirmedDeletion),
+        ),
+        (|network, _| network.advance_calendar(10 * DAY), Some(UncertifiedExpiry)),
+    ];
+    for (index, (apply_fault, expected_cause)) in faults.into_iter().enumerate() {
+        let (network, alice, bob) = create_conversation();
+        apply_fault(&network, &alice.save_text("bob", "hello").await);
+        let report = bob.run_poll(Full).await;
+        assert_eq!((report.incomplete_cause, report.is_complete), (expected_cause, index == 0), "index={index}");
+    }
+}

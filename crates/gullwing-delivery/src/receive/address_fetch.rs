@@ -7,6 +7,7 @@ mod compact;
 mod cursor;
 mod deferred_work;
 mod failure;
+mod incomplete_cause;
 mod interrupted_searches;
 mod paging;
 mod proofs;
@@ -194,7 +195,8 @@ impl<'a> AddressFetch<'a> {
                 && self.plan.scope == Scope::All
                 && self.has_few_candidates_except(FetchSource::is_finished));
         let answer_count = self.count_sources(|source| source.has_responded);
-        FetchReport { is_complete, is_searched, answer_count, ..FetchReport::default() }
+        let incomplete_cause = (!is_complete).then(|| self.find_incomplete_cause());
+        FetchReport { is_complete, is_searched, incomplete_cause, answer_count, ..FetchReport::default() }
     }
 
     /// Returns whether a fetch with the current directory and progress may find more than this one did.

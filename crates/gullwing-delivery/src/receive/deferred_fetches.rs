@@ -19,7 +19,7 @@ use super::assignment::sort_plans;
 use super::deferral::{DEFERRALS, Deferral, sample_delay};
 use super::plan::{EXPIRY_MARGIN_EPOCHS, Purpose, list_addresses, load_plans};
 use super::receiver::Receiver;
-use super::report::{FetchReport, PollMode};
+use super::report::{FetchReport, IncompleteCause, PollMode};
 use super::retry_schedule::RetrySchedule;
 use super::round::FetchRound;
 use super::time_limit::TimeLimit;
@@ -268,7 +268,8 @@ impl Receiver<'_> {
             self.router().close_idle_links(|_| true);
         }
         let report = self.run_fetches(&fetches, mode, timeout).await?;
-        Ok(report.merge(FetchReport::new(!later_fetches.iter().any(|fetch| fetch.may_hide_messages))))
+        let is_complete = !later_fetches.iter().any(|fetch| fetch.may_hide_messages);
+        Ok(report.merge(FetchReport::with_cause(is_complete, IncompleteCause::DeferredRelays)))
     }
 
     async fn run_fetches(
@@ -319,7 +320,8 @@ impl Receiver<'_> {
         let mut report = FetchRound::open_deferred(self, mode, address, prefers_release)?.fetch_messages(limit).await?;
         let has_expired_in_sleep = self.router().get_checked_time_at(&scheduled_at).is_none()
             && address.epoch < self.parameters().calendar.get_oldest_retained_epoch(self.router().now());
-        report = report.merge(FetchReport::new(!fetch.may_hide_messages || (is_time_checked && !has_expired_in_sleep)));
+        let is_complete = !fetch.may_hide_messages || (is_time_checked && !has_expired_in_sleep);
+        report = report.merge(FetchReport::with_cause(is_complete, IncompleteCause::UncheckedTime));
         if !is_routine && report.is_complete {
             // A search of the same mailbox at the same time relates it to no other, and so needs no delay of its own.
             let mut addresses = self.list_unsearched_addresses(start_time)?;
@@ -330,7 +332,7 @@ impl Receiver<'_> {
             }
         }
         if is_routine && !fetch.may_hide_messages {
-            (report.is_complete, report.is_searched) = (true, true);
+            (report.is_complete, report.is_searched, report.incomplete_cause) = (true, true, None);
         }
         timeout_at(limit.deadline, self.router().wait_for_synchronization()).await.ok();
         // The user may reply when the poll returns, and one of the relays just asked may be a send guard.

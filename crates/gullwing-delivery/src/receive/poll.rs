@@ -16,7 +16,7 @@ use super::plan::{Plan, Purpose, list_addresses, load_plans};
 use super::poll_gate::PollPermit;
 use super::progress::PROGRESS;
 use super::receiver::Receiver;
-use super::report::{FetchReport, PollMode, PollOutcome};
+use super::report::{FetchReport, IncompleteCause, PollMode, PollOutcome};
 use super::round::FetchRound;
 use super::time_limit::TimeLimit;
 use super::visibility::get_max_directory_age;
@@ -133,7 +133,8 @@ impl Receiver<'_> {
         };
         let (Listing { report, is_narrow, start_time, listed_at }, early_report) =
             try_join(run_rounds, self.run_early_fetches(mode, limit, schedule)).await?;
-        let FetchReport { is_complete, is_searched, is_directory_overdue, answer_count } = report.merge(early_report);
+        let FetchReport { is_complete, is_searched, incomplete_cause, is_directory_overdue, answer_count } =
+            report.merge(early_report);
         let end_time =
             self.router().get_checked_time().filter(|_| self.router().get_checked_time_at(&listed_at).is_some());
         Ok(PollOutcome {
@@ -142,6 +143,7 @@ impl Receiver<'_> {
             search_time: start_time,
             is_complete,
             is_searched,
+            incomplete_cause,
             is_narrow,
             is_directory_overdue,
             answer_count,
@@ -221,7 +223,8 @@ impl Receiver<'_> {
             let listing_time = round.get_listing_time();
             start_time = listing_time.map_or(start_time, |time| time - (listed_at.instant - requested_at));
             let is_complete = (is_synchronized || is_routine) && listing_time.is_some();
-            report = FetchReport { is_complete, is_searched: is_complete, is_directory_overdue, ..report };
+            let time_report = FetchReport::with_cause(is_complete, IncompleteCause::UncheckedTime);
+            report = FetchReport { is_directory_overdue, answer_count: report.answer_count, ..time_report };
             (report, is_narrow) = (report.merge(round_report), round.is_narrow());
             if !is_stale {
                 round.pause_old_addresses()?;
@@ -231,7 +234,8 @@ impl Receiver<'_> {
         if is_routine && report.answer_count > 0 {
             report = report.merge(self.run_urgent_fetches(|_| is_polling_rarely, limit.get_remaining_time()).await?);
         }
-        report = report.merge(FetchReport::new(is_routine || !self.has_skipped_address()?));
+        let has_all_addresses = is_routine || !self.has_skipped_address()?;
+        report = report.merge(FetchReport::with_cause(has_all_addresses, IncompleteCause::UncertifiedExpiry));
         // A merged poll knows only the stored deferrals.
         if report.is_complete
             && (is_routine || !report.is_directory_overdue)

@@ -21,6 +21,39 @@ pub enum PollMode {
     Immediate,
 }
 
+/// Why a poll is incomplete. Of several causes, the last one here is reported.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[non_exhaustive]
+pub enum IncompleteCause {
+    /// k holders of a delivered envelope have not confirmed its tombstone.
+    #[error("too few relays have confirmed the deletion of a message")]
+    UnconfirmedDeletion,
+    /// Relays that may hide a message are not due yet.
+    #[error("some relays must be asked later, so that they cannot link your addresses")]
+    DeferredRelays,
+    /// An envelope waits for its sender's entry of the revocation log.
+    #[error("no relay has shown whether a sender's device is revoked")]
+    UnknownRevocation,
+    /// An address has more pending envelopes than can be stored.
+    #[error("a mailbox has too many incomplete messages")]
+    TooManyPendingEnvelopes,
+    /// A served fragment names an issuer key that the directory lacks.
+    #[error("a message was paid with a token whose key is not in the relay directory")]
+    UnknownIssuerKey,
+    /// No guard has checked the clock and the directory.
+    #[error("no relay has confirmed the time and the relay directory")]
+    UncheckedTime,
+    /// An unread address has expired by the clock, but not by the certified time.
+    #[error("no validator confirms that your oldest unread messages have expired")]
+    UncertifiedExpiry,
+    /// k or more possible holders gave no listing.
+    #[error("too few relays answered")]
+    SilentRelays,
+    /// The poll would be complete if the members' departures and losses were confirmed as repaired.
+    #[error("relays have left or lost data, and the others have not confirmed the repair")]
+    UnrepairedLoss,
+}
+
 /// The result of [`super::Receiver::poll`].
 #[derive(Debug, Clone, Copy)]
 pub struct PollOutcome {
@@ -34,6 +67,8 @@ pub struct PollOutcome {
     pub is_complete: bool,
     /// Whether it is complete, or would be if no relay had reported a loss. Another poll would then find no more.
     pub is_searched: bool,
+    /// Why it is not complete, unless it ran out of time before it asked a relay.
+    pub incomplete_cause: Option<IncompleteCause>,
     /// Whether it has relied on hints for an address, or omitted one that accepts puts.
     pub is_narrow: bool,
     /// Whether it used an overdue directory, so that an envelope may be at relays that it did not ask.
@@ -47,6 +82,7 @@ pub struct PollOutcome {
 pub(super) struct FetchReport {
     pub is_complete: bool,
     pub is_searched: bool,
+    pub incomplete_cause: Option<IncompleteCause>,
     pub is_directory_overdue: bool,
     pub answer_count: usize,
 }
@@ -57,10 +93,16 @@ impl FetchReport {
         Self { is_complete, is_searched: is_complete, ..Self::default() }
     }
 
+    /// Like [`Self::new`], with the `cause` that applies unless it `is_complete`.
+    pub(super) fn with_cause(is_complete: bool, cause: IncompleteCause) -> Self {
+        Self { incomplete_cause: (!is_complete).then_some(cause), ..Self::new(is_complete) }
+    }
+
     /// Adds the result of another part of the same poll.
     pub(super) fn merge(mut self, other: Self) -> Self {
         self.is_complete &= other.is_complete;
         self.is_searched &= other.is_searched;
+        self.incomplete_cause = self.incomplete_cause.max(other.incomplete_cause);
         self.is_directory_overdue |= other.is_directory_overdue;
         self.answer_count += other.answer_count;
         self

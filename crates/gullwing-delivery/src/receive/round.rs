@@ -21,7 +21,7 @@ use super::plan::{Plan, Purpose, Scope, load_plans};
 use super::receiver::Receiver;
 use super::replacement_holders::redirect_acknowledgements;
 use super::reply_phase::ReplyPhase;
-use super::report::{FetchReport, PollMode};
+use super::report::{FetchReport, IncompleteCause, PollMode};
 use super::time_limit::TimeLimit;
 
 /// The directory intervals between two comparisons of a stale directory, as during an outage of the validators.
@@ -236,7 +236,8 @@ impl<'a> FetchRound<'a> {
             tracing::warn!(%error, "the polled operators were not saved");
         }
         let is_complete = self.departed_addresses.iter().all(|&address| self.has_address(address));
-        self.fetches.iter().map(AddressFetch::build_report).fold(FetchReport::new(is_complete), FetchReport::merge)
+        let report = FetchReport::with_cause(is_complete, IncompleteCause::UnrepairedLoss);
+        self.fetches.iter().map(AddressFetch::build_report).fold(report, FetchReport::merge)
     }
 
     /// Receives pushes until `end` completes, or a subscription needs a new fetch.

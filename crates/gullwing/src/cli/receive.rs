@@ -204,7 +204,7 @@ impl MessagePrinter {
              before {}",
             format_time(deadline)
         );
-        Ok(report_incomplete_poll(describe_incomplete_poll(report), deadline))
+        Ok(report_incomplete_poll(&describe_incomplete_poll(report), deadline))
     }
 
     async fn follow_mailboxes(&mut self) -> anyhow::Result<()> {
@@ -327,8 +327,12 @@ async fn repeat_poll(
     Ok(None)
 }
 
-fn describe_incomplete_poll(report: &PollReport) -> &'static str {
-    if report.is_directory_overdue { "no current relay directory arrived in time" } else { "too few relays answered" }
+fn describe_incomplete_poll(report: &PollReport) -> String {
+    match report.incomplete_cause {
+        _ if report.is_directory_overdue => "no current relay directory arrived in time".into(),
+        Some(cause) => cause.to_string(),
+        None => "the poll timed out".into(),
+    }
 }
 
 fn report_incomplete_poll(cause: &str, retry_deadline: Timestamp) -> ExitCode {
