@@ -258,6 +258,7 @@ impl Sender {
         let Some(reservation) = self.wallet.reserve_tokens(epoch, message.envelope_count)? else { return Ok(None) };
         let progress = UploadState::new(epoch, (message.seal)(epoch, &reservation.tokens)?);
         Upload::new(&self.router, &*self.store, message, progress).store_seal(|transaction| {
+            self.router.save_certified_time(transaction)?;
             Ok(self.load_seal(transaction, message)?.is_none()
                 && (message.commit_seal)(transaction)?
                 && reservation.spend_tokens(transaction)?)

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::network::{DAY, FIRST_EPOCH, HOUR, TestNetwork};
 use crate::receive::assert_acknowledged;
+use crate::storage::StorageFault;
 use crate::user::{TIMEOUT, User, create_conversation, create_mutual_contacts};
 
 pub fn get_placement(network: &TestNetwork, user: &User) -> Placement {
