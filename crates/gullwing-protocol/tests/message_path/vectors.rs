@@ -60,10 +60,7 @@ fn opens_the_specified_envelope() {
     assert_eq!((&opened.part, opened.route), (&fixture.part, Some(fixture.route)));
 
     let token_id = manifest.public.token.compute_id();
-    assert_eq!(
-        manifest.private.seal_tag,
-        opened.part.seed.derive_tag_key().compute_tag(&token_id, fixture.recipient.keys())
-    );
+    assert!(opened.part.seed.derive_tag_key().matches_tag(&token_id, &manifest.private.seal_tag));
     assert_vector("message_id", &opened.part.seed.derive_id());
     assert_vector("issuer_key", fixture.signer.public_key());
     assert_vector("nullifier", &compute_nullifier(&token_id, 2));
