@@ -1,6 +1,7 @@
 //! New and rolled-back stores, read errors and damaged slots, each of which counts like a departure until it is repaired.
 
 use gullwing_relay::replication::wire::{Header, Message, Response};
+use gullwing_relay::store::Store as _;
 use gullwing_runtime::disk::Disk as _;
 use gullwing_runtime::memory_disk::MemoryDisk;
 use itertools::iproduct;
@@ -317,4 +318,23 @@ async fn a_stalled_seal_is_not_abandoned_after_its_sender_has_repeated_the_puts(
         sleep_seconds(300).await;
         assert_eq!(count_confirmations(&cluster, time), 0, "is_restarted={is_restarted}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "four losses of an earlier release are never confirmed")]
+async fn confirms_four_losses_that_an_earlier_release_has_repaired_one_at_a_time() {
+    let mut group = QuietGroup::start(0).await;
+    for rank in 0..4 {
+        let disk = MemoryDisk::default();
+        let store = open_store(&disk).await;
+        store.put_fragment(&group.envelope.fragments[rank]).unwrap();
+        let replica = store.replica();
+        replica.initialize_intact_epoch(EPOCH + 1);
+        replica.advance_repair_time(GROUP, group.cluster.get_directory().timestamp());
+        replica.run_maintenance(group.cluster.get_directory().timestamp()).await.unwrap();
+        drop(store);
+        group.cluster.start_relay(rank, disk).await;
+    }
+    group.run_minutes(10).await;
+    assert!(!group.reports_loss(0), "four losses of an earlier release are never confirmed");
 }
