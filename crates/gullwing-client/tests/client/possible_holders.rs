@@ -567,8 +567,8 @@ async fn false_hints_do_not_delay_a_displaced_message() {
 
 #[tokio::test(start_paused = true)]
 async fn one_lying_relay_does_not_widen_every_routine_poll() {
-    let faults = [(StorageFault::ReportsFalseHints, 4), (StorageFault::InventsOneFragment, 6)];
-    for ((fault, max_fetch_count), rank) in itertools::iproduct!(faults, 0..3) {
+    let faults = [(StorageFault::ReportsFalseHints, 4), (StorageFault::InventsOneFragment, 5)];
+    for ((fault, expected_count), rank) in itertools::iproduct!(faults, 0..3) {
         let (network, alice, bob) = create_conversation();
         // An invented fragment is a modified copy of another mailbox's.
         alice.add_contact("carol", &User::new(&network, 3).get_link(None).unwrap()).unwrap();
@@ -578,8 +578,8 @@ async fn one_lying_relay_does_not_widen_every_routine_poll() {
             sleep(TIMEOUT).await;
             assert_eq!(bob.run_poll(Routine).await.retry_deadline, None);
         }
-        let fetch_count = network.lock().nodes.storage.fetch_count;
-        assert!((20 * 3 + 1..=20 * max_fetch_count).contains(&fetch_count), "{fault:?}: fetch_count={fetch_count}");
+        let relay_count = network.lock().nodes.storage.fetched_epochs.len();
+        assert_eq!(relay_count, expected_count, "{fault:?}: rank={rank}");
     }
 }
 
@@ -602,7 +602,7 @@ async fn a_repeated_hint_reveals_a_message_with_one_displaced_and_two_lying_hold
     let (network, alice, bob) = create_conversation();
     let holders = alice.save_text("bob", "hello").await;
     let relays = get_placement(&network, &bob).preference_list.clone();
-    move_fragments(&network, &holders, &relays[1..6]);
+    move_fragments(&network, &holders[..1], &relays[5..]);
     network.set_storage_fault(&relays[1..3], StorageFault::ReturnsEmptyPages);
     assert!(bob.receive_texts(Routine).await.is_empty());
     add_old_hint(&network);
