@@ -171,8 +171,8 @@ Model testers who had not written these changes read them. The changes that are 
 | `server.test.js`, the wipe | It no longer covered `app.restore` without contacts. A second test now does |
 | c35261a1 | It dropped `mod model;` by mistake. 927eb718 restored that |
 | `confirms_joint_departures_…`, `a_wiped_relay_gives_no_final_response_…` | Stricter for safety and weaker for liveness: four absent members prevent a confirmation |
-| `gullwing-bench completeness` | Weaker: it bounds no `relistings`. **Open** |
-| The simulator's `check_repairs` and `check_acknowledgements` | The same for earlier seeds. They excuse damaged slots even after their detection. **Open** |
+| `gullwing-bench completeness` | Weaker: it bounded no `relistings`. It now counts `excess_relistings` as violations |
+| The simulator's `check_repairs` and `check_acknowledgements` | The same for earlier seeds. They excused damaged slots even after their detection, and now only until then |
 | `compares_a_checkpoint_only…` | As exact, but the guarantee is weaker: a later run that is unknown can hide losses |
 | `opens_a_version_1_backup_with_an_nfd_passphrase_and_names`, `a_wrong_code_changes_nothing` | They no longer compare the restored link's certificate. **Open** |
 | `…pays_once_for_each_confirmed_chunk` | Weaker: no test bounds the tokens of unconfirmed chunks. **Open** |
@@ -228,7 +228,7 @@ Two models that wrote none of it read the changes since f4fde224 to `docs/promis
 | P1 to P7 | The same wording. The note on P5 had lost its bound of 10 minutes for a deferred deletion, which is restored |
 | The page names 14 tests, for 119 | The others still exist, except one stale name. **Open:** the other pages' promises have no list of tests, and the table of adverse conditions is gone, with "a send without a network spends nothing" |
 | `replication.md` admits two more cases of a complete poll without a message | **Weaker.** They are now a known issue |
-| `completeness` counts fetches of closed addresses from the age of 4 epochs as relistings | **Weaker, and open:** nothing bounds them per address and poll |
-| The simulator excuses a damaged slot also after its detection | It concerns only a new fault. **Open**, as above |
+| `completeness` counts fetches of closed addresses from the age of 4 epochs as relistings | **Weaker.** They are now bounded per address and poll |
+| The simulator excuses a damaged slot also after its detection | It concerns only a new fault. Corrected, as above |
 | Claim windows of 60 s at 3,000 relays, for 4 s | Looser, and set after missed claims. The product allows 48 hours. The fleet's "no missed claim" is with these windows |
 | The checker, the rest of the simulator, and the modified files of `tools/promise-check` | As strict or stricter |

@@ -24,13 +24,14 @@ a less loaded machine, with the same binary.
 
 ## Version 0.5.0
 
-- Simulator seed 10057 has `unrepaired`. The other 449 seeds that ran have no violation.
+- Simulator seed 10057 had `unrepaired`, and the other 449 seeds that ran had no violation. It passes at 6d1ad785 and bc4e7d2f, so it could not be traced.
 - A history of real processes with seed 7741 failed five checks on b2938f55. Three came from redemptions that waited in turn for an overloaded issuer, and one
   from a file's chunk; both causes are fixed. One `expired` is untraced, and the history was not run again.
 - In 1 of 18 runs of `clock-correction-during-wait-erases-group-messages`, the second `receive` was incomplete, on a loaded machine.
 - `saved-file-expires-before-retention` once did not save its file, at a load average of about 120. The guess is that renewals outlasted its epochs of 20 s.
 - After the procedure for a lost phone with three mailboxes, a tester's second and third contacts saw a stranger even with the successor's link. It may have given them the wrong link.
 - Simulator seed 20031, one of 60, reported `unrepaired` with the changes to relays' links, and passes at 789cc867. Its links work, and two of its three spare relays had tried other indexes, which suggests [the known limit](../limits-of-repair.md).
+  At 6d1ad785 those two had full disks. Each failed to log its reservation, still asked the helpers, and so was bound to an index that another relay then rebuilt. The third logged nothing. The seed passes at bc4e7d2f.
 - `concurrent-sends-stall-daemon` left 1,578 sends `pending` in one of six runs, at a load average near 100. All were saved within 52 s.
 - Seed 3 of the congestion test at 50% load fell from 99% to 89% of its calls. e7134196 restored it, but the commit that lowered it was not found.
 
