@@ -228,11 +228,14 @@ pub(crate) fn build_plan_record(plan: &RecoveryPlan) -> Value {
     json!({"status": "planned", "mailboxes": plan.mailboxes, "recipients": plan.recipients, "is_resumed": plan.is_resumed})
 }
 
-/// Returns the result of a recovery.
-pub(crate) fn build_recovery_record(report: &RecoveryReport, network_id: &NetworkId) -> Value {
+/// Returns the result of a recovery. If `is_code_new`, the user has stated that the lost device has no code.
+pub(crate) fn build_recovery_record(report: &RecoveryReport, is_code_new: bool, network_id: &NetworkId) -> Value {
     let link = report.link.map(|link| link.encode(network_id));
     match report.is_certified {
-        true if report.is_code_unconfirmed => json!({"status": "recovered", "link": link, "is_code_unconfirmed": true}),
+        true if report.is_code_unconfirmed => {
+            let status = if is_code_new { "recovered" } else { "unconfirmed" };
+            json!({"status": status, "link": link, "is_code_unconfirmed": true})
+        }
         true => json!({"status": "recovered", "link": link}),
         false => json!({"status": "pending", "link": link, "reason": report.pending_reason}),
     }

@@ -153,7 +153,8 @@ describe("lockout", { concurrency: true }, () => {
     const { stdout } = await promisify(execFile)(process.env.GULLWING, programArguments, { env });
     assert.doesNotMatch(stdout, /Recovered/);
     assert.match(stdout, /cannot tell/);
-    assert.equal((await runCommand(directory, ["recover"], variables))[0].is_code_unconfirmed, true);
+    const [record] = await runCommand(directory, ["recover"], variables);
+    assert.deepEqual([record.status, record.is_code_unconfirmed], ["unconfirmed", true]);
   });
 
   test("an incorrect code blocks nobody, and an interrupted lockout stays in view", async (t) => {

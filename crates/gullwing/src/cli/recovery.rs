@@ -149,11 +149,11 @@ pub(super) async fn run_recovery(
 ) -> anyhow::Result<ExitCode> {
     let plan = client.plan_recovery(options)?;
     eprintln!("{}", escape_text(&describe_plan(&plan)));
-    let code = match code {
-        _ if plan.is_resumed => None,
-        Some(code) => Some(code),
-        None if client.get_status()?.has_recovery_code => Some(read_recovery_code()?),
-        None => Some(read_or_create_code(output)?),
+    let (code, is_code_new) = match code {
+        _ if plan.is_resumed => (None, false),
+        Some(code) => (Some(code), false),
+        None if client.get_status()?.has_recovery_code => (Some(read_recovery_code()?), false),
+        None => read_or_create_code(output).map(|(code, is_new)| (Some(code), is_new))?,
     };
     let progress = show_progress("Revoking the lost device");
     let recovery = async {
@@ -167,7 +167,7 @@ pub(super) async fn run_recovery(
         never = announce_during_revocation(client) => match never {},
     };
     drop(progress);
-    let record = build_recovery_record(&report, &client.network_id());
+    let record = build_recovery_record(&report, is_code_new, &client.network_id());
     let link_text = record["link"].as_str().map(|link| format!("\nYour new link: {link}")).unwrap_or_default();
     let text = match &report.pending_reason {
         None if report.is_code_unconfirmed => format!(
@@ -257,18 +257,18 @@ fn read_recovery_code() -> anyhow::Result<RecoveryCode> {
     read_optional_code(Some("Recovery code (12 words): "))?.context("only the recovery code can recover this identity")
 }
 
-/// Returns the code for a store without one. The user may have created it after the backup, and then only that code
-/// revokes the lost device's keys.
-fn read_or_create_code(output: Output) -> anyhow::Result<RecoveryCode> {
+/// Returns the code for a store without one, and whether it is new. The user may have created it after the backup, and
+/// then only that code revokes the lost device's keys.
+fn read_or_create_code(output: Output) -> anyhow::Result<(RecoveryCode, bool)> {
     let prompt = format!("Recovery code (12 words, or \"{NO_CODE_ANSWER}\" if you never created one): ");
     if let Some(code) = read_optional_code(io::stdin().is_terminal().then_some(&prompt))? {
-        return Ok(code);
+        return Ok((code, false));
     }
     eprintln!(
         "warning: creating a recovery code. If you created one after this backup, only that one locks out the lost \
          device: restore the backup in another data directory, and recover with it."
     );
-    print_new_code(output)
+    Ok((print_new_code(output)?, true))
 }
 
 /// Sends the queued announcements. Polls repeat those that stay pending.

@@ -51,7 +51,7 @@ pub(super) async fn retire_restored_mailbox(
         },
         result => result?,
     };
-    let mut record = build_recovery_record(&report, &client.network_id());
+    let mut record = build_recovery_record(&report, true, &client.network_id());
     record["recovery_code"] = code.encode().as_str().into();
     Ok(record)
 }
@@ -68,5 +68,5 @@ async fn run_recovery(
         None if client.plan_recovery(options)?.is_resumed => client.resume_recovery(options, timeout).await?,
         None => return Err(RpcError::from_parameter_error("missing field `recovery_code`")),
     };
-    Ok(build_recovery_record(&report, &client.network_id()))
+    Ok(build_recovery_record(&report, false, &client.network_id()))
 }

@@ -189,10 +189,22 @@ fn a_backup_without_a_code_recovers_by_either_command_and_gets_a_code() {
 
         // The same backup and the printed code also lock out the second phone.
         let third_phone = restore_backup(&network, "third-phone");
-        parse_recovered_link(&run_recover(&third_phone, code_record["recovery_code"].as_str().unwrap(), &[]));
+        let output = run_recover(&third_phone, code_record["recovery_code"].as_str().unwrap(), &[]);
+        let [record] = parse_records(&output, 0).try_into().unwrap();
+        assert_eq!((&record["status"], &record["link"]), (&json!("unconfirmed"), &json!(third_phone.get_link())));
         assert_announcement(&alice, &third_phone);
         assert_lockout(&alice, &bob, &third_phone);
     }
+}
+
+#[test]
+fn a_code_that_no_device_has_is_not_reported_as_recovered() {
+    let network = start_network();
+    let (network_file, voucher) = (network.get_network_file(), network.read_voucher());
+    let options = ["--network", network_file.to_str().unwrap(), "--voucher", &voucher];
+    let code = gullwing_client::RecoveryCode::generate(&mut rand::rng()).encode();
+    let output = run_recover(&get_empty_device(&network, "new-phone"), &code, &options);
+    assert_eq!(parse_records(&output, 0)[0]["status"], "unconfirmed");
 }
 
 #[test]

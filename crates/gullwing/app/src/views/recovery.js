@@ -178,7 +178,7 @@ async function runRecovery(procedure, parameters) {
     content: [createProgress(translate("recovery.progress"))],
   });
   const result = await applyChange("recover", parameters).catch((error) => ({ error }));
-  if (result.status === "recovered") {
+  if (["recovered", "unconfirmed"].includes(result.status)) {
     const isCodeUnconfirmed = result.is_code_unconfirmed && !isCodeNew;
     const content = [
       isCodeUnconfirmed && createNotice({ level: "warning", text: translate("recovery.unconfirmed") }),
