@@ -8,3 +8,9 @@
   counts such a file, if its recipient has erased a part and the `resend` of a sender that the oracle knows as a former member is refused for that reason.
 - **Seed 2530:** Bob follows Carol's listed route while she blocks him, and she leaves the group. The block discarded his proof of that route, so their safety numbers differed after it.
   A blocked contact's proof now counts. Test: `a_contact_that_follows_a_listed_route_during_its_block_has_the_same_safety_number_afterwards`.
+- **Seed 6121:** A restored contact lacks its timer, and the other end is restored after it has learned that. A restore now sends the timers of the reporting identities again,
+  for a token each. Test: `a_timer_returns_after_both_ends_are_restored_in_turn`.
+- **Seed 7098:** A member leaves by blocking the administrator, who is then restored. The repeated report was refused, but counted as sent, so the unblock sent none. It now stays
+  due. Test: `an_administrator_that_is_restored_during_its_block_learns_the_leave_at_the_unblock`.
+- **Seeds 8688 and 8814:** A redacted entry gave a contact a later certificate and no route, so it was no longer listed as revoked, although both ends needed to exchange links.
+  Such an entry now changes no existing contact's state.

@@ -235,6 +235,8 @@ impl<'a> GroupChanges<'a> {
         let Some(report) = report else { return Ok(()) };
         let ending = ((group_id, report.membership_id), participation.get_leaving_time());
         if !report.is_member && !admit_recent_ending(self.router, transaction, conversation, ending)? {
+            // It stays due until the user names or unblocks the administrator.
+            participation.forget_report(party_id);
             return Ok(());
         }
         let audience = (group_id, report.is_member.then_some(party_id));

@@ -7,7 +7,7 @@ use gullwing_protocol::time::Epoch;
 use super::announcements::{delete_refresh_epoch, schedule_repeat_check};
 use super::consent::has_consent;
 use super::content::delete_unlisted_messages;
-use super::outbox::shared_values::{delete_blocked_timer, reconcile_timer};
+use super::outbox::shared_values::{delete_blocked_timer, reconcile_timer, renew_timer};
 use super::outbox::{
     ControlPurpose, OutboxRecord, Payload, find_control_record, fork_stream, list_conversation_records, open_stream,
     postpone_reactions, queue_control, withdraw_message,
@@ -255,8 +255,12 @@ pub(crate) fn confirm_contact_list(router: &Router, transaction: &mut dyn Transa
         let mut log = ConversationLog::load(transaction, id)?;
         let has_queries = !log.list_queries(transaction)?.is_empty();
         queue_report(router, transaction, &mut log, has_queries)?;
+        let is_reporting = is_reporting(transaction, id)?;
+        if is_reporting {
+            renew_timer(transaction, id)?;
+        }
         reconcile_timer(router, transaction, id)?;
-        if !is_reporting(transaction, id)? {
+        if !is_reporting {
             postpone_reactions(router, transaction, id)?;
         }
     }

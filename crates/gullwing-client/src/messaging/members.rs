@@ -86,7 +86,10 @@ pub(crate) fn open_member(
     if !is_party(&contact, party) {
         contact.pin_successor(*party.peer.certificate(), predecessor);
     }
-    contact.merge_peer_state(index, listed_peer);
+    // A later certificate without a route would hide from the user that the contact's only known link is revoked.
+    if party.min_route_rank.is_none() {
+        contact.merge_peer_state(index, listed_peer);
+    }
     is_changed |= contact.conversations[index].peer != known_peer;
     if is_changed {
         save_changes(transaction, &mut contact, events)?;

@@ -146,6 +146,13 @@ pub(crate) fn reconcile_timer(
     Ok(())
 }
 
+/// Makes the timer of the restored conversation `id` due. The lost device may have learned that the peer lacks it.
+pub(crate) fn renew_timer(transaction: &mut dyn Transaction, id: ConversationId) -> Result<(), StoreError> {
+    let key = (id, SharedValue::Timer);
+    let agreement = AGREEMENTS.get(transaction, &key)?;
+    agreement.map_or(Ok(()), |agreement| AGREEMENTS.put(transaction, &key, &Agreement { hash: None, ..agreement }))
+}
+
 /// Draws the conclusions from the authentic `part` that the peer of the conversation `id` has sent.
 pub(crate) fn record_peer_part(
     router: &Router,

@@ -247,7 +247,7 @@ impl Participation {
                 self.record_restore(now);
                 (self.is_request_optional, self.claim_epoch) = (true, Some(epoch));
             }
-            (Rollback::Peer, _) => _ = self.report_hashes.remove(&id),
+            (Rollback::Peer, _) => self.forget_report(id),
             (Rollback::Local, false) => {}
         }
     }
@@ -259,6 +259,11 @@ impl Participation {
             !self.removals.contains_key(id) && listed_generation < Some(route.certificate().generation())
         };
         self.recovered_routes.iter().filter(is_later).map(|(_, route)| *route).take(MAX_REPORTED_ROUTE_COUNT).collect()
+    }
+
+    /// Records that the party `id` lacks the last result of [`Self::take_report`].
+    pub(crate) fn forget_report(&mut self, id: MembershipId) {
+        self.report_hashes.remove(&id);
     }
 
     /// Returns the report with `routes` for the party `id`, unless it has been sent the same between the same `ends`.

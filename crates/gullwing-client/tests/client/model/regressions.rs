@@ -217,3 +217,32 @@ async fn a_contact_that_follows_a_listed_route_during_its_block_has_the_same_saf
     exchange_automatic_messages(&network, &[&carol, &bob]).await;
     assert_eq!(carol.get_safety_number("bob").unwrap(), bob.get_safety_number("carol").unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_returns_after_both_ends_are_restored_in_turn() {
+    let network = TestNetwork::new();
+    let [lost_device, lost_phone] = create_users(&network);
+    let first_backup = lost_device.copy_identity(20);
+    lost_device.set_timer("bob", Some(3600), TIMEOUT).await.unwrap();
+    poll_users(&[&lost_phone]).await;
+    let (second_backup, gusta) = (lost_phone.copy_identity(21), restore_backup(&first_backup, 22));
+    send_delayed_messages(&gusta).await;
+    poll_users(&[&lost_phone]).await;
+    let bob = restore_backup(&second_backup, 23);
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    assert_eq!(get_contact(&gusta, "bob").timer_seconds, Some(3600));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_administrator_that_is_restored_during_its_block_learns_the_leave_at_the_unblock() {
+    let network = TestNetwork::new();
+    let [lost_device, _bob, carol] = create_team(&network).await;
+    let backup = lost_device.copy_identity(20);
+    carol.block_contact("gusta").unwrap();
+    exchange_automatic_messages(&network, &[&carol, &lost_device]).await;
+    let gusta = restore_backup(&backup, 21);
+    exchange_automatic_messages(&network, &[&gusta, &carol]).await;
+    carol.unblock_contact("gusta").unwrap();
+    exchange_automatic_messages(&network, &[&carol, &gusta]).await;
+    assert_eq!(crate::groups::list_members(&gusta), ["bob"]);
+}
