@@ -15,9 +15,6 @@ use crate::router::Router;
 /// A value of the bound with its boot time, for the later processes of that boot.
 const STORED_BOUND: Table<(), (Timestamp, BootTime)> = Table::local("certified_time");
 
-/// The stored bound is replaced if it differs by more than this.
-const MAX_STORED_ERROR: Duration = Duration::from_secs(30);
-
 /// The bound at one instant.
 #[derive(Clone, Copy)]
 pub(crate) struct CertifiedTime {
@@ -62,7 +59,9 @@ impl Router {
         let Some(now) = self.get_checked_time() else { return Ok(None) };
         // The limit removes the drift of the boot clock, and an error of the validators' clocks.
         let time = self.read_certified_time(transaction)?.min(now.timestamp());
-        let is_close = |stored: Timestamp| Duration::from_millis(stored.0.abs_diff(time.0)) <= MAX_STORED_ERROR;
+        // Half of the margin with which a save may precede its epoch.
+        let max_error = self.genesis().parameters.calendar.get_max_clock_difference() / 4;
+        let is_close = |stored: Timestamp| Duration::from_millis(stored.0.abs_diff(time.0)) <= max_error;
         let is_stored = self.read_stored_bound(transaction)?.is_some_and(is_close);
         Ok(self.read_boot_time().filter(|_| !is_stored).map(|boot_time| (time, boot_time)))
     }

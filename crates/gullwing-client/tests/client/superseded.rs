@@ -53,6 +53,31 @@ async fn deletes_an_abandoned_seal_of_an_open_or_closed_epoch_after_the_delivery
 }
 
 #[tokio::test(start_paused = true)]
+async fn deletes_an_abandoned_seal_within_ten_minutes_of_the_delivery() {
+    for (mode, is_seen_before) in iproduct!([Full, Immediate, Routine], [false, true]) {
+        let (network, alice, bob) = create_conversation();
+        let part = &build_parts(&network, 1, 1)[0];
+        for _ in 0..2 {
+            bob.run_poll(Routine).await;
+        }
+        store_part(&network, &alice, &bob, "default", part, 2);
+        skip_days(&network, &bob, 1).await;
+        if is_seen_before {
+            bob.run_poll(Full).await;
+        }
+        store_part(&network, &alice, &bob, "default", part, 5);
+        assert_eq!(bob.run_poll(mode).await.delivered.len(), 1);
+        if mode == Routine {
+            let delay = bob.draw_poll_delay(100 * DAY);
+            assert!(delay <= HOUR / 6 || network.lock().nodes.count_fragments() == 0, "delay={delay:?}");
+            sleep(delay.min(HOUR / 6)).await;
+            bob.run_poll(mode).await;
+        }
+        assert_eq!(network.lock().nodes.count_fragments(), 0, "{mode:?}: is_seen_before={is_seen_before}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletes_a_later_incomplete_seal_pays_a_complete_one_and_keeps_another_message() {
     let (network, alice, bob) = create_conversation();
     let part = &build_parts(&network, 1, 1)[0];

@@ -189,7 +189,7 @@ fn open_assembly(
 
 /// Queues the tombstones of `seals`, which are of any address, and marks them as opened.
 ///
-/// The next fetch to each address sends them. Sending them at once would relate the two seals by their timing.
+/// A deferred fetch to each address sends them. Sending them at once would relate the two seals by their timing.
 pub(super) fn discard_seals(
     receiver: &Receiver<'_>,
     transaction: &mut dyn Transaction,
@@ -205,6 +205,7 @@ pub(super) fn discard_seals(
         ENVELOPES.put(transaction, &envelope_id, &EnvelopeRecord::new(address, None))?;
         let entries = relays.iter().map(|&relay| Acknowledgement::new(envelope_id, relay, address, token_id.into()));
         ACKNOWLEDGEMENTS.put_entries(transaction, &Vec::from_iter(entries))?;
+        defer_acknowledgements(receiver, transaction, address)?;
     }
     Ok(())
 }
