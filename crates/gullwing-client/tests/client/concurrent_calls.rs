@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use gullwing_client::PollMode::{Full, Routine};
-use gullwing_client::store::{AccessMode, SqliteStore, Store, StoreError, Transaction};
+use gullwing_client::store::{AccessMode, SqliteStore, Store, StoreError, Transaction, Value};
 use gullwing_client::{Event, OutgoingFile, Retirement, SendOptions, SendStatus};
 use tokio::time::{sleep, timeout};
 
@@ -137,4 +137,53 @@ async fn an_answered_poll_ends_the_outage_that_a_follower_has_reported() {
         result = bob.follow() => panic!("the follower has ended: {result:?}"),
         () = end_outage => {}
     }
+}
+
+/// Counts the records that its transactions list.
+struct ListingStore(Arc<dyn Store>, AtomicUsize);
+
+struct ListingTransaction<'a>(Box<dyn Transaction + 'a>, &'a AtomicUsize);
+
+impl Store for ListingStore {
+    fn begin_transaction(&self, mode: AccessMode) -> Result<Box<dyn Transaction + '_>, StoreError> {
+        Ok(Box::new(ListingTransaction(self.0.begin_transaction(mode)?, &self.1)))
+    }
+}
+
+impl Transaction for ListingTransaction<'_> {
+    fn get_record(&mut self, table: &str, key: &[u8]) -> Result<Option<Value>, StoreError> {
+        self.0.get_record(table, key)
+    }
+
+    fn put_record(&mut self, table: &str, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        self.0.put_record(table, key, value)
+    }
+
+    fn delete_record(&mut self, table: &str, key: &[u8]) -> Result<bool, StoreError> {
+        self.0.delete_record(table, key)
+    }
+
+    fn list_records(&mut self, table: &str, limit: usize) -> Result<Vec<(Vec<u8>, Value)>, StoreError> {
+        self.0.list_records(table, limit).inspect(|records| _ = self.1.fetch_add(records.len(), Ordering::Relaxed))
+    }
+
+    fn count_records(&mut self, table: &str) -> Result<usize, StoreError> {
+        self.0.count_records(table)
+    }
+
+    fn commit(self: Box<Self>) -> Result<(), StoreError> {
+        self.0.commit()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_mailbox_of_an_idle_follower_lists_the_others_every_second() {
+    const MAILBOX_COUNT: usize = 60;
+    const DURATION_S: usize = 200;
+    let (network, _alice, bob) = create_conversation();
+    (1..MAILBOX_COUNT).for_each(|index| _ = bob.create_mailbox(&format!("mailbox {index}")).unwrap());
+    let store = Arc::new(ListingStore(bob.store.clone(), 0.into()));
+    timeout(Duration::from_secs(DURATION_S as u64), User::open(&network, store.clone(), 3).follow()).await.unwrap_err();
+    let record_rate = store.1.load(Ordering::Relaxed) / (MAILBOX_COUNT * DURATION_S);
+    assert!(record_rate < MAILBOX_COUNT / 4, "{record_rate} records were listed per mailbox and second");
 }

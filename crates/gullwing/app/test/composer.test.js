@@ -104,6 +104,18 @@ describe("composer", { concurrency: 4 }, () => {
     assert.equal(await findField(page).count(), 0);
   });
 
+  test("the field breaks a very long word at any letter, and no other", async (t) => {
+    const { page } = await openAliceApp(t);
+    await page.findRow("Bob").click();
+    for (const [text, expected] of [
+      ["ب".repeat(2000), "break-all"],
+      ["word ".repeat(400), "normal"],
+    ]) {
+      await findField(page).fill(text);
+      assert.equal(await findField(page).evaluate((field) => getComputedStyle(field).wordBreak), expected);
+    }
+  });
+
   test("a double click on a row leaves the focus in the field", async (t) => {
     const { alice, page } = await openAliceApp(t);
     await page.findRow("Bob").click();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{IpAddr, TcpStream};
+use std::os::unix::fs::FileExt as _;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -239,6 +240,49 @@ fn relays_keep_no_client_address_no_plaintext_and_nothing_of_a_delivered_message
         assert_eq!(find_secret(&before_delivery, secret), None, "a relay has {secret:?} before the delivery");
         assert_eq!(find_secret(&after_delivery, secret), None, "a relay has {secret:?} after the delivery");
     }
+}
+
+/// Returns the resident pages that the process `pid` can write.
+fn read_memory(pid: u32) -> Vec<u8> {
+    let page_length = rustix::param::page_size();
+    let [memory, page_map] = ["mem", "pagemap"].map(|name| fs::File::open(format!("/proc/{pid}/{name}")).unwrap());
+    let (mut content, mut page) = (Vec::new(), vec![0; page_length]);
+    for line in fs::read_to_string(format!("/proc/{pid}/maps")).unwrap().lines().filter(|line| line.contains(" rw")) {
+        let mut bounds = line.split(['-', ' ']).map(|digits| usize::from_str_radix(digits, 16).unwrap() / page_length);
+        let indexes = bounds.next().unwrap()..bounds.next().unwrap();
+        let mut entries = vec![0; 8 * indexes.len()];
+        page_map.read_exact_at(&mut entries, 8 * indexes.start as u64).unwrap();
+        // The top two bits of an entry mark a page that is present or swapped. It may be unmapped since.
+        for (index, _) in indexes.zip(entries.chunks(8)).filter(|(_, entry)| entry[7] >= 0x40) {
+            if memory.read_exact_at(&mut page, (index * page_length) as u64).is_ok() {
+                content.extend(&page);
+            }
+        }
+    }
+    content
+}
+
+#[test]
+#[ignore = "needs root to read a relay's memory; .ci/run runs this test"]
+fn a_seized_relays_memory_has_nothing_of_a_delivered_message() {
+    let network = start_network(24);
+    let (alice, bob) = network.create_contacts();
+    let holder_ids = alice.send_text("bob", "text");
+    let fragments = Vec::from_iter(holder_ids.iter().flat_map(|&id| read_fragments(&network, id)));
+    let address = &fragments[0].manifest.private.address.0[..16];
+    let secrets = Vec::from_iter(fragments.iter().map(|fragment| &fragment.data[..16]).chain([address]));
+    let has_secret = || {
+        holder_ids.iter().any(|&id| {
+            let memory = read_memory(network.get_process_id(id));
+            secrets.iter().any(|secret| find_offset(&memory, secret).is_some())
+        })
+    };
+    assert_eq!(bob.receive_texts(), ["text"]);
+    assert!(has_secret(), "no holder has the address of the poll that has just ended");
+    wait_until("no holder's memory has the address or a shard", || {
+        std::thread::sleep(Duration::from_secs(5));
+        !has_secret()
+    });
 }
 
 #[test]

@@ -13,6 +13,8 @@ import { offerFiles, recordVoiceNote } from "./send_file.js";
 /** @import {Conversation} from "../types.js" */
 
 const MAX_MESSAGE_LENGTH = 65_536;
+/** A browser's search for a break in such a word takes seconds in a joined script, unless any letter may end a line. */
+const LONG_WORD = /(?<!\S)\S{1000}/;
 
 /**
  * Resolves once the history has the message, which needs no network. The program then sends it by itself.
@@ -65,6 +67,7 @@ export function createComposer({ id, name }, onSubmit) {
     [sendButton.hidden, recordButton.hidden] = [!canWrite || !hasText, !canWrite || hasText];
     attachButton.hidden = !canWrite;
     input.classList.toggle("is-submitted", !!submission);
+    input.style.wordBreak = LONG_WORD.test(input.value) ? "break-all" : "";
     input.style.height = "auto";
     if (input.value) input.style.height = `${input.scrollHeight}px`;
   };
@@ -131,6 +134,7 @@ export function createComposer({ id, name }, onSubmit) {
     fileInput.value = "";
   });
   input.addEventListener("paste", (event) => {
+    if (LONG_WORD.test(event.clipboardData?.getData("text/plain") ?? "")) input.style.wordBreak = "break-all";
     // A word processor copies a picture of the text along with it.
     if (!event.clipboardData?.types.includes("text/plain")) void sendFiles(event.clipboardData?.files);
   });

@@ -139,7 +139,7 @@ impl TestNetwork {
         (alice, bob)
     }
 
-    fn get_process_id(&self, id: NodeId) -> u32 {
+    pub fn get_process_id(&self, id: NodeId) -> u32 {
         assert!(!self.killed.contains(&id), "{id} is not running");
         self.restarted.get(&id).map_or(self.get_node(id).pid, Child::id)
     }
