@@ -10,8 +10,9 @@ use gullwing_runtime::disk::{Disk, File};
 use super::StoreError;
 
 const MAGIC: [u8; 8] = *b"gullwing";
-/// Files of version 1 have the same layout. Version 2 makes releases 0.1.0 and 0.2.0 refuse the store.
-const FORMAT_VERSION: u32 = 2;
+/// All versions have the same layout. Version 2 makes releases 0.1.0 and 0.2.0 refuse the store. Version 3 makes 0.3.0 and
+/// 0.4.0 refuse it, which would drop the losses from its metadata.
+pub(super) const FORMAT_VERSION: u32 = 3;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const HEADER_LENGTH: usize = 64;
 /// Linux sizes a page cache folio by the write that creates it, and each later write and writeback visits all blocks of
@@ -96,11 +97,11 @@ impl RecordFile {
         Ok(self.file.write_all_at(&record, 0)?)
     }
 
-    /// Returns whether the header is intact, and of an earlier format version.
-    pub(super) fn has_old_header(&self) -> bool {
+    /// Returns the format version in the header, if that is intact.
+    pub(super) fn read_version(&self) -> Option<u32> {
         let mut record = [0; HEADER_LENGTH];
-        read_with_retry(&*self.file, &mut record, 0).is_ok()
-            && decode_record::<Header>(&record).is_some_and(|header| header.version < FORMAT_VERSION)
+        read_with_retry(&*self.file, &mut record, 0).ok()?;
+        decode_record::<Header>(&record).map(|header| header.version)
     }
 
     /// Returns the number of complete records.

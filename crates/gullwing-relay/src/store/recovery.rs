@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::abandoned_seals::AbandonedSeals;
 use super::admission::{Admission, IssuerTag};
 use super::checkpoint::decode_journaled_receipt;
-use super::format::{RecordFile, read_header};
+use super::format::{FORMAT_VERSION, RecordFile, read_header};
 use super::fragment_index::FragmentIndex;
 use super::index_file::IndexFile;
 use super::metadata::Metadata;
@@ -93,10 +93,12 @@ pub(super) async fn recover_state(
 ) -> Result<State, StoreError> {
     repair_headers(disk, parameters)?;
     let (file, slot_count) = open_slot_file(disk).await?;
-    let is_upgrade = file.has_old_header();
-    let repair_times = RepairTimes::load(disk, is_upgrade)?;
+    let version = file.read_version().unwrap_or(FORMAT_VERSION);
+    let repair_times = RepairTimes::load(disk, version == 1)?;
     // The old header is the only evidence of the upgrade until the repair times record it.
-    if is_upgrade && let Err(error) = repair_times.write_file(disk).await.and_then(|()| file.write_header()) {
+    if version < FORMAT_VERSION
+        && let Err(error) = repair_times.write_file(disk).await.and_then(|()| file.write_header())
+    {
         tracing::warn!(%error, "cannot raise the format version of {SLOT_FILE_NAME}");
     }
     let slots = SlotFile::new(file.clone(), slot_count, limits.capacity_bytes);

@@ -79,26 +79,37 @@ async fn opens_the_sample_of_format_version_1() {
 
 #[tokio::test]
 async fn raises_the_format_version_so_that_earlier_releases_refuse_the_store() {
-    let disk = load_sample_disk();
-    assert_eq!(disk.read_files()["fragments.slots"][12], 1);
-    open_limited_store(&disk, 1 << 30).await.unwrap();
-    assert_eq!(disk.read_files()["fragments.slots"][12], 2);
+    for version in [1, 2] {
+        let disk = load_sample_disk();
+        assert_eq!(disk.read_files()["fragments.slots"][12], 1);
+        let header = build_header(&disk, "fragments.slots", version);
+        disk.open_file("fragments.slots").unwrap().write_all_at(&header, 0).unwrap();
+        let store = open_limited_store(&disk, 1 << 30).await.unwrap();
+        assert_eq!(disk.read_files()["fragments.slots"][12], 3, "version={version}");
+        assert_eq!(store.list_fragments(GROUP, KeyRange::ALL, 2).len(), 1, "version={version}");
+    }
+}
+
+/// Returns the header of the file `name` with another format `version`.
+fn build_header(disk: &MemoryDisk, name: &str, version: u8) -> Vec<u8> {
+    let mut header = disk.read_files()[name][..64].to_vec();
+    header[12] = version;
+    let checksum = crc32fast::hash(&header[4..]);
+    header[..4].copy_from_slice(&checksum.to_le_bytes());
+    header
 }
 
 #[tokio::test]
 async fn refuses_a_newer_format_and_changes_nothing() {
     for name in load_sample_disk().list_files().unwrap() {
         let disk = load_sample_disk();
-        let mut header = disk.read_files()[&name][..64].to_vec();
+        let header = build_header(&disk, &name, 4);
         disk.open_file("fragments.slots").unwrap().write_all_at(&[0xff; 4000], 0).unwrap();
-        header[12] = 3;
-        let checksum = crc32fast::hash(&header[4..]);
-        header[..4].copy_from_slice(&checksum.to_le_bytes());
         disk.open_file(&name).unwrap().write_all_at(&header, 0).unwrap();
         let files = disk.read_files();
         let result = open_limited_store(&disk, 1 << 30).await;
         assert!(
-            matches!(result, Err(StoreError::UnsupportedVersion { version: 3, file_name, .. }) if file_name == name)
+            matches!(result, Err(StoreError::UnsupportedVersion { version: 4, file_name, .. }) if file_name == name)
         );
         assert!(disk.read_files() == files);
     }
