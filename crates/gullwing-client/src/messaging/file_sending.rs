@@ -4,12 +4,14 @@
 //! A chunk is *old* if it is unconfirmed and expires before a new message would. The descriptor is put as soon as the relays
 //! have every chunk, so that the recipient can get the file, but its save is recorded only once the old chunks are renewed.
 
+use std::collections::BTreeMap;
+
 use gullwing_protocol::message::{CHUNK_LENGTH, MessageId, MessageSeed, count_file_envelopes};
 use gullwing_protocol::time::Epoch;
 
 use super::outbox::{OutboxRecord, Payload, get_oldest_retained_epoch, queue_repeat};
 use super::submission::assign_position;
-use crate::conversations::{Confirmation, SentMessage};
+use crate::conversations::{Confirmation, SentLog, SentMessage};
 use crate::model::ids::FileKey;
 use crate::model::message::MessageDirection;
 use crate::model::peer_state::PeerVersion;
@@ -204,8 +206,37 @@ pub(super) fn restart_transfer(transaction: &mut dyn Transaction, id: MessageId)
     Ok(())
 }
 
+/// Returns the numbers in `sent` of the descriptors whose last unconfirmed chunks are among `confirmed_sequences`, which
+/// are not recorded yet. That happens once per file.
+pub(super) fn list_descriptors_of_last_chunks(
+    transaction: &mut dyn Transaction,
+    sent: &SentLog,
+    confirmed_sequences: &[u32],
+) -> Result<Vec<u32>, StoreError> {
+    let mut chunk_counts = BTreeMap::<MessageId, usize>::new();
+    for &sequence in confirmed_sequences {
+        if let Some((id, SentMessage { confirmation: Confirmation::Unconfirmed, .. })) =
+            sent.load_message(transaction, sequence)?
+            && let Some(UnlistedMessage { source: BodySource::Chunk(id, _), .. }) =
+                UnlistedMessage::load(transaction, id)?
+        {
+            *chunk_counts.entry(id).or_default() += 1;
+        }
+    }
+    let mut sequences = Vec::new();
+    for (id, chunk_count) in chunk_counts {
+        if list_unconfirmed_chunks(transaction, id)?.len() == chunk_count {
+            let position = SentMessage::load(transaction, id)?.and_then(|descriptor| descriptor.position);
+            sequences
+                .extend(position.filter(|position| position.stream_key == sent.key).map(|position| position.sequence));
+        }
+    }
+    Ok(sequences)
+}
+
 /// Queues the chunks of the message `id` again, if it is a descriptor whose repeat a header has requested although every
-/// chunk has been confirmed. The recipient has then erased some of them.
+/// chunk has been confirmed. The recipient has then erased some of them. Beside an unconfirmed chunk, only those are queued
+/// that it has reported as lost.
 pub(super) fn repeat_erased_chunks(
     router: &Router,
     transaction: &mut dyn Transaction,
@@ -217,12 +248,11 @@ pub(super) fn repeat_erased_chunks(
     let mut chunks = Vec::new();
     for index in 0..unlisted::list_child_ids(transaction, id)?.len() as u32 {
         let seed = seed.derive_chunk_seed(index);
-        match SentMessage::load(transaction, seed.derive_id())? {
-            Some(chunk) if chunk.confirmation != Confirmation::Unconfirmed => {
-                chunks.push(SentMessage { seed: Some(seed), ..chunk })
-            }
-            _ => return Ok(()),
-        }
+        let Some(chunk) = SentMessage::load(transaction, seed.derive_id())? else { return Ok(()) };
+        chunks.push(SentMessage { seed: Some(seed), ..chunk });
+    }
+    if chunks.iter().any(|chunk| chunk.confirmation == Confirmation::Unconfirmed) {
+        chunks.retain(|chunk| matches!(chunk.confirmation, Confirmation::Lost { .. }));
     }
     chunks.iter().try_for_each(|chunk| queue_repeat(router, transaction, chunk, false))
 }

@@ -8,7 +8,7 @@ use itertools::Itertools as _;
 
 use super::attribution::is_open_claimant;
 use super::confirmations::queue_confirmation;
-use super::file_sending::repeat_erased_chunks;
+use super::file_sending::{list_descriptors_of_last_chunks, repeat_erased_chunks};
 use super::members::record_rollback;
 use super::outbox::{OutboxRecord, Payload, fork_stream};
 use super::release::find_withheld_id;
@@ -207,7 +207,13 @@ fn apply_acknowledgements(
         let retained_epoch = calendar.get_oldest_retained_epoch(sealed_after);
         let window = RepeatWindow { retained_epoch, ..compute_repeat_window(router, transaction, sent)? };
         let get_entry = |sequence| SentLog::get_entry(key, transaction, sequence);
-        let conclusions = sent.stream.apply_acknowledgement(acknowledgement, window, get_entry)?;
+        let mut conclusions = sent.stream.apply_acknowledgement(acknowledgement, window, get_entry)?;
+        let is_missing = |sequence: &u32| acknowledgement.missing_ranges.iter().any(|range| range.contains(sequence));
+        if !acknowledgement.missing_ranges.is_empty() {
+            // The descriptor's repeat of this epoch may have preceded the last chunk, and so has shown no erasure.
+            let sequences = list_descriptors_of_last_chunks(transaction, sent, &conclusions.confirmed_sequences)?;
+            conclusions.repeated_sequences.extend(sequences.into_iter().filter(is_missing));
+        }
         is_copy |= is_current && conclusions.has_foreign_range;
         record_confirmations(router, transaction, sent, &conclusions, events)?;
         // An instruction is deleted at its confirmation, so a peer that has lost one needs the state instead.
@@ -222,7 +228,7 @@ fn apply_acknowledgements(
         let requests_confirmation = acknowledgement.omitted_sequence > 0;
         queue_repeats(router, transaction, (log.id, sent), &conclusions.repeated_sequences, requests_confirmation)?;
         for sequence in conclusions.repeated_sequences {
-            if acknowledgement.missing_ranges.iter().any(|range| range.contains(&sequence))
+            if is_missing(&sequence)
                 && let Some((id, _)) = sent.load_message(transaction, sequence)?
             {
                 repeat_erased_chunks(router, transaction, id)?;

@@ -257,9 +257,9 @@ async fn erased_chunks_are_repeated_without_a_resend() {
         bob.run_poll(Full).await;
         let _directory = apply_erasure(&network, &alice, &mut bob, erasure).await;
         restore_envelopes(&network, later_envelopes);
-        // A chunk that lacks a part is repeated first, and the confirmed ones in the next epoch.
+        skip_days(&network, 1).await;
+        // A chunk that lacks a part is repeated first, and the confirmed ones once it has arrived.
         for _ in 0..2 {
-            skip_days(&network, 1).await;
             refill_tokens(&network, &alice, 70);
             exchange_messages(&network, [&bob, &alice]).await;
             query_delivery(&network, [&alice, &bob], id).await;
