@@ -84,6 +84,11 @@ impl ConversationLog {
         LOGS.put(transaction, &self.id, self)
     }
 
+    /// Returns the log with headers that do not claim to acknowledge every stream of the peer.
+    pub(crate) fn with_forgotten_streams(self) -> Self {
+        Self { has_forgotten_streams: true, ..self }
+    }
+
     /// Deletes the log. Its received ranges stay available to a later conversation of the identity `identity_id`.
     pub(crate) fn delete(
         mut self,

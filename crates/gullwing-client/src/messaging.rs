@@ -32,6 +32,7 @@ pub(crate) mod reassembly;
 pub(crate) mod recipients;
 pub(crate) mod recovery;
 pub(crate) mod release;
+pub(crate) mod removed_conversations;
 mod repeats;
 pub(crate) mod reports;
 pub(crate) mod revocations;

@@ -6,12 +6,13 @@ use itertools::Itertools as _;
 
 use crate::contacts::{self, ContactRecord, RouteStatus, find_contact};
 use crate::event_log::delete_contact_events;
-use crate::messaging::group_changes::{renew_dismissals, update_memberships};
+use crate::messaging::group_changes::{GroupChanges, renew_dismissals, update_memberships};
 use crate::messaging::outbox::shared_values::resume_timer;
-use crate::messaging::{announcements, contact_changes, deletion, lifecycle, links, moves, reassembly, routes};
+use crate::messaging::{
+    announcements, contact_changes, deletion, lifecycle, links, moves, reassembly, removed_conversations, routes,
+};
 use crate::names::{self, Namespace};
 use crate::store::{StoreError, Transaction};
-use crate::tokens::delete_unused_link_tokens;
 use crate::{Client, ClientError, history, identities, lists, timers};
 
 /// A safety number has this many groups of five digits, or 199 bits.
@@ -150,14 +151,19 @@ impl Client {
     }
 
     /// Erases a contact with its history, also in groups, and its pending messages. A blocked contact stays blocked until its link is
-    /// added again.
+    /// added again. The end of a membership that it has not been sent stays in the outbox, with its link.
     pub fn remove_contact(&self, name: &str) -> Result<(), ClientError> {
-        self.store().erase(|transaction| {
+        self.emit_events(self.store().erase(|transaction| {
+            // That queues the endings of a block.
+            let mut changes = GroupChanges::new(self.router(), false);
+            changes.synchronize_groups(transaction)?;
+            let events = self.log_events(transaction, changes.events)?;
             let contact = find_contact(transaction, name)?;
             for partition in history::list_contact_partitions(contact.id) {
                 deletion::delete_thread(self.router(), transaction, partition)?;
             }
             for conversation in &contact.conversations {
+                removed_conversations::detach_endings(self.router(), transaction, &contact, conversation)?;
                 lifecycle::delete_conversation(self.router(), transaction, conversation.id)?;
             }
             reassembly::delete_contact_parts(transaction, contact.id)?;
@@ -169,11 +175,10 @@ impl Client {
                 contacts::retain_block(transaction, &contact)?;
             }
             update_memberships(self.router(), transaction)?;
-            let list_vouchers = |transaction: &mut dyn Transaction| {
-                Ok(contacts::list_contacts(transaction)?.into_iter().filter_map(|contact| contact.voucher).collect())
-            };
-            contact.voucher.map_or(Ok(()), |_| Ok(delete_unused_link_tokens(transaction, list_vouchers)?))
-        })
+            removed_conversations::delete_link_tokens(transaction, &contact)?;
+            Ok::<_, ClientError>(events)
+        })?);
+        Ok(())
     }
 
     /// Discards the later messages of a contact, and withdraws the pending ones to it. The contact is not told,

@@ -16,6 +16,7 @@ use super::consent::{check_message, is_permitted};
 use super::content::{self, Content};
 use super::file_sending::has_repeatable_descriptor;
 use super::outbox::{OutboxRecord, Payload, SealRecord, queue_control, withdraw_message};
+use super::removed_conversations;
 use super::routes::{Destination, Hold, resolve_route};
 use crate::conversations::{ConversationLog, FIRST_RECOVERY_GENERATION, Position, Save, SentMessage};
 use crate::routing::Router;
@@ -84,6 +85,12 @@ fn resolve_message(
         Ok(destination) => Ok((record, message, destination)),
         Err(Hold::Removed | Hold::Blocked) => Err(Preparation::Obsolete),
         Err(Hold::Revoked) if is_repeat => Err(Preparation::Obsolete),
+        // A removed contact gets no other route.
+        Err(Hold::Revoked | Hold::Conflict | Hold::NoRoute)
+            if removed_conversations::get_record(transaction, record.conversation_id)?.is_some() =>
+        {
+            Err(Preparation::Obsolete)
+        }
         // Only the user's own messages wait for another mailbox.
         Err(Hold::NoLocalMailbox) if ends_membership || !matches!(record.payload, Payload::Content { .. }) => {
             Err(Preparation::Obsolete)

@@ -12,6 +12,7 @@ use super::outbox::{
     ControlPurpose, OutboxRecord, Payload, find_control_record, fork_stream, list_conversation_records, open_stream,
     postpone_reactions, queue_control, withdraw_message,
 };
+use super::removed_conversations;
 use super::repeats::redirect_restored_messages;
 use super::reports::{defer_former_mailbox_events, is_reporting, queue_report};
 use super::routes::get_local_identity;
@@ -217,7 +218,8 @@ pub(crate) fn start_new_streams(
     is_selected: impl Fn(LocalIdentityId) -> bool,
 ) -> Result<(), StoreError> {
     groups::record_restore(transaction, router.now(), &is_selected)?;
-    let conversations = contacts::list_contacts(transaction)?.into_iter().flat_map(|contact| contact.conversations);
+    let records = [contacts::list_contacts(transaction)?, removed_conversations::list_records(transaction)?];
+    let conversations = records.into_iter().flatten().flat_map(|contact| contact.conversations);
     for conversation in conversations.filter(|conversation| is_selected(conversation.identity_id)) {
         let mut log = ConversationLog::load(transaction, conversation.id)?;
         open_stream(router, transaction, &mut log)?;

@@ -12,6 +12,7 @@ use gullwing_protocol::voucher::Voucher;
 use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 use rand::RngExt as _;
 
+use super::removed_conversations;
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus, SenderKey};
 use crate::model::group::{RouteRank, get_route_rank};
 use crate::model::ids::{ConversationId, LocalIdentityId, MailboxId};
@@ -77,7 +78,10 @@ pub(crate) enum Hold {
     Removed,
     #[error("the contact is blocked")]
     Blocked,
-    #[error("the contact's device is revoked: wait for the announcement of its new one, or add its new link")]
+    #[error(
+        "the contact's device is revoked: wait for the announcement of its new one, or add its new link. If you have \
+         recovered too, the contact lacks your new link and can announce nothing: exchange links"
+    )]
     Revoked,
     #[error(
         "the contact has not told its current mailbox to the identity that this message is from: wait for its next \
@@ -130,11 +134,16 @@ pub(crate) fn is_contact_revoked(
             == Err(RouteError::Revoked))
 }
 
+/// Returns the conversation `id` with its contact, or with what remains of a removed one.
 pub(super) fn find_conversation(
     transaction: &mut dyn Transaction,
     id: ConversationId,
 ) -> Result<Option<(ContactRecord, Conversation)>, StoreError> {
-    let Some(contact) = contacts::find_by_conversation(transaction, id)? else { return Ok(None) };
+    let contact = match contacts::find_by_conversation(transaction, id)? {
+        None => removed_conversations::get_record(transaction, id)?,
+        contact => contact,
+    };
+    let Some(contact) = contact else { return Ok(None) };
     let conversation = contact.find_conversation_index(id).map(|index| contact.conversations[index].clone());
     Ok(conversation.map(|conversation| (contact, conversation)))
 }

@@ -68,7 +68,7 @@ impl SendReport {
 pub struct OutboxEntry {
     /// The message's id.
     pub id: MessageId,
-    /// The recipient's name.
+    /// The recipient's name. Empty for the end of a membership whose contact is removed.
     pub contact: String,
     /// The relays that have acknowledged a fragment so far.
     pub relays: Vec<NodeId>,

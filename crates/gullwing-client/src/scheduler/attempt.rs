@@ -9,13 +9,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use gullwing_protocol::directory::{Direction, GuardHalf};
 use gullwing_protocol::identity::RevocationId;
-use gullwing_protocol::message::MessageId;
+use gullwing_protocol::message::{MessageId, MessageKind};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::SpendableToken;
 use itertools::Itertools as _;
 
 use super::erasure::{erase_outgoing_messages, is_clock_check_due};
 use super::future_epochs::{record_save_epoch, verify_epoch_opening};
+use super::maintenance::erase_removed_conversations;
 use crate::conversations::SentMessage;
 use crate::message_options::find_options_mismatch;
 use crate::messaging::compose::{Preparation, PreparedMessage, delete_obsolete_message, prepare_message};
@@ -112,8 +113,9 @@ pub(super) async fn attempt_with_policy(
             }
             Preparation::Held(hold) => return Ok(Break(AttemptOutcome::Held(hold))),
             Preparation::Obsolete => {
-                let report = client.store().write(|transaction| read_final_result(transaction, id))??;
-                return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));
+                let result = client.store().write(|transaction| read_final_result(transaction, id))?;
+                erase_removed_conversations(client)?;
+                return Ok(Break(AttemptOutcome::Saved { report: result?, announcement_id: None }));
             }
         };
         let is_route_ahead = message.destination.is_route_ahead(client.store(), router)?;
@@ -170,6 +172,11 @@ pub(super) async fn attempt_with_policy(
             // An event handler that suspends the client must end the refill too.
             client.start_token_refill();
             client.emit_events(events);
+            if message.parts[0].kind == MessageKind::INSTRUCTION
+                && let Err(error) = erase_removed_conversations(client)
+            {
+                tracing::warn!(%error, "the link of a removed contact is not erased yet");
+            }
             return Ok(Break(AttemptOutcome::Saved { report, announcement_id }));
         }
     }

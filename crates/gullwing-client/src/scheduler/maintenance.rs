@@ -3,6 +3,7 @@
 use crate::messaging::group_changes::GroupChanges;
 use crate::messaging::late_copies::{list_unaddressed_groups, queue_late_copies};
 use crate::messaging::release::list_ended_ids;
+use crate::messaging::removed_conversations::{delete_finished_conversations, list_finished_records};
 use crate::routing::CheckedTime;
 use crate::store::{StoreError, Transaction};
 use crate::{Client, groups, withheld};
@@ -18,6 +19,14 @@ pub(crate) fn synchronize_groups(client: &Client, is_reaction: bool) -> Result<(
         })?);
     }
     Ok(())
+}
+
+/// Erases what remains of the removed contacts whose endings have left the outbox.
+pub(super) fn erase_removed_conversations(client: &Client) -> Result<(), StoreError> {
+    if client.store().read(list_finished_records)?.is_empty() {
+        return Ok(());
+    }
+    client.store().erase_without_waiting(|transaction| delete_finished_conversations(client.router(), transaction))
 }
 
 /// Ends the groups' waiting for messages that a complete poll which has started at `start_time` would have fetched.

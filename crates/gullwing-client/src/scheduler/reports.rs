@@ -8,7 +8,7 @@ use gullwing_routing::CheckedTime;
 use gullwing_routing::revocations::has_new_revocations;
 
 use super::erasure::{erase_abandoned_files, erase_withheld_messages};
-use super::maintenance::{settle_groups, synchronize_groups};
+use super::maintenance::{erase_removed_conversations, settle_groups, synchronize_groups};
 use super::poll_report::PollReport;
 use crate::conversations::list_due_searches;
 use crate::messaging::moves::{complete_retirements, has_pending_retirements};
@@ -64,6 +64,7 @@ pub(super) fn record_answered_poll(client: &Client, start_time: Option<CheckedTi
     let Some(now) = client.router().get_checked_time() else { return Ok(()) };
     synchronize_groups(client, true)?;
     erase_withheld_messages(client, now)?;
+    erase_removed_conversations(client)?;
     if let Some(time) = start_time {
         erase_abandoned_files(client, time)?;
         settle_groups(client, time)?;

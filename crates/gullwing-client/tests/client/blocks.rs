@@ -7,6 +7,7 @@ use gullwing_client::{GroupState, Retirement};
 
 use crate::consent::{exchange_messages, knows_mailbox, restore_backup};
 use crate::convergence::used_routes::{exchange_automatic_messages, pass_retirements, refill_tokens};
+use crate::files::count_records;
 use crate::group_delivery::accept_invitation;
 use crate::groups::{
     create_team, create_users, get_code, get_state, list_members, list_team_texts, poll_users, write_to_team,
@@ -219,4 +220,74 @@ async fn a_block_does_not_end_the_memberships_of_two_identities_at_once() {
     assert_eq!(count_members(), 1);
     exchange_messages(&[&bob, &gusta]).await;
     assert_eq!(count_members(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_membership_outlasts_the_removal_of_its_contact() {
+    for (is_administrator, ending) in itertools::iproduct!([false, true], ["block", "attempted block", "leave"]) {
+        let (network, case) = (TestNetwork::new(), format!("is_administrator={is_administrator}, ending={ending}"));
+        let [gusta, bob] = create_team(&network).await;
+        let (user, other, name) = if is_administrator { (&gusta, &bob, "bob") } else { (&bob, &gusta, "gusta") };
+        write_to_team(other, "text").await;
+        user.run_poll(Full).await;
+        user.create_mailbox("new").unwrap();
+        user.retire_mailbox("default", Some("new"), Retirement::Graceful).unwrap();
+        network.lock().faults.is_device_offline = true;
+        match ending {
+            "leave" => _ = user.leave_group("team", TIMEOUT).await.unwrap(),
+            _ => user.block_contact(name).unwrap(),
+        }
+        if ending == "attempted block" {
+            user.send_move_notices(TIMEOUT).await.unwrap();
+        }
+        user.remove_contact(name).unwrap();
+        assert_eq!((user.list_contacts().unwrap(), list_team_texts(user)), (vec![], vec![]), "{case}");
+        network.lock().faults.is_device_offline = false;
+        user.run_poll(Full).await;
+        let tables = ["outbox_v4", "removed_conversations", "conversation_logs", "unlisted_messages"];
+        assert_eq!(tables.map(|table| count_records(user, table)), [0; 4], "{case}");
+        other.run_poll(Full).await;
+        assert!(get_state(other) == Some(GroupState::Removed) || list_members(other).is_empty(), "not told: {case}");
+        assert!(!knows_mailbox(other, user), "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_ending_of_a_removed_contact_waits_for_the_check_of_the_contact_list() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_team(&network).await;
+    bob.block_contact("gusta").and_then(|()| bob.remove_contact("gusta")).unwrap();
+    let bob = bob.restore_identity(20);
+    bob.mint_tokens(5);
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!(list_members(&gusta), ["bob"]);
+    bob.confirm_contact_list().unwrap();
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!((list_members(&gusta).len(), count_records(&bob, "removed_conversations")), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_contact_that_has_recovered_leaves_nothing_in_the_outbox() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_team(&network).await;
+    bob.block_contact("gusta").and_then(|()| bob.remove_contact("gusta")).unwrap();
+    gusta.run_recovery(&get_code(0), &Default::default()).await;
+    tokio::time::sleep(crate::lost_devices::REVOCATION_DELAY).await;
+    exchange_messages(&[&bob]).await;
+    assert_eq!((bob.list_outbox().unwrap(), count_records(&bob, "removed_conversations")), (vec![], 0));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the removal is lost")]
+async fn a_removed_member_that_recovers_and_is_blocked_learns_of_its_removal() {
+    let network = TestNetwork::new();
+    let [gusta, lost_device] = create_team(&network).await;
+    let backup = lost_device.copy_identity(20);
+    gusta.remove_group_member("team", "bob", TIMEOUT).await.unwrap();
+    lost_device.run_poll(Full).await;
+    let bob = backup.recover_identity(&get_code(1), 21).await;
+    bob.mint_tokens(20);
+    gusta.block_contact("bob").unwrap();
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!(get_state(&bob), Some(GroupState::Removed), "the removal is lost");
 }

@@ -12,8 +12,10 @@ use gullwing_client::{ContactChange, Event, Message, RecoveryOptions, SendStatus
 use itertools::iproduct;
 use tokio::time::{sleep, timeout};
 
+use crate::consent::exchange_messages;
 use crate::contacts::{list_changes, move_alice};
 use crate::delivery::{list_delivery_states, request_confirmation};
+use crate::groups::{create_users, get_code};
 use crate::identity::receive_message;
 use crate::move_backlogs::{check_backlog_orders, move_to_mailbox};
 use crate::moves::{
@@ -570,4 +572,37 @@ async fn the_messages_of_a_recovered_contact_are_not_flagged_after_the_recipient
     bob.run_poll(Full).await;
     let message = find_message(&bob, "from the new device");
     assert!(message.contact == "alice" && !message.may_be_forged);
+}
+
+/// Returns Gusta and Bob, each of whom has recovered before either has announced that.
+async fn recover_both_contacts() -> [User; 2] {
+    let network = crate::network::TestNetwork::new();
+    let lost_devices = create_users::<2>(&network);
+    let users = [0, 1].map(|index| lost_devices[index].restore_identity(20 + index as u64));
+    for (index, user) in users.iter().enumerate() {
+        user.mint_tokens(20);
+        assert!(user.recover(&get_code(index), &RecoveryOptions::default(), TIMEOUT).await.unwrap().is_certified);
+    }
+    sleep(REVOCATION_DELAY).await;
+    exchange_messages(&users.each_ref()).await;
+    users
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_contacts_that_have_both_recovered_are_told_to_exchange_links() {
+    let [gusta, bob] = recover_both_contacts().await;
+    let report = bob.send("gusta", b"text", TIMEOUT).await.unwrap();
+    assert!(report.pending_reason.as_ref().is_some_and(|reason| reason.contains("exchange links")), "{report:?}");
+    bob.add_contact("gusta", &gusta.get_link(None).unwrap()).unwrap();
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!(find_sender(&gusta, "text"), Some("bob".into()));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "neither has the other's link")]
+async fn two_contacts_that_have_both_recovered_reach_each_other() {
+    let [gusta, bob] = recover_both_contacts().await;
+    bob.send("gusta", b"text", TIMEOUT).await.unwrap();
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!(find_sender(&gusta, "text"), Some("bob".into()), "neither has the other's link");
 }

@@ -160,7 +160,7 @@ pub(super) async fn print_outbox(context: &Context) -> anyhow::Result<()> {
         let text = format!(
             "{} to {}: pending, acknowledged by {} relays",
             entry.id,
-            format_name(&entry.contact),
+            if entry.contact.is_empty() { "a removed contact".into() } else { format_name(&entry.contact) },
             entry.relays.len()
         );
         let reason = entry.pending_reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();

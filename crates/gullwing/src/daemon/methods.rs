@@ -22,7 +22,6 @@ use crate::records::{
 };
 
 const DEFAULT_TIMEOUT_S: f64 = 30.0;
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Variants without parameters have braces, because only those reject unknown fields.
 #[derive(Deserialize)]
@@ -311,11 +310,7 @@ pub(crate) async fn call_method(
         }
         Call::RenameContact { name, new_name } => client.rename_contact(&name, &new_name).map(Value::from)?,
         Call::RemoveContact { name } => client.remove_contact(&name).map(Value::from)?,
-        Call::BlockContact { name } => {
-            client.block_contact(&name)?;
-            // A `contact.remove` that follows would delete the message with which a block ends a membership.
-            client.send_move_notices(BLOCK_TIMEOUT).await.map(|_| Value::Null)?
-        }
+        Call::BlockContact { name } => client.block_contact(&name).map(Value::from)?,
         Call::UnblockContact { name } => client.unblock_contact(&name).map(Value::from)?,
         Call::VerifyContact { name } => json!({"name": name, "safety_number": client.get_safety_number(&name)?}),
         Call::CreateList { name, contacts } => client.create_broadcast_list(&name, &contacts).map(Value::from)?,
