@@ -36,8 +36,23 @@ At first a new process could not tell a step of the clock from time that had pas
 and which runs during a sleep. It gives a provisional time its true age, and one stored check limits each erasure by the device's clock. It stops in a paused virtual machine, so it
 can make an erasure late, but not early. The property tests run with and without it.
 
+## Without the boot clock
+
+After a reboot, and on systems other than Linux and Android, a clock that was set gives the same readings as time that has passed. No rule is right for both, so each step
+takes the side that loses no message, and the right clock pays for it:
+
+| Step | Rule | Cost with a right clock |
+| --- | --- | --- |
+| A call that asks no guard finds an expired message | It hides the message. A poll or a follower erases it once it has tried the guards, and so does any call 10 minutes after the first. | Someone who runs only one `history` leaves the message in the store, although it is not listed. |
+| The check finds a pending message that was written offline | Its day for the transfer starts again. | It is sent although a day has passed, unless an offline poll has withdrawn it. |
+| The check finds an offline removal | It counts from the check. No peer has been told earlier. | The administrator sees what the member wrote in between, as the members that polled then do. |
+
+Letting `history` ask a guard was rejected: a command that has never used the network would connect, perhaps without the proxy that its user passes to the others.
+
 ## What remains
 
-After a reboot, and on systems other than Linux and Android, a clock that is set forward looks like time that has passed, and a disappearing message must be erased without a
-network. So a call that asks no guard erases by it. That includes a pending message that was written offline with a slow clock, which is then set right.
-[Revisions](revision-times.md) have their own entry.
+A disappearing message must be erased without a network. So a clock that was set forward still erases it early if no guard answers, or none is asked for 10 minutes. The
+device then has exactly the store and the readings of one whose message has expired.
+
+[Revisions](revision-times.md) have their own entry. A link that is printed offline could take its revision from the last certified time. But that is the backup's, so with a
+right clock the link would lose against the lost device's later routes, and a contact that adds it would write to a mailbox that the backup lacks. That case needs no wrong clock.

@@ -6,4 +6,5 @@
 - **Fix:** The store keeps one checked time with the [time since boot](../checked-time.md#the-boot-clock), which limits every later erasure of that boot.
 - **Cost:** One local record, and a read of it before each erasure. After the pause of a virtual machine, an erasure without a network is late by that pause.
 - **Test:** `a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked`.
-- **Open:** `a_clock_that_is_set_forward_at_a_reboot_erases_nothing_before_a_guard_is_asked`, which also stands for systems other than Linux and Android.
+- **After a reboot,** and on systems other than Linux and Android, a call that asks no guard now [only hides](../checked-time.md#without-the-boot-clock) such a message: `a_clock_that_is_set_forward_at_a_reboot_erases_nothing_before_a_guard_is_asked`, `a_message_that_is_hidden_after_a_reboot_is_erased_without_a_network`.
+- **Open:** `a_clock_that_is_set_forward_at_a_reboot_erases_nothing_without_a_network`.

@@ -14,5 +14,6 @@ Fix: a reading has the [time since boot](../checked-time.md#the-boot-clock), whi
 
 Tests: `a_slow_clock_that_is_set_right_withdraws_no_new_message` and `an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right`.
 
-Open after a reboot, and on systems other than Linux and Android: the stored readings are then those of a right clock that was offline for 2 days, whose
-message must be withdrawn. Both tests have a variant `at_a_reboot` that is expected to fail.
+After a reboot, and on systems other than Linux and Android, the stored readings are those of a right clock that was offline for 2 days. Both times are then
+[those of the check](../checked-time.md#without-the-boot-clock). Each test has a variant `at_a_reboot`, and
+`an_offline_removal_hides_the_later_messages_from_its_time_or_else_from_its_check` shows the cost.

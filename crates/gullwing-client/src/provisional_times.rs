@@ -28,11 +28,11 @@ const MIN_RESTORE_CORRECTION: Duration = Duration::from_mins(10);
 pub(crate) enum TimeKind {
     /// The expiry of a message that a poll has received. The check follows within the same poll, and restarts its timer.
     IncomingExpiry,
-    /// The expiry of a message that the user has written.
+    /// The expiry of an unsaved message that the user has written. If its age is unknown, the check restarts it.
     OutgoingExpiry,
     /// The last edit of an unsent text.
     Edit,
-    /// The time of a timer's setting or of a membership's end, which the peers compare with others.
+    /// The time of a timer's setting or of a membership's start or end, which the peers compare with others.
     Choice,
     /// The time from which the revisions of a restored store were derived.
     Restore,
@@ -165,6 +165,11 @@ pub(crate) fn has_shared_times(transaction: &mut dyn Transaction) -> Result<bool
     Ok(READINGS.list(transaction)?.iter().any(|((kind, _), _)| is_shared(kind)))
 }
 
+/// Returns whether [`limit_time`] can tell a clock that was set forward from time that has passed.
+pub(crate) fn has_check_since_boot(router: &Router, transaction: &mut dyn Transaction) -> Result<bool, StoreError> {
+    Ok(LAST_CHECK.get(transaction, &())?.and_then(|check| extrapolate_check(router, check)).is_some())
+}
+
 /// Limits `time` to what has passed since the last check and since each provisional time. A later offset or directory,
 /// or a clock that is set forward, would otherwise count the clock's error as time that has passed.
 pub(crate) fn limit_time(
@@ -185,11 +190,17 @@ pub(crate) fn limit_time(
 }
 
 /// The right value of each provisional time that was wrong.
-pub(crate) struct Corrections(BTreeMap<(TimeKind, Timestamp), Timestamp>);
+pub(crate) struct Corrections {
+    times: BTreeMap<(TimeKind, Timestamp), Timestamp>,
+    /// The same for each [`TimeKind::Choice`] as the start or the end of a membership. No peer
+    /// has been told of it yet, so one whose age is unknown takes effect at the check.
+    membership_times: BTreeMap<Timestamp, Timestamp>,
+}
 
 impl Corrections {
     /// Ends all provisional times at `now`. The device's clock may have been set since a reading, so one whose age is
-    /// unknown gets the later of its two possible times, and no timer is shortened.
+    /// unknown gets the later of its two possible times. It gets `now` if an early time would lose a message, because a slow
+    /// clock that was set right looks like a right one.
     pub(crate) fn take(
         router: &Router,
         transaction: &mut dyn Transaction,
@@ -199,6 +210,7 @@ impl Corrections {
         record_check(router, transaction, now, readings.keys().any(|(kind, _)| kind.is_expiry()))?;
         let (now, device_time, mut corrections) =
             (now.timestamp(), router.read_clocks().device_time, BTreeMap::<_, Timestamp>::new());
+        let mut membership_times = BTreeMap::new();
         // In the order of time, because a `min_time` can depend on an earlier correction.
         for (key @ (kind, time), reading) in readings {
             READINGS.delete(transaction, &key)?;
@@ -208,7 +220,7 @@ impl Corrections {
             let clock_error_ms = (i128::from(now.0) - elapsed_ms).abs_diff(reading.assumed_time.0.into());
             let was_clock_right = clock_error_ms <= MAX_RESTORE_CLOCK_ERROR.as_millis();
             let reading_time = match (kind, age) {
-                (TimeKind::IncomingExpiry | TimeKind::Restore, _) => now,
+                (TimeKind::IncomingExpiry | TimeKind::Restore, _) | (TimeKind::OutgoingExpiry, None) => now,
                 (_, Some(age)) => now - age,
                 _ => (now - device_time.saturating_duration_since(reading.device_time))
                     .max(reading.assumed_time)
@@ -223,26 +235,40 @@ impl Corrections {
                     reading_time.max(previous_time.map_or(reading.min_time, |time| *time + Duration::from_millis(1)))
                 }
             };
-            let error = Duration::from_millis(corrected_time.0.abs_diff(time.0));
+            let get_error = |other: Timestamp| Duration::from_millis(other.0.abs_diff(time.0));
+            let membership_time = age.map_or(now, |_| corrected_time);
+            if kind == TimeKind::Choice && get_error(membership_time) > CLOCK_TOLERANCE {
+                membership_times.insert(time, membership_time);
+            }
             let tolerance = match kind {
                 TimeKind::Choice => CLOCK_TOLERANCE,
                 TimeKind::Restore if was_clock_right => MIN_RESTORE_CORRECTION,
                 _ => Duration::ZERO,
             };
-            if error > tolerance {
+            if get_error(corrected_time) > tolerance {
                 corrections.insert(key, corrected_time);
             }
         }
-        Ok(Self(corrections))
+        Ok(Self { times: corrections, membership_times })
     }
 
     /// Returns the right value of the stored `time`, if that was wrong.
     pub(crate) fn get_time(&self, kind: TimeKind, time: Timestamp) -> Option<Timestamp> {
-        self.0.get(&(kind, time)).copied()
+        self.times.get(&(kind, time)).copied()
+    }
+
+    /// Like [`Self::get_time`], for the start or the end of a membership.
+    pub(crate) fn get_membership_time(&self, time: Timestamp) -> Option<Timestamp> {
+        self.membership_times.get(&time).copied()
+    }
+
+    /// Returns whether the time of a timer's setting or of a membership was wrong.
+    pub(crate) fn has_wrong_choice(&self) -> bool {
+        !self.membership_times.is_empty() || self.find_latest_time(&[TimeKind::Choice]).is_some()
     }
 
     /// Returns the latest wrong time of one of `kinds`.
     pub(crate) fn find_latest_time(&self, kinds: &[TimeKind]) -> Option<Timestamp> {
-        self.0.keys().filter(|(kind, _)| kinds.contains(kind)).map(|(_, time)| *time).max()
+        self.times.keys().filter(|(kind, _)| kinds.contains(kind)).map(|(_, time)| *time).max()
     }
 }

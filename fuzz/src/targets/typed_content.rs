@@ -55,6 +55,7 @@ pub(super) fn list_samples() -> Vec<Vec<u8>> {
         removals: removals.clone(),
         scope: ListScope::Part { index: 0, count: 1, requested_at: time },
         starts: Vec::new(),
+        invitations: Vec::new(),
     };
     let (era_start, requested_at, routes) = (time, Some(time), vec![route]);
     let permitted_ids = Some(vec![membership_id]);

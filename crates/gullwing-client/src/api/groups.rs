@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use gullwing_protocol::message::{GroupId, GroupSettings, MessageId, RemovalSecret};
+use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use crate::contacts::{self, find_contact, suggestions};
@@ -113,7 +114,10 @@ impl Client {
                 confirms_immediately: false,
                 role: Role::Administrator(Administration::new(settings)),
             };
-            contacts.iter().try_for_each(|contact| self.invite_member(transaction, &mut group, contact.as_ref()))?;
+            let now = take_time(self.router(), transaction, TimeKind::Choice)?;
+            contacts
+                .iter()
+                .try_for_each(|contact| self.invite_member(transaction, &mut group, contact.as_ref(), now))?;
             Ok(group)
         };
         self.commit_group(create_record, timeout).await
@@ -127,7 +131,11 @@ impl Client {
         contact: &str,
         timeout: Duration,
     ) -> Result<Vec<SendReport>, ClientError> {
-        self.change_group(name, |transaction, group| self.invite_member(transaction, group, contact), timeout).await
+        let add_member = |transaction: &mut dyn Transaction, group: &mut GroupRecord| {
+            let now = take_time(self.router(), transaction, TimeKind::Choice)?;
+            self.invite_member(transaction, group, contact, now)
+        };
+        self.change_group(name, add_member, timeout).await
     }
 
     /// Removes `contact` from the group `name`. Each member stops writing to it once it has received that.
@@ -245,6 +253,7 @@ impl Client {
         transaction: &mut dyn Transaction,
         group: &mut GroupRecord,
         name: &str,
+        now: Timestamp,
     ) -> Result<(), ClientError> {
         let (parties, administration) = (group.role.list_recipients(), get_administration(group)?);
         let contact = find_contact(transaction, name)?;
@@ -264,7 +273,7 @@ impl Client {
         let has_former_membership = group.role.list_parties().iter().any(|party| is_party(&contact, party));
         let started_at = has_former_membership.then(|| self.router().get_proven_time().timestamp());
         let name = if contact.is_stranger { String::new() } else { contact.name };
-        let is_added = get_administration(group)?.add_member(secret, name, route, started_at);
+        let is_added = get_administration(group)?.add_member(secret, name, route, (now, started_at));
         if is_added { Ok(()) } else { Err(ClientError::FullGroup(group.name.clone())) }
     }
 

@@ -40,7 +40,8 @@ pub struct HistoryQuery {
 
 impl Client {
     /// Erases the disappearing messages whose time has passed, as a poll and each read of the history do. Unless a guard
-    /// has checked the time, the device's clock decides.
+    /// has checked the time, the device's clock decides. If that may have been set forward, as at a reboot, they are only
+    /// hidden until a poll or a follower has tried the guards, or for 10 minutes.
     pub fn erase_expired_messages(&self) -> Result<(), ClientError> {
         Ok(erase_expired_messages(self)?)
     }

@@ -11,6 +11,7 @@ use gullwing_protocol::time::Epoch;
 use super::consent::admit_ending;
 use super::content::{insert_notice, queue_instruction};
 use super::group_changes::GroupChanges;
+use super::late_copies::record_invitations;
 use super::members::{find_member, is_administrator_revoked, is_party, open_member};
 use super::outbox::sample_reaction_delay;
 use super::{recipients, release, routes};
@@ -208,6 +209,7 @@ fn apply_update(
             groups::record_takeover(transaction, (id, certificate.generation()))?;
         }
         update.members.retain(|entry| entry.route.is_valid_or_redacted());
+        record_invitations(transaction, id, &update.invitations)?;
         participation.apply_update(certificate.generation(), update, router.now());
     } else if precedes_recovery(router, transaction, participation, message)? {
         participation.merge_removals(certificate.generation(), &update);

@@ -1,9 +1,13 @@
 //! The copies of a message that was written to a group before its whole member list had arrived, as just after joining.
-//! Each member that lacks one gets it with that list, or with a later update of the same poll.
+//! Each member that lacks one gets it with that list, or with a later update of the same poll, unless it was invited after the
+//! message was written.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::hash::compute_truncated_hash;
 use gullwing_protocol::message::{GroupId, MembershipId, MessageId, MessageSeed};
+use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::members::{has_ended_membership, list_writable_members};
@@ -13,6 +17,7 @@ use super::submission::assign_position;
 use crate::ClientError;
 use crate::conversations::SentMessage;
 use crate::groups::{self, GroupRecord};
+use crate::limits::MAX_MEMBERSHIP_COUNT;
 use crate::message_options::copy_required_options;
 use crate::model::event::Event;
 use crate::model::group::{GroupState, Role};
@@ -23,6 +28,8 @@ use crate::unlisted::{self, Audience, BodySource, UnlistedMessage};
 
 /// By the id of the entry of the history, in the order of writing.
 const UNADDRESSED_MESSAGES: Table<MessageId, UnaddressedMessage> = Table::backed_up("unaddressed_group_messages");
+/// Those that were written since the last restore.
+const UNRESTORED_IDS: Table<MessageId, ()> = Table::local("unrestored_group_messages");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct UnaddressedMessage {
@@ -30,6 +37,8 @@ struct UnaddressedMessage {
     membership: (GroupId, MembershipId),
     /// Determines the copies' ids, so that a restored backup sends no duplicate.
     seed: MessageSeed,
+    /// When each member was invited, according to the updates that have arrived since the message was written.
+    invitations: BTreeMap<MembershipId, Timestamp>,
 }
 
 /// Returns the user's own membership in `group`, if that is current and it is not the administrator.
@@ -46,14 +55,28 @@ pub(super) fn record_entry(
     id: MessageId,
 ) -> Result<(), StoreError> {
     let Some(membership) = get_own_membership(group).filter(|_| !group.role.has_whole_list()) else { return Ok(()) };
-    UNADDRESSED_MESSAGES.put(
-        transaction,
-        &id,
-        &UnaddressedMessage { membership, seed: MessageSeed(router.fork_rng().random()) },
-    )
+    let seed = MessageSeed(router.fork_rng().random());
+    UNRESTORED_IDS.put(transaction, &id, &())?;
+    UNADDRESSED_MESSAGES.put(transaction, &id, &UnaddressedMessage { membership, seed, invitations: BTreeMap::new() })
+}
+
+/// Records the `invitations` of an update of the group `group_id` for its entries that may lack copies.
+pub(super) fn record_invitations(
+    transaction: &mut dyn Transaction,
+    group_id: GroupId,
+    invitations: &[(MembershipId, Timestamp)],
+) -> Result<(), StoreError> {
+    for (id, mut message) in UNADDRESSED_MESSAGES.list(transaction)? {
+        if message.membership.0 == group_id && message.invitations.len() < MAX_MEMBERSHIP_COUNT {
+            message.invitations.extend(invitations.iter().copied());
+            UNADDRESSED_MESSAGES.put(transaction, &id, &message)?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn delete_entry(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    UNRESTORED_IDS.delete(transaction, &id)?;
     UNADDRESSED_MESSAGES.delete(transaction, &id).map(drop)
 }
 
@@ -99,12 +122,15 @@ pub(crate) fn queue_late_copies(
             Ok(members) => members,
         };
         let (mut conversation_ids, mut first_copy) = (Vec::new(), None);
+        // Without a save, the message counts as written now. The other copy of a restored store may have saved it.
+        let mut may_be_saved = !UNRESTORED_IDS.contains(transaction, &entry_id)?;
         for id in unlisted::list_child_ids(transaction, entry_id)? {
             if let Some((sent, copy)) = SentMessage::load(transaction, id)?.zip(UnlistedMessage::load(transaction, id)?)
             {
                 if sent.last_save.is_some() || !has_ended_membership(transaction, id)? {
                     conversation_ids.push(sent.conversation_id);
                 }
+                may_be_saved |= sent.last_save.is_some();
                 // Only a seal corrects a timestamp.
                 if first_copy.is_none() || sent.last_save.is_some() {
                     first_copy = Some((id, copy.timestamp, sent.requests_confirmation));
@@ -118,6 +144,9 @@ pub(crate) fn queue_late_copies(
             else {
                 continue;
             };
+            if may_be_saved && message.invitations.get(&membership_id).is_some_and(|time| *time > timestamp) {
+                continue;
+            }
             // The recipient may have another membership by the time that a restored backup sends the copy again.
             let key = (message.seed, contact.list_senders().last());
             let mut seed = MessageSeed(compute_truncated_hash("gullwing/v5/late-copy-seed", &key));

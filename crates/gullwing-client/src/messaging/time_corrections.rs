@@ -23,8 +23,8 @@ pub(crate) fn correct_times(router: &Router, transaction: &mut dyn Transaction) 
     if corrections.find_latest_time(&[TimeKind::Edit]).is_some() {
         unsent_texts::correct_edit_times(transaction, |time| corrections.get_time(TimeKind::Edit, time))?;
     }
-    if corrections.find_latest_time(&[TimeKind::Choice]).is_some() {
-        correct_choices(transaction, &|time| *time = corrections.get_time(TimeKind::Choice, *time).unwrap_or(*time))?;
+    if corrections.has_wrong_choice() {
+        correct_choices(transaction, &corrections)?;
     }
     correct_revisions(transaction, now.timestamp())?;
     if corrections.find_latest_time(&[TimeKind::Restore]).is_some() {
@@ -112,20 +112,23 @@ fn correct_expiries(transaction: &mut dyn Transaction, corrections: &Corrections
     Ok(())
 }
 
-/// Applies `correct_time` to the timers' settings and the ends of memberships, also in the instructions that tell them.
-fn correct_choices(transaction: &mut dyn Transaction, correct_time: &dyn Fn(&mut Timestamp)) -> Result<(), StoreError> {
-    timers::correct_settings(transaction, correct_time)?;
+/// Applies `corrections` to the timers' settings and the times of memberships, also in the instructions that tell them.
+fn correct_choices(transaction: &mut dyn Transaction, corrections: &Corrections) -> Result<(), StoreError> {
+    let correct_setting = |time: &mut Timestamp| *time = corrections.get_time(TimeKind::Choice, *time).unwrap_or(*time);
+    let correct_membership = |time: &mut Timestamp| *time = corrections.get_membership_time(*time).unwrap_or(*time);
+    timers::correct_settings(transaction, &correct_setting)?;
     for mut group in groups::list_groups(transaction)? {
-        group.role.list_end_times().into_iter().for_each(correct_time);
+        group.role.list_membership_times().into_iter().for_each(correct_membership);
         groups::save_group(transaction, &group)?;
     }
     // That releases the withheld messages which precede a corrected end.
     groups::request_synchronization(transaction, Epoch(0))?;
     edit_queued_instructions(transaction, |_, instruction| {
         match instruction {
-            Instruction::Timer(setting) => correct_time(&mut setting.time),
+            Instruction::Timer(setting) => correct_setting(&mut setting.time),
             Instruction::GroupUpdate(update) => {
-                update.removals.iter_mut().for_each(|removal| correct_time(&mut removal.time))
+                update.removals.iter_mut().for_each(|removal| correct_membership(&mut removal.time));
+                update.invitations.iter_mut().for_each(|(_, time)| correct_membership(time));
             }
             _ => {}
         }

@@ -97,11 +97,12 @@ impl Role {
         }
     }
 
-    /// Returns the ends of memberships whose time this device has chosen.
-    pub(crate) fn list_end_times(&mut self) -> Vec<&mut Timestamp> {
+    /// Returns the times of the invitations and of the ends of memberships that this device has chosen.
+    pub(crate) fn list_membership_times(&mut self) -> Vec<&mut Timestamp> {
         match self {
             Self::Administrator(administration) => {
-                administration.memberships.values_mut().filter_map(|other| other.removed_at.as_mut()).collect()
+                let memberships = administration.memberships.values_mut();
+                memberships.flat_map(|other| other.invited_at.iter_mut().chain(&mut other.removed_at)).collect()
             }
             Self::Member(participation) => participation.list_leaving_times(),
         }

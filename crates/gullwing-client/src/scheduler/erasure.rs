@@ -1,7 +1,8 @@
 //! When the messages whose time has passed are erased.
 //!
 //! A checked time decides if there is one. An operation that connects waits for it. Only where no guard can be asked does
-//! the device's clock decide, and then only for the messages with a timer.
+//! the device's clock decide, and then only for the messages with a timer. If that clock may have been set forward, a call
+//! that asks no guard hides them first.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,13 +16,18 @@ use crate::messaging::deletion::ExpiredMessages;
 use crate::messaging::time_corrections::correct_times;
 use crate::model::message::MessageDirection;
 use crate::routing::{CheckedTime, ClockReading};
-use crate::store::{Overlay, StoreError, Transaction};
+use crate::store::{Overlay, StoreError, Table, Transaction};
 use crate::{Client, history, provisional_times};
 
 /// For how long a follower asks guards for the time before it erases by the device's clock.
 const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// For how long after its expiry a message waits for a running `receive --follow` to print it.
 const CONSUMER_GRACE_PERIOD: Duration = Duration::from_secs(15);
+/// For how long the calls that ask no guard hide what only the device's clock shows to have expired, before one erases it.
+const MAX_HIDING_TIME: Duration = Duration::from_mins(10);
+
+/// The device's time at the first of those calls. Present while they hide a message.
+const HIDING_START: Table<(), Timestamp> = Table::local("hiding_start");
 
 /// For how long an erasure waits for other processes before it leaves its purge to the next poll.
 #[derive(Clone, Copy)]
@@ -43,27 +49,49 @@ pub(crate) fn settle_times(client: &Client) -> Result<(), StoreError> {
 
 /// Erases the expired messages for a call that asks no guard. A running follower asks one instead.
 pub(crate) fn erase_expired_messages(client: &Client) -> Result<(), StoreError> {
-    erase_until(client, get_erasure_time(client), PurgeWait::Long).map(drop)
-}
-
-fn get_erasure_time(client: &Client) -> Timestamp {
-    match client.receive_state().is_following() {
-        true => client.router().get_proven_time().timestamp(),
-        false => client.router().estimate_earliest_time(),
-    }
+    erase_without_guard(client).map(drop)
 }
 
 /// Like [`erase_expired_messages`]. If any may remain, returns the time of expiry up to which a read must hide them. A full
 /// disk or a suspended writer prevents the erasure, and must not prevent the read.
 pub(crate) fn erase_before_read(client: &Client) -> Option<Timestamp> {
-    let time = get_erasure_time(client);
-    match erase_until(client, time, PurgeWait::Long) {
-        Ok(has_spared_message) => has_spared_message.then_some(time),
-        Err(error) => {
-            tracing::debug!(%error, "expired messages are only hidden");
-            Some(client.router().now())
+    erase_without_guard(client).unwrap_or_else(|error| {
+        tracing::debug!(%error, "expired messages are only hidden");
+        Some(client.router().now())
+    })
+}
+
+/// Returns the time of expiry up to which messages remain, if any does.
+fn erase_without_guard(client: &Client) -> Result<Option<Timestamp>, StoreError> {
+    let router = client.router();
+    let proven_time = router.get_proven_time().timestamp();
+    let time = if client.receive_state().is_following() { proven_time } else { router.estimate_earliest_time() };
+    if time > proven_time
+        && router.get_checked_time().is_none()
+        && !client.store().read(|transaction| provisional_times::has_check_since_boot(router, transaction))?
+    {
+        erase_until(client, proven_time, PurgeWait::Long)?;
+        if let Some(hiding_time) = defer_erasure(client, time)? {
+            return Ok(Some(hiding_time));
         }
     }
+    Ok(erase_and_end_hiding(client, time, PurgeWait::Long)?.then_some(time))
+}
+
+/// Returns the time of expiry up to which messages are hidden, if any expires until `time` and [`MAX_HIDING_TIME`] has
+/// not passed.
+fn defer_erasure(client: &Client, time: Timestamp) -> Result<Option<Timestamp>, StoreError> {
+    let (router, device_time) = (client.router(), client.router().read_clocks().device_time);
+    let (hiding_time, start_time) = client.store().read(|transaction| {
+        let time = provisional_times::limit_time(router, transaction, time)?;
+        let has_messages = !ExpiredMessages::find(transaction, time)?.is_empty();
+        Ok::<_, StoreError>((has_messages.then_some(time), HIDING_START.get(transaction, &())?))
+    })?;
+    if hiding_time.is_some() && start_time.is_none() {
+        client.store().write(|transaction| HIDING_START.put(transaction, &(), &device_time))?;
+    }
+    let is_running = |start_time: Timestamp| (start_time..start_time + MAX_HIDING_TIME).contains(&device_time);
+    Ok(hiding_time.filter(|_| start_time.is_none_or(is_running)))
 }
 
 /// Runs `operation` on a snapshot without expired messages, even if they cannot be erased.
@@ -81,12 +109,21 @@ pub(crate) fn read_unexpired<T, E: From<StoreError>>(
 
 /// Erases the messages that have expired whatever the device's clock shows.
 pub(crate) fn erase_by_proven_time(client: &Client) -> Result<(), StoreError> {
-    erase_timed_messages(client, client.router().get_proven_time().timestamp())
+    erase_until(client, client.router().get_proven_time().timestamp(), PurgeWait::Short).map(drop)
 }
 
-/// Erases the messages with a timer that expire until `time`.
+/// Erases the messages with a timer that expire until `time`, after guards have been asked for it.
 pub(super) fn erase_timed_messages(client: &Client, time: Timestamp) -> Result<(), StoreError> {
-    erase_until(client, time, PurgeWait::Short).map(drop)
+    erase_and_end_hiding(client, time, PurgeWait::Short).map(drop)
+}
+
+/// Like [`erase_until`], for a `time` that leaves no message to hide.
+fn erase_and_end_hiding(client: &Client, time: Timestamp, wait: PurgeWait) -> Result<bool, StoreError> {
+    let has_spared_message = erase_until(client, time, wait)?;
+    if client.store().read(|transaction| HIDING_START.contains(transaction, &()))? {
+        client.store().write(|transaction| HIDING_START.delete(transaction, &()))?;
+    }
+    Ok(has_spared_message)
 }
 
 /// Returns whether it has spared a message for a registered consumer.
@@ -170,7 +207,7 @@ pub(super) async fn erase_after_check(
         *failed_check = router.get_checked_time().is_none().then_some(reading);
         time = router.get_checked_time().map_or(time, CheckedTime::timestamp);
     }
-    erase_until(client, time, PurgeWait::Long).map(drop)
+    erase_and_end_hiding(client, time, PurgeWait::Long).map(drop)
 }
 
 fn find_timed_messages(

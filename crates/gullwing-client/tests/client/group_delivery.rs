@@ -356,3 +356,29 @@ async fn a_message_that_is_written_just_after_joining_reaches_the_members_of_all
         assert!(!get_last_sent_message(&device).is_pending);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_written_just_after_joining_reaches_only_those_who_were_invited_by_then() {
+    for (is_restored, is_offline) in [(false, false), (true, false), (true, true)] {
+        let (network, case) = (TestNetwork::new(), format!("is_restored={is_restored}, is_offline={is_offline}"));
+        let [gusta, mut bob, carol, dave] = create_users(&network);
+        gusta.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+        accept_invitation(&bob).await;
+        gusta.add_group_member("team", "carol", TIMEOUT).await.unwrap();
+        accept_invitation(&carol).await;
+        network.lock().faults.is_device_offline = is_offline;
+        write_to_team(&bob, "early").await;
+        network.lock().faults.is_device_offline = false;
+        let backup = bob.copy_without_tokens(20);
+        gusta.add_group_member("team", "dave", TIMEOUT).await.unwrap();
+        accept_invitation(&dave).await;
+        if is_restored {
+            bob = crate::consent::restore_backup(&backup, 21);
+        }
+        crate::consent::exchange_messages(&[&bob, &gusta, &carol, &dave]).await;
+        assert!(!get_last_sent_message(&bob).is_pending, "{case}");
+        write_to_team(&bob, "late").await;
+        poll_users(&[&carol, &dave]).await;
+        assert_eq!([&carol, &dave].map(list_team_texts), [&["early", "late"][..], &["late"]], "{case}");
+    }
+}

@@ -124,6 +124,8 @@ async fn a_stored_offset_erases_nothing_early_and_delays_an_offline_erasure_by_a
         assert_eq!(list_texts(&bob), ["secret"]);
         sleep(if is_set_right { HOUR } else { HOUR + 2 * DAY }).await;
         assert_eq!(list_texts(&bob), [""; 0], "is_set_right={is_set_right}");
+        bob.run_poll(Routine).await;
+        assert_eq!(count_stored_secrets(&bob), 0, "is_set_right={is_set_right}");
     }
 }
 
@@ -393,27 +395,86 @@ async fn a_move_with_a_fast_clock_does_not_outrank_a_later_restore() {
     }
 }
 
-async fn assert_forward_step_erases_nothing(boot_clock: BootClock) {
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked() {
     let (network, alice, bob) = create_timed_conversation(HOUR).await;
     alice.save_text("bob", "secret").await;
     bob.run_poll(Full).await;
-    let clock = DeviceClock::with_boot_clock(&network, DAY_S, boot_clock);
+    let clock = DeviceClock::with_boot_clock(&network, DAY_S, BootClock::Shared);
     let users = [alice, bob].map(|user| clock.start_process(&user));
     sleep(HOUR - TIMEOUT).await;
     assert_eq!(users.each_ref().map(list_texts), [["secret"]; 2], "erased early");
     network.advance_calendar(TIMEOUT);
     assert_eq!(users.each_ref().map(list_texts), [[""; 0]; 2]);
+    assert_eq!(users.each_ref().map(count_stored_secrets), [0; 2]);
+}
+
+/// Returns the number of stored messages with the text "secret", including the hidden ones.
+fn count_stored_secrets(user: &User) -> usize {
+    let bodies = user.store.read(|transaction| transaction.list_records("message_bodies", usize::MAX)).unwrap();
+    bodies.iter().filter(|(_, body)| body.ends_with(b"secret")).count()
+}
+
+/// Returns both ends of a message with a timer of 1 hour, in new processes after a reboot with a clock error of `error_s`.
+async fn reboot_with_message(error_s: i64) -> (TestNetwork, [User; 2]) {
+    let (network, alice, bob) = create_timed_conversation(HOUR).await;
+    alice.save_text("bob", "secret").await;
+    bob.run_poll(Full).await;
+    let clock = DeviceClock::new(&network, error_s);
+    (network, [alice, bob].map(|user| clock.start_process(&user)))
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_clock_that_is_set_forward_erases_nothing_before_a_guard_is_asked() {
-    assert_forward_step_erases_nothing(BootClock::Shared).await;
+async fn a_clock_that_is_set_forward_at_a_reboot_erases_nothing_before_a_guard_is_asked() {
+    let (network, mut users) = reboot_with_message(DAY_S).await;
+    let expiry = Instant::now() + HOUR;
+    // Each reboot adds a day to the error that the last poll has measured, and has a hiding time of its own.
+    for day_count in [2, 3] {
+        for _ in 0..2 {
+            assert_eq!(users.each_ref().map(list_texts), [[""; 0]; 2]);
+            users.iter().for_each(|user| user.erase_expired_messages().unwrap());
+            sleep(HOUR / 12).await;
+        }
+        poll_users(&users.each_ref()).await;
+        assert_eq!(users.each_ref().map(count_stored_secrets), [1; 2], "erased early");
+        sleep(HOUR / 6).await;
+        users = users.map(|user| DeviceClock::new(&network, day_count * DAY_S).start_process(&user));
+    }
+    users.iter().for_each(|user| _ = list_texts(user));
+    poll_users(&users.each_ref()).await;
+    sleep_until(expiry - TIMEOUT).await;
+    assert_eq!(users.each_ref().map(list_texts), [["secret"]; 2], "erased early");
+    sleep(2 * TIMEOUT).await;
+    assert_eq!(users.each_ref().map(list_texts), [[""; 0]; 2]);
+    assert_eq!(users.each_ref().map(count_stored_secrets), [0; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_hidden_after_a_reboot_is_erased_without_a_network() {
+    for is_polled in [false, true] {
+        let (network, [_, bob]) = reboot_with_message(0).await;
+        network.lock().faults.is_device_offline = true;
+        sleep(HOUR).await;
+        assert_eq!((list_texts(&bob).len(), count_stored_secrets(&bob)), (0, 1));
+        assert!(bob.list_conversations().unwrap()[0].last_message.iter().all(|message| message.body != b"secret"));
+        let bob = DeviceClock::new(&network, 0).start_process(&bob);
+        if is_polled {
+            bob.run_poll(Routine).await;
+        } else {
+            sleep(Duration::from_mins(10)).await;
+            bob.erase_expired_messages().unwrap();
+        }
+        assert_eq!(count_stored_secrets(&bob), 0, "is_polled={is_polled}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "erased early")]
-async fn a_clock_that_is_set_forward_at_a_reboot_erases_nothing_before_a_guard_is_asked() {
-    assert_forward_step_erases_nothing(BootClock::Absent).await;
+async fn a_clock_that_is_set_forward_at_a_reboot_erases_nothing_without_a_network() {
+    let (network, [_, bob]) = reboot_with_message(DAY_S).await;
+    network.lock().faults.is_device_offline = true;
+    bob.run_poll(Routine).await;
+    assert_eq!(count_stored_secrets(&bob), 1, "erased early");
 }
 
 #[tokio::test(start_paused = true)]
@@ -485,9 +546,34 @@ async fn an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_r
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an earlier message is hidden")]
 async fn an_offline_removal_hides_no_earlier_message_after_a_slow_clock_is_set_right_at_a_reboot() {
     assert_offline_removal_hides_nothing(Full, 0, BootClock::Absent).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_offline_removal_hides_the_later_messages_from_its_time_or_else_from_its_check() {
+    for (boot_clock, expected_texts) in [(BootClock::Shared, &[][..]), (BootClock::Absent, &["offline"])] {
+        let network = TestNetwork::new();
+        let [administrator, member, removed_member] = create_team(&network).await;
+        let clock = DeviceClock::with_boot_clock(&network, 0, boot_clock);
+        network.lock().faults.is_device_offline = true;
+        let administrator = clock.start_process(&administrator);
+        administrator.mint_tokens(4);
+        administrator.remove_group_member("team", NAMES[2], TIMEOUT).await.unwrap();
+        administrator.suspend();
+        network.lock().faults.is_device_offline = false;
+        sleep(HOUR).await;
+        write_to_team(&removed_member, "offline").await;
+        sleep(HOUR).await;
+        let administrator = clock.start_process(&administrator);
+        administrator.run_poll(Full).await;
+        sleep(HOUR).await;
+        member.run_poll(Full).await;
+        write_to_team(&removed_member, "later").await;
+        poll_users(&[&administrator, &member]).await;
+        assert_eq!(list_team_texts(&administrator), expected_texts, "boot_clock={boot_clock:?}");
+        assert!(!list_team_texts(&member).contains(&"later".into()), "boot_clock={boot_clock:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -548,6 +634,7 @@ async fn assert_corrected_clock_withdraws_nothing(boot_clock: BootClock) {
     clock.set_error(0);
     let alice = clock.start_process(&alice);
     alice.mint_tokens(2);
+    alice.erase_expired_messages().unwrap();
     alice.run_poll(Full).await;
     assert_eq!(bob.receive_texts(Full).await, ["secret"], "withdrawn early");
 }
@@ -558,7 +645,6 @@ async fn a_slow_clock_that_is_set_right_withdraws_no_new_message() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "withdrawn early")]
 async fn a_slow_clock_that_is_set_right_at_a_reboot_withdraws_no_new_message() {
     assert_corrected_clock_withdraws_nothing(BootClock::Absent).await;
 }

@@ -81,6 +81,9 @@ pub struct GroupUpdate {
     /// member gives no message an earlier timestamp.
     #[borsh(deserialize_with = "read_appended_field")]
     pub starts: Vec<(MembershipId, Timestamp)>,
+    /// The time of the invitation of each of `members` that was invited after the recipient, which sends it no earlier message.
+    #[borsh(deserialize_with = "read_appended_field")]
+    pub invitations: Vec<(MembershipId, Timestamp)>,
 }
 
 impl GroupUpdate {

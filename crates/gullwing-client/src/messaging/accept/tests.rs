@@ -346,7 +346,12 @@ fn the_acknowledgement_of_a_group_text_does_not_depend_on_another_identity() {
             let settings = GroupSettings { name: "team".into(), timer_seconds: None, confirms_immediately: false };
             let mut administration = Administration::new(settings);
             let route = SignedRoute::from_mailbox(&derive_keys(0));
-            administration.add_member(RemovalSecret([2; 16]), "bob".into(), route, None);
+            administration.add_member(
+                RemovalSecret([2; 16]),
+                "bob".into(),
+                route,
+                (gullwing_protocol::time::Timestamp(0), None),
+            );
             let (identity_id, mailbox_id) = (identities::find_identity_id(transaction, None)?, link.mailbox().into());
             let (name, role) = ("team".into(), Role::Administrator(administration));
             let group = GroupRecord { id, name, identity_id, mailbox_id, confirms_immediately: false, role };

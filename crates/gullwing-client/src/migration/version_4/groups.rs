@@ -99,6 +99,7 @@ fn convert_participation(released: ReleasedParticipation, now: Timestamp) -> Par
         removals: Vec::new(),
         scope: ListScope::Changes,
         starts: Vec::new(),
+        invitations: Vec::new(),
     };
     let (mut participation, answer) =
         (Participation::new(released.administrator, &empty, time), answers.remove(&membership_id));

@@ -50,6 +50,8 @@ pub(crate) struct Membership {
     pub is_joined: bool,
     /// The version from which the other members are sent its entry, or a later one.
     pub listed_version: Option<u32>,
+    /// Absent for an invitation of release 0.4.0.
+    pub invited_at: Option<Timestamp>,
     started_at: Option<Timestamp>,
     pub removed_at: Option<Timestamp>,
     /// The version of its last change.
@@ -102,6 +104,7 @@ impl Membership {
             has_wider_permission: false,
             is_joined: false,
             listed_version: None,
+            invited_at: None,
             started_at: None,
             removed_at: None,
             version,
@@ -190,20 +193,24 @@ impl Administration {
         }
     }
 
-    /// Invites the owner of `route`, with a [`Party::started_at`]. Returns false if the group is full.
+    /// Invites the owner of `route` at `invited_at`, with a [`Party::started_at`]. Returns false if the group is full.
     pub(crate) fn add_member(
         &mut self,
         secret: RemovalSecret,
         name: String,
         route: SignedRoute,
-        started_at: Option<Timestamp>,
+        (invited_at, started_at): (Timestamp, Option<Timestamp>),
     ) -> bool {
         let member_count = self.memberships.values().filter(|other| other.removed_at.is_none()).count();
         if member_count >= MAX_GROUP_SIZE || self.memberships.len() >= MAX_MEMBERSHIP_COUNT {
             return false;
         }
         self.version += 1;
-        let membership = Membership { started_at, ..Membership::new(secret, name, route, self.version) };
+        let membership = Membership {
+            invited_at: Some(invited_at),
+            started_at,
+            ..Membership::new(secret, name, route, self.version)
+        };
         self.memberships.insert(secret.derive_membership_id(), membership);
         true
     }
@@ -376,6 +383,7 @@ impl Administration {
             removals: vec![],
             scope: ListScope::Changes,
             starts: self.list_starts([membership_id]),
+            invitations: vec![],
         }
     }
 
@@ -423,9 +431,14 @@ impl Administration {
         let has_changes = !removals.is_empty() || Some(self.settings_version) > recipient.sent_version;
         let batches = members.chunks(MAX_ENTRY_COUNT).chain((members.is_empty() && has_changes).then_some(&[][..]));
         let (count, requested_at) = (batches.clone().count() as u8, recipient.request.0);
+        let find_later_invitation = |entry: &MemberEntry| {
+            let time = self.memberships[&entry.id].invited_at.filter(|time| Some(*time) > recipient.invited_at)?;
+            Some((entry.id, time))
+        };
         let build_update = |(members, index): (&[MemberEntry], u8)| GroupUpdate {
             members: members.to_vec(),
             starts: self.list_starts(members.iter().map(|entry| entry.id).chain([id])),
+            invitations: members.iter().filter_map(find_later_invitation).collect(),
             removals: std::mem::take(&mut removals),
             scope: recipient
                 .sent_version
