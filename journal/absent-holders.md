@@ -60,7 +60,9 @@ Copying each partial envelope's manifest to n members would remove the memory of
 
 The simulator's `unrepaired` check omits an envelope whose slot was damaged at a running relay, which is a new fault. In seed 100013 nothing had read two such slots yet.
 
-## Not done
+## Left for later
+
+Both have been fixed since: [the clock](bugs/shared-wrong-clock-saves-into-future-epoch.md) and [the envelope](bugs/invented-envelope-reported-as-missing.md).
 
 - `saved` still trusts a clock that the sender shares with the relays while the validators are down. Requiring certified time makes every send `pending` after
   a rollover in such an outage, and needs a further state for files, moves and timers.

@@ -26,6 +26,9 @@ These are the messages of 20 identities at that moment, and the identities that 
 
 A model had predicted 60% and 84% for a week on 24 and 60 relays. Here each address near its expiry keeps all its relays, and guards and middles take others.
 
+One seed of `linkability` for `absent-explicit` and `mailboxes` has no finding above chance: two addresses were paired in 1.4% and 1.1% of the trials, where chance is 1.1% and 1.0%.
+A run of `absent-immediate` on 300 relays was stopped unfinished, so the timing of those tombstones is not measured.
+
 **A mistake on the way.** The first version omitted the deferred relays whenever they hid no message. After an interrupted poll they can be k holders of a delivered one.
 
 **Cost.** An omitted holder gets no receipt: 12 of 1,400 in the immediate polls above, and 9 in the routine ones. It learns of the deletion from its peers' next round, and
