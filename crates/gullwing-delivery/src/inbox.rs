@@ -115,7 +115,7 @@ pub struct Mailbox {
 }
 
 /// The keys of a mailbox.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct MailboxSecrets {
     /// Derives its addresses, and authorizes fetches and deletions.
     pub secret: MailboxSecret,

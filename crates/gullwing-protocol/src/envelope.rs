@@ -23,7 +23,7 @@ use crate::mailbox::{EpochKey, MailboxAddress, MailboxKeys, MailboxSecret};
 use crate::message::MessagePart;
 use crate::network_id::NetworkId;
 use crate::receipt::{ReceiptSigner, derive_receipt_hashes};
-use crate::registry::PlacementGroup;
+use crate::registry::{GuardHalf, PlacementGroup};
 use crate::secret::Secret;
 use crate::signature::Signature;
 use crate::time::Epoch;
@@ -160,16 +160,37 @@ pub fn seal_envelope(
     token: &SpendableToken,
     rng: &mut impl CryptoRng,
 ) -> Result<Vec<Fragment>, SealError> {
+    seal_envelope_for_half(input, None, token, rng)
+}
+
+/// Like [`seal_envelope`], with `receive_half` as the envelope's [`PrivateManifest::get_receive_half`] if it is present.
+/// That takes two encryptions on average.
+pub fn seal_envelope_for_half(
+    input: &SealInput<'_>,
+    receive_half: Option<GuardHalf>,
+    token: &SpendableToken,
+    rng: &mut impl CryptoRng,
+) -> Result<Vec<Fragment>, SealError> {
     validate_coding(input.coding)?;
     check_condition(input.part.is_valid(input.coding.body_capacity()), SealError::InvalidPart)?;
     let signer = (input.sender_route.certificate(), input.sender_route.endorsement());
     check_condition(signer == (input.sender.certificate(), input.sender.endorsement()), SealError::ForeignRoute)?;
-    seal_encoded_envelope(input, token, rng, |info| encode_plaintext(input, info))
+    build_fragments(input, receive_half, token, rng, |info| encode_plaintext(input, info))
 }
 
 /// Like [`seal_envelope`], with the plaintext that `encode` returns for the HPKE `info`, such as one of another format.
 pub fn seal_encoded_envelope(
     input: &SealInput<'_>,
+    token: &SpendableToken,
+    rng: &mut impl CryptoRng,
+    encode: impl FnOnce(&[u8; 32]) -> Option<Vec<u8>>,
+) -> Result<Vec<Fragment>, SealError> {
+    build_fragments(input, None, token, rng, encode)
+}
+
+fn build_fragments(
+    input: &SealInput<'_>,
+    receive_half: Option<GuardHalf>,
     token: &SpendableToken,
     rng: &mut impl CryptoRng,
     encode: impl FnOnce(&[u8; 32]) -> Option<Vec<u8>>,
@@ -180,8 +201,13 @@ pub fn seal_encoded_envelope(
     let advertised_key = input.recipient_key.filter(|advertised| advertised.is_valid_in(epoch));
     let key = advertised_key.map_or(*recipient.encryption_key(), |advertised| advertised.key);
     let plaintext = encode(&info).ok_or(SealError::InvalidPart)?;
-    let (envelope, envelope_secret) =
-        seal_plaintext(&key, &info, &plaintext, rng).map_err(|_| SealError::InvalidKey)?;
+    let (envelope, envelope_secret) = loop {
+        let (envelope, secret) = seal_plaintext(&key, &info, &plaintext, rng).map_err(|_| SealError::InvalidKey)?;
+        let first_shard = &envelope[..envelope.len().min(coding.shard_length())];
+        if receive_half.is_none_or(|half| half == compute_fragment_hash(first_shard).get_receive_half()) {
+            break (envelope, secret);
+        }
+    };
 
     let shards = complete_shards(coding, (0..).zip(envelope.chunks(coding.shard_length()).map(<[u8]>::to_vec)))?;
     let fragment_hashes = shards.iter().map(|shard| compute_fragment_hash(shard)).collect();

@@ -8,7 +8,7 @@ use crate::hash::{compute_hash, compute_truncated_hash};
 use crate::mailbox::MailboxAddress;
 use crate::parameters::Parameters;
 use crate::placement::compute_placement_group;
-use crate::registry::PlacementGroup;
+use crate::registry::{GuardHalf, PlacementGroup};
 use crate::seal_tag::SealTag;
 use crate::signature::Signature;
 use crate::time::Epoch;
@@ -115,7 +115,19 @@ impl PublicManifest {
     }
 }
 
+impl FragmentHash {
+    /// Returns the receive half of an envelope whose first shard has this hash.
+    pub(crate) fn get_receive_half(self) -> GuardHalf {
+        GuardHalf(self.0[0] & 1 == 1)
+    }
+}
+
 impl PrivateManifest {
+    /// Returns the half of the receive guards that carries this envelope. It is random unless the sender has chosen it.
+    pub fn get_receive_half(&self) -> GuardHalf {
+        self.fragment_hashes.first().map_or(GuardHalf(false), |hash| hash.get_receive_half())
+    }
+
     /// Returns the value of [`PublicManifest::private_hash`].
     pub fn compute_hash(&self) -> [u8; 32] {
         compute_hash("gullwing/v1/private-manifest", self)

@@ -150,6 +150,13 @@ impl MailboxSecret {
         GuardHalf((compute_hash("gullwing/v1/guard-half", &shared_secret)[0] & 1 == 1) != (self.keys() < recipient))
     }
 
+    /// Returns the half of the receive guards through which `recipient` gets the envelopes of this mailbox in `epoch`.
+    /// The opposite direction has the other half. Holders see it, so it is unrelated to that of any other epoch.
+    pub fn derive_receive_half(&self, recipient: &MailboxKeys, epoch: Epoch) -> GuardHalf {
+        let input = (self.compute_shared_secret(&recipient.encryption_key), epoch);
+        GuardHalf((compute_hash("gullwing/v5/receive-half", &input)[0] & 1 == 1) != (self.keys() < recipient))
+    }
+
     /// Returns the X25519 agreement of this mailbox and `peer`.
     pub(crate) fn compute_shared_secret(&self, peer: &EncryptionKey) -> Secret {
         let compute = || peer.compute_shared_secret(&self.derive_decryption_key());

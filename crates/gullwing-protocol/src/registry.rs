@@ -105,9 +105,17 @@ impl OperatorClass {
     }
 }
 
-/// One of the two halves into which the operators of a send class are divided as guards.
+/// One of the two halves into which the operators of a class are divided as guards.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct GuardHalf(pub bool);
+
+impl std::ops::Not for GuardHalf {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(!self.0)
+    }
+}
 
 /// Returns the class for a new operator, and the half of it that has fewer active `relays`.
 pub fn assign_operator(relays: &[RelayEntry], receive_class_weight: u8) -> (OperatorClass, GuardHalf) {

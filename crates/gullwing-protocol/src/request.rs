@@ -8,7 +8,7 @@ use crate::coding::Coding;
 pub use crate::coding::MAX_PAYLOAD_LENGTH;
 pub use crate::compact::FragmentForm;
 use crate::compact::{CompactFragment, PossessionProof, TokenPrefix};
-use crate::cover::{CoverFragment, CoverRequest, Padding};
+use crate::cover::{CoverFragment, CoverRequest, Padding, PageCover};
 use crate::fragment::Fragment;
 use crate::identity::RevocationId;
 pub use crate::mailbox::{ChannelBinding, MailboxAuthorization};
@@ -32,6 +32,9 @@ pub const FIRST_PAGE_LENGTH: u16 = 8;
 /// The most proofs in a [`Response::ProofPage`].
 pub const MAX_PROOF_PAGE_LENGTH: usize = 16;
 
+/// The `next_start` of a page from which a [`crate::cover::HalfFilter`] has removed a fragment. No next page starts there.
+pub const OTHER_HALF_START: TokenPrefix = TokenPrefix::MIN;
+
 /// A client's request.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -49,7 +52,7 @@ pub enum Request {
         limit: u16,
         /// For how long new fragments are sent as [`Response::Push`]. Zero does not subscribe.
         lease_s: u16,
-        /// The cover fragments to add to the page and to the pushes.
+        /// The cover fragments to add to the page and to the pushes, and the half to which those are limited.
         cover: CoverRequest,
         /// The form of the page's fragments and of the pushes.
         form: FragmentForm,
@@ -104,8 +107,8 @@ pub enum Request {
     FetchFirstPage {
         /// The mailbox to list.
         authorization: MailboxAuthorization,
-        /// See [`CoverRequest::new`].
-        min_page_length: u8,
+        /// See [`Request::Fetch`].
+        cover: PageCover,
         /// The form of the page's fragments.
         form: FragmentForm,
     },
@@ -141,9 +144,7 @@ impl Request {
                 lease_s: 0,
                 cover,
                 form,
-            } if cover == cover.without_pushes() => {
-                Self::FetchFirstPage { authorization, min_page_length: cover.list_page_padding(0).len() as u8, form }
-            }
+            } if cover == cover.without_pushes() => Self::FetchFirstPage { authorization, cover: cover.page, form },
             request => request,
         }
     }
@@ -151,8 +152,8 @@ impl Request {
     /// Reverses [`Self::abbreviate`].
     #[must_use]
     pub fn expand(self) -> Self {
-        let Self::FetchFirstPage { authorization, min_page_length, form } = self else { return self };
-        let (start, cover) = (TokenPrefix::MIN, CoverRequest::new(min_page_length.into(), []));
+        let Self::FetchFirstPage { authorization, cover, form } = self else { return self };
+        let (start, cover) = (TokenPrefix::MIN, cover.into());
         Self::Fetch { authorization, start, last_byte: u8::MAX, limit: FIRST_PAGE_LENGTH, lease_s: 0, cover, form }
     }
 }
@@ -197,7 +198,8 @@ pub enum Response {
     FetchEnd {
         /// The number of fragments in the page.
         fragment_count: u16,
-        /// The `start` of the next page, if there is one.
+        /// The `start` of the next page if there is one, or [`OTHER_HALF_START`].
+        #[borsh(serialize_with = "write_next_start", deserialize_with = "read_next_start")]
         next_start: Option<TokenPrefix>,
         /// What the relay knew of the mailbox's group before it read the page.
         status: GroupStatus,
@@ -226,11 +228,32 @@ pub enum Response {
     RevocationProof(Box<LogProof>),
     /// A whole page in [`FragmentForm::Proof`], with the fields of its [`Response::FetchEnd`].
     #[expect(missing_docs)]
-    ProofPage { proofs: Vec<ServedFragment>, next_start: Option<TokenPrefix>, status: GroupStatus, hint_age_s: u16 },
+    ProofPage {
+        proofs: Vec<ServedFragment>,
+        #[borsh(serialize_with = "write_next_start", deserialize_with = "read_next_start")]
+        next_start: Option<TokenPrefix>,
+        status: GroupStatus,
+        hint_age_s: u16,
+    },
     /// The most tokens that a voucher can draw on a later day, unless its quota is what limits it now.
     Allowance(Option<u64>),
     /// The acknowledgement waits behind a stalled commit, so repeating it is useless. Its final response follows.
     Queued,
+}
+
+/// Writes [`OTHER_HALF_START`] as short as `None`, so that a guard cannot distinguish them.
+fn write_next_start(start: &Option<TokenPrefix>, writer: &mut impl io::Write) -> io::Result<()> {
+    if *start == Some(OTHER_HALF_START) { 2_u8.serialize(writer) } else { start.serialize(writer) }
+}
+
+fn read_next_start(reader: &mut impl io::Read) -> io::Result<Option<TokenPrefix>> {
+    let start = match u8::deserialize_reader(reader)? {
+        0 => return Ok(None),
+        1 => Some(TokenPrefix::deserialize_reader(reader)?).filter(|&start| start != OTHER_HALF_START),
+        2 => Some(OTHER_HALF_START),
+        _ => None,
+    };
+    start.map(Some).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 impl Response {

@@ -14,7 +14,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gullwing_protocol::directory::PlacementGroup;
+use gullwing_protocol::directory::{GuardHalf, PlacementGroup};
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::request::{FragmentForm, Refusal, Request, Response};
@@ -57,6 +57,8 @@ struct RequestId {
 struct FragmentRoute {
     request: RequestId,
     form: FragmentForm,
+    /// The receive half to which its pushes are limited.
+    push_half: Option<GuardHalf>,
 }
 
 /// Serves the requests that middles forward to this relay.
@@ -198,7 +200,7 @@ impl MailboxService {
             Operation::Fetch { authorization, bounds, lease_s, cover, form } => {
                 let lease = Duration::from_secs(lease_s.into());
                 let mailbox = self.finish_authorization(id, authorization, context.now + lease.min(MAX_LEASE))?;
-                let route = FragmentRoute { request: id, form };
+                let route = FragmentRoute { request: id, form, push_half: cover.filter().get_push_half() };
                 self.send_page(context, route, &mailbox, bounds, cover)?;
                 if lease_s > 0 {
                     self.add_lease(context, route, &mailbox, lease, cover)?;

@@ -157,6 +157,12 @@ impl RetryBudget {
         self.eviction_full_time?.checked_sub(burst_duration).filter(|&time| now < time)
     }
 
+    /// Returns whether the dials of more than one eviction have yet to be earned again.
+    pub fn has_repeated_evictions(&self, now: Instant) -> bool {
+        let max_cost = (DIAL_INTERVAL * EVICTION_DIAL_COUNT).mul_f64(*DIAL_INTERVAL_JITTER.end());
+        self.eviction_full_time > Some(now + max_cost)
+    }
+
     pub fn refill(&mut self) {
         *self = Self { eviction_full_time: self.eviction_full_time, ..Self::default() };
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use gullwing_protocol::directory::RelayIndex;
+use gullwing_protocol::directory::{GuardHalf, RelayIndex};
 use gullwing_protocol::request::{ChannelBinding, Request};
 use gullwing_transport::cell::Destination;
 use tokio::time::{Sleep, sleep_until};
@@ -16,6 +16,7 @@ use crate::circuit_id::CircuitId;
 use crate::context::Context;
 use crate::driver::SharedOwner;
 use crate::error::RoutingError;
+use crate::guard_set::GuardSet;
 use crate::overlap::Overlap;
 use crate::request::{Event, RequestId};
 use crate::request_table::{ExchangeId, RequestTable, Step};
@@ -41,6 +42,24 @@ impl Exchange {
             state.wake_unblocked_exchanges();
             output
         })
+    }
+
+    /// Returns the half of the guard that it is expected to use, if another guard should carry the other half.
+    pub fn find_receive_half(&self) -> Option<GuardHalf> {
+        self.shared.update_context(|context| context.find_receive_half(self.circuit_id.guard_set))
+    }
+
+    /// Starts an exchange for the same address through the guards of `half` of the same class, on a circuit of its own.
+    #[must_use]
+    pub fn open_in_half(&self, half: GuardHalf) -> Self {
+        let guard_set = GuardSet::new_half(self.circuit_id.guard_set.class, half);
+        Self::new(Arc::clone(&self.shared), CircuitId { guard_set, ..self.circuit_id })
+    }
+
+    /// Starts another exchange on the same circuit.
+    #[must_use]
+    pub fn reopen(&self) -> Self {
+        Self::new(Arc::clone(&self.shared), self.circuit_id)
     }
 
     /// Sets the priority of the outstanding and later requests.

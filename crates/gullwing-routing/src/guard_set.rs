@@ -2,8 +2,19 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{Direction, DirectoryView, GuardHalf, OperatorClass, RelayIndex};
+use itertools::Itertools as _;
 
-/// A receive class, or one half of a send class.
+/// Returns whether the envelopes of a receive `class` are divided between two guards. Each half then has a guard and
+/// another operator, as a spare and a middle. That depends only on the directory, so it distinguishes no client.
+pub(crate) fn has_receive_halves(directory: &DirectoryView, class: OperatorClass) -> bool {
+    let has_two_operators = |half| {
+        let relays = directory.get_active_relays(class).iter().filter_map(|&relay| directory.get_relay(relay));
+        !relays.filter(|relay| relay.guard_half == GuardHalf(half)).map(|relay| relay.operator).all_equal()
+    };
+    class.direction == Direction::Receive && has_two_operators(false) && has_two_operators(true)
+}
+
+/// One half of a class, or a whole receive class.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GuardSet {
     pub class: OperatorClass,
@@ -15,6 +26,16 @@ impl GuardSet {
         Self { class, half: (class.direction == Direction::Send).then_some(half) }
     }
 
+    /// Returns `half` of `class`, whatever its direction.
+    pub fn new_half(class: OperatorClass, half: GuardHalf) -> Self {
+        Self { class, half: Some(half) }
+    }
+
+    /// Returns whether this is one half of a receive class. Its guards are used only after one of the whole class.
+    pub fn is_receive_half(self) -> bool {
+        self.class.direction == Direction::Receive && self.half.is_some()
+    }
+
     pub fn contains(self, directory: &DirectoryView, relay: RelayIndex) -> bool {
         directory
             .get_relay(relay)
@@ -22,7 +43,7 @@ impl GuardSet {
     }
 
     pub fn get_opposite(self) -> Option<Self> {
-        Some(Self { half: Some(GuardHalf(!self.half?.0)), ..self })
+        Some(Self { half: Some(!self.half?), ..self })
     }
 
     /// Returns whether this is a whole send class, as the samples of version 1 stores have it.

@@ -9,7 +9,7 @@ use crate::circuit::Hop;
 use crate::circuit_id::{CircuitId, CircuitKey};
 use crate::context::Context;
 use crate::guard_link::{GuardLink, LinkId};
-use crate::guard_set::GuardSet;
+use crate::guard_set::{GuardSet, has_receive_halves};
 use crate::overlap::{MiddleUse, Overlap, RelayContact};
 use crate::path::PathId;
 use crate::sample::PRIMARY_GUARD_COUNT;
@@ -72,14 +72,29 @@ impl Context {
     pub fn record_expected_contacts(&mut self, id: CircuitId) {
         let guards = self.samples.get_guards(&self.directory, id.guard_set);
         let middle = self.list_middles(id).into_iter().min_by_key(|&middle| self.get_middle_use(id.key, middle));
-        let connected_guard = self.links.find_responsive_link(&guards, self.now).map(|link| link.guard);
-        let next_guard = guards.iter().copied().find(|&guard| self.links.get_failure_time(guard).is_none());
-        for guard in guards.into_iter().take(PRIMARY_GUARD_COUNT).chain(connected_guard.or(next_guard)) {
+        for &guard in guards.iter().take(PRIMARY_GUARD_COUNT).chain(&self.find_expected_guard(&guards)) {
             self.record_contact(guard, RelayContact::Guard);
         }
         if let Some(middle) = middle {
             self.record_contact(middle, RelayContact::ExpectedMiddle(id.key));
         }
+    }
+
+    /// Returns the connected one of `guards`, or else the first that has not failed.
+    fn find_expected_guard(&self, guards: &[RelayIndex]) -> Option<RelayIndex> {
+        let connected_guard = self.links.find_responsive_link(guards, self.now).map(|link| link.guard);
+        connected_guard.or(guards.iter().copied().find(|&guard| self.links.get_failure_time(guard).is_none()))
+    }
+
+    /// Returns the half of the guard that is expected for `set`, if the class of `set` has receive halves. A follower
+    /// that guards keep evicting takes only one connection.
+    pub fn find_receive_half(&mut self, set: GuardSet) -> Option<GuardHalf> {
+        if !has_receive_halves(&self.directory, set.class) || self.links.budget.has_repeated_evictions(self.now) {
+            return None;
+        }
+        let guards = self.samples.get_guards(&self.directory, set);
+        let guard = self.find_expected_guard(&guards).or(guards.first().copied())?;
+        self.directory.get_relay(guard).map(|entry| entry.guard_half)
     }
 
     pub fn record_contact(&mut self, relay: RelayIndex, contact: RelayContact) {

@@ -10,6 +10,7 @@ use std::collections::BinaryHeap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gullwing_protocol::directory::{DirectoryView, GuardHalf, OperatorClass, RelayEntry, RelayIndex};
 use gullwing_protocol::hash::compute_hash;
+use gullwing_protocol::signature::AccountId;
 use gullwing_protocol::time::Timestamp;
 use gullwing_runtime::store::{Store, StoreError, Table};
 use itertools::Itertools as _;
@@ -18,7 +19,7 @@ use rand::rngs::StdRng;
 use siphasher::sip::SipHasher24;
 
 use crate::circuit_id::CircuitId;
-use crate::guard_set::GuardSet;
+use crate::guard_set::{GuardSet, has_receive_halves};
 use crate::timers::Timers;
 
 pub(crate) const SAMPLES: Table<(), Samples> = Table::backed_up("relay_samples");
@@ -198,19 +199,33 @@ impl Samples {
         let guards: Vec<_> =
             sets.flat_map(|set| self.get_guards(directory, set).into_iter().take(PRIMARY_GUARD_COUNT)).collect();
         let guard_operators: Vec<_> = get_entries(directory, &guards).map(|guard| guard.operator).collect();
+        let half_operators = self.list_receive_half_operators(directory, id.guard_set.class);
         let put_opening = directory.parameters().calendar.get_put_opening(id.key.epoch());
         let ranking_key = compute_hash("gullwing/v1/middle-rank", &(self.secret, id));
         let get_penalty =
             &|relay: &RelayEntry| match guard_operators.iter().position(|&operator| operator == relay.operator) {
+                _ if half_operators.contains(&relay.operator) => 3,
                 None => 0,
                 Some(PRIMARY_GUARD_COUNT..) => 1,
                 Some(_) => 2,
             };
-        let middles = (0..=2).flat_map(|penalty| {
+        let middles = (0..=3).flat_map(|penalty| {
             rank_relays(directory, id.guard_set.class, ranking_key, move |time| time <= put_opening)
                 .filter(move |relay| get_penalty(relay) == penalty)
         });
         middles.unique_by(|relay| relay.operator).take(length).map(|relay| relay.index).collect()
+    }
+
+    /// Returns the operators of the first guard of each half of a receive `class`, if it is divided. As a middle, either
+    /// would see both halves of a conversation, and the placement group of its own client.
+    fn list_receive_half_operators(&mut self, directory: &DirectoryView, class: OperatorClass) -> Vec<AccountId> {
+        if !has_receive_halves(directory, class) {
+            return Vec::new();
+        }
+        let mut find_first_guard = |set| get_entries(directory, &self.get_guards(directory, set)).next();
+        let first_guard = find_first_guard(GuardSet::new(class, GuardHalf(false)));
+        let other_guard = first_guard.and_then(|guard| find_first_guard(GuardSet::new_half(class, !guard.guard_half)));
+        first_guard.into_iter().chain(other_guard).map(|guard| guard.operator).collect()
     }
 
     fn get_guard_sample(&mut self, set: GuardSet) -> &mut GuardSample {

@@ -299,7 +299,7 @@ fn the_requests_of_a_poll_send_their_authorization_once_and_a_cell_has_at_most_1
         MailboxAuthorization { epoch: Epoch(1), address: MailboxAddress([2; _]), signature: Signature([3; _]) };
     let build_request = |index: u8| {
         let form = if index < 3 { FragmentForm::Compact } else { FragmentForm::Proof(ProofNonce([index; _])) };
-        Request::FetchFirstPage { authorization: authorization.clone(), min_page_length: 1, form }
+        Request::FetchFirstPage { authorization: authorization.clone(), cover: Default::default(), form }
     };
     for (request_count, expected) in [(1, vec![252]), (3, vec![354]), (5, vec![464]), (14, vec![932, 252])] {
         assert_eq!(measure_cell_lengths(&Vec::from_iter((0..request_count).map(build_request))), expected);

@@ -57,6 +57,6 @@ fn a_phone_that_follows_the_revocation_log_stays_within_its_byte_budget() {
 #[test]
 fn a_follower_stays_within_its_byte_budget_and_dials_rarely_in_an_outage() {
     let report = measure_follower(&parse_options("--without-cover"), 1).unwrap();
-    assert!(report.total_bytes <= 1_350_000, "{report:?}");
+    assert!(report.total_bytes <= 1_690_000, "{report:?}");
     assert!(report.connections_per_minute.values().all(|&rate| rate <= 6.0), "{report:?}");
 }

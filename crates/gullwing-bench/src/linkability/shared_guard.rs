@@ -64,7 +64,7 @@ pub struct SharedGuardReport {
     findings: Vec<Finding>,
 }
 
-/// Runs the networks in parallel. Each defence affects the guards of one direction only.
+/// Runs the networks in parallel. The control has neither guard halves nor cover.
 pub fn measure_shared_guards(options: SharedGuardOptions) -> anyhow::Result<SharedGuardReport> {
     let (undefended, defended) = rayon::join(|| run_experiment(&options, false), || run_experiment(&options, true));
     Ok(SharedGuardReport { options, findings: [undefended?, defended?].concat() })
@@ -122,6 +122,20 @@ fn evaluate_guards(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shared_receive_guard_pairs_correspondents_no_better_than_chance() {
+        let options = SharedGuardOptions {
+            seed_count: 2,
+            relay_count: 24,
+            pair_count: 24,
+            epoch_count: 3,
+            population: Population::Following,
+            confirm: false,
+        };
+        let [_, Finding { outcome, .. }] = run_experiment(&options, true).unwrap();
+        assert!(outcome.trial_count >= 20 && outcome.success_rate < outcome.chance_rate + 0.1, "{outcome:?}");
+    }
 
     #[test]
     fn a_guard_cannot_tell_cover_from_real_deliveries() {

@@ -97,7 +97,7 @@ fn a_shared_guard_is_an_expected_failure_until_it_exceeds_its_known_advantage() 
 
 #[test]
 #[should_panic(expected = "a shared guard pairs correspondents")]
-fn a_shared_receive_guard_pairs_correspondents_no_better_than_chance() {
+fn no_guard_of_a_small_network_pairs_correspondents_with_two_mailboxes() {
     let findings = run_small_experiments(Population::MailboxesFollowing, 24, &[None]);
     let is_regression = |finding: &Finding| finding.goal == Goal::SenderToRecipient && finding.is_violation;
     assert!(!findings.iter().any(is_regression), "the known advantage is exceeded: {findings:?}");

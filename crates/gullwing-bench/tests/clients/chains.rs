@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{Fixture, TIMEOUT, run_all_seeds};
+use crate::fixture::{Fixture, TIMEOUT, run_all_seeds, run_without_halves};
 
 /// It exceeds the interval below which a poll asks one holder.
 const POLL_INTERVAL: Duration = Duration::from_secs(20);
@@ -102,15 +102,18 @@ fn an_empty_poll_takes_four_cells_beyond_the_middle() {
 
 #[test]
 fn one_poll_delivers_although_two_holders_drop_every_chain_and_response() {
-    run_all_seeds(async |mut fixture| {
+    let poll_past_two_holders = async |mut fixture: Fixture, max_duration_ms| {
         let holders = prepare_routine_polls(&fixture).await;
         fixture.save_text("text", TIMEOUT).await;
         let honest = holders[fixture.world.fork_rng().random_range(0..3)];
         record_cells(&fixture, move |route, cell| {
             get_storage_tag(cell).is_some() && holders.contains(&route.source) && route.source != honest
         });
-        assert_eq!(count_deliveries(&fixture, 3000).await, 1);
-    });
+        assert_eq!(count_deliveries(&fixture, max_duration_ms).await, 1);
+    };
+    run_without_halves(async |fixture| poll_past_two_holders(fixture, 3000).await);
+    // A message of the second half takes a connection and two fetches, which each wait for those holders.
+    run_all_seeds(async |fixture| poll_past_two_holders(fixture, 500 + 2 * 3000).await);
 }
 
 #[test]
@@ -136,7 +139,7 @@ fn a_holder_that_drops_chains_moves_the_circuit_to_no_other_middle_or_guard() {
 
 #[test]
 fn a_holder_that_drops_a_chain_and_responds_just_before_the_notice_moves_no_circuit() {
-    run_all_seeds(async |mut fixture| {
+    run_without_halves(async |mut fixture| {
         let liar = prepare_routine_polls(&fixture).await[0];
         assert_eq!(count_deliveries(&fixture, 2000).await, 0);
         fixture.save_text("text", TIMEOUT).await;
@@ -189,7 +192,7 @@ fn a_middle_finds_the_holder_that_has_broken_a_chain() {
 #[test]
 fn a_delivery_takes_two_requests_and_pays_every_holder_even_if_its_conditional_requests_are_dropped() {
     for drops_conditional_requests in [false, true] {
-        run_all_seeds(async |fixture| {
+        run_without_halves(async |fixture| {
             let holders = prepare_routine_polls(&fixture).await;
             fixture.save_text("text", TIMEOUT).await;
             let log = record_cells(&fixture, move |route, cell| {

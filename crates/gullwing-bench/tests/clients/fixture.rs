@@ -28,7 +28,16 @@ pub struct Fixture {
 
 /// Runs `test` with every seed, each on its own thread, which is named after the seed.
 pub fn run_all_seeds(test: impl AsyncFn(Fixture) + Sync) {
-    let run_seed = |seed| run_simulation(seed, async { test(Fixture::start(seed).await).await });
+    run_seeds(true, test);
+}
+
+/// Like [`run_all_seeds`], with all operators in one half, so that each poll is a single fetch.
+pub fn run_without_halves(test: impl AsyncFn(Fixture) + Sync) {
+    run_seeds(false, test);
+}
+
+fn run_seeds(has_guard_halves: bool, test: impl AsyncFn(Fixture) + Sync) {
+    let run_seed = |seed| run_simulation(seed, async { test(Fixture::start(seed, has_guard_halves).await).await });
     let failed_seeds: Vec<_> = std::thread::scope(|scope| {
         let spawn_thread = |seed| {
             let find_failure = move || catch_unwind(AssertUnwindSafe(|| run_seed(seed))).is_err().then_some(seed);
@@ -41,9 +50,10 @@ pub fn run_all_seeds(test: impl AsyncFn(Fixture) + Sync) {
 }
 
 impl Fixture {
-    async fn start(seed: u64) -> Self {
+    async fn start(seed: u64, has_guard_halves: bool) -> Self {
         let parameters = Parameters { group_count: 36, ..Parameters::new(Calendar::new(Timestamp(DAY_MS), DAY_MS)) };
-        let mut world = World::new(&WorldPlan::new(seed, parameters, RELAY_COUNT, 2)).unwrap();
+        let plan = WorldPlan { has_guard_halves, ..WorldPlan::new(seed, parameters, RELAY_COUNT, 2) };
+        let mut world = World::new(&plan).unwrap();
         world.start_all_machines();
         sleep(Duration::from_secs(2)).await;
         let [alice, bob] = [0, 1].map(|index| world.get_client(index).unwrap());

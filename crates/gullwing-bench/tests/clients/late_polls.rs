@@ -84,11 +84,16 @@ fn find_device(route: Route) -> Option<(u32, Machine)> {
     }
 }
 
-/// Returns a network in which the devices have their connections and their waiting messages.
+/// Returns a network in which the devices have their connections and their waiting messages. Each poll is a single fetch,
+/// as around the rollover.
 async fn start_world() -> (World, Vec<Client>) {
+    start_world_with_halves(false).await
+}
+
+async fn start_world_with_halves(has_guard_halves: bool) -> (World, Vec<Client>) {
     let parameters = Parameters { group_count: 36, ..Parameters::new(Calendar::new(Timestamp(DAY_MS), DAY_MS)) };
     let mut plan = WorldPlan::new(1, parameters, RELAY_COUNT, DEVICE_COUNT + 1);
-    plan.routing_options.mean_cover_interval = None;
+    (plan.routing_options.mean_cover_interval, plan.has_guard_halves) = (None, has_guard_halves);
     let mut world = World::new(&plan).unwrap();
     world.start_all_machines();
     sleep(Duration::from_secs(10)).await;
@@ -281,9 +286,9 @@ fn a_device_whose_guards_are_all_late_dials_few_of_them() {
 }
 
 /// Returns the sorted durations until a delivery, with 1% loss and up to 20 ms of jitter on every link.
-fn measure_lossy_deliveries(round_count: usize) -> Vec<Duration> {
+fn measure_lossy_deliveries(round_count: usize, has_guard_halves: bool) -> Vec<Duration> {
     run_simulation(1, async {
-        let (mut world, devices) = start_world().await;
+        let (mut world, devices) = start_world_with_halves(has_guard_halves).await;
         let (sender, durations) = (world.get_client(DEVICE_COUNT).unwrap(), Arc::<Mutex<Vec<Duration>>>::default());
         join_all(devices.iter().map(poll_mailbox)).await;
         let mut rng = world.fork_rng();
@@ -314,12 +319,21 @@ fn measure_lossy_deliveries(round_count: usize) -> Vec<Duration> {
 
 #[test]
 fn delivers_99_percent_within_one_and_a_half_seconds_despite_loss() {
+    assert_lossy_deliveries(false, Duration::from_millis(1500));
+}
+
+#[test]
+fn a_second_fetch_adds_under_half_a_second_despite_loss() {
+    assert_lossy_deliveries(true, Duration::from_millis(2000));
+}
+
+fn assert_lossy_deliveries(has_guard_halves: bool, max_p99: Duration) {
     let round_count = 50;
-    let durations = measure_lossy_deliveries(round_count);
+    let durations = measure_lossy_deliveries(round_count, has_guard_halves);
     let percentiles = [500, 950, 990, 999].map(|permille| durations[durations.len() * permille / 1000]);
     println!("p50, p95, p99 and p99.9: {percentiles:?}");
     assert_eq!(durations.len(), round_count * DEVICE_COUNT as usize / 4);
-    assert!(percentiles[2] <= Duration::from_millis(1500), "percentiles={percentiles:?}");
+    assert!(percentiles[2] <= max_p99, "percentiles={percentiles:?}");
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod fixture;
 mod follower;
 mod late_polls;
 mod outages;
+mod receive_halves;
 mod relay_failures;
 mod revocations;
 mod send_tail;

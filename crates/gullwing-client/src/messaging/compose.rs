@@ -1,6 +1,6 @@
 //! The envelopes of a queued message, and the records of their seal and their save.
 
-use gullwing_protocol::envelope::{SealError, SealInput, has_room_for_route, seal_envelope};
+use gullwing_protocol::envelope::{SealError, SealInput, has_room_for_route, seal_envelope_for_half};
 use gullwing_protocol::fragment::Fragment;
 use gullwing_protocol::identity::VouchedStream;
 use gullwing_protocol::message::{
@@ -250,6 +250,7 @@ impl PreparedMessage {
             compute_placement_group(epoch, &recipient.derive_address(network_id, epoch), parameters.group_count);
         let advertised_key = destination.key_chain.advertise_key(epoch).filter(|_| !destination.is_route_withheld);
         let (recipient_id, route_proof) = destination.compute_recipient_fields();
+        let receive_half = destination.derive_receive_half(epoch);
         let seal_part = |(part, token): (&MessagePart, _)| {
             let input = SealInput {
                 network_id,
@@ -266,7 +267,7 @@ impl PreparedMessage {
                 recipient_key: destination.recipient_key,
                 part: &MessagePart { sent_at, ..part.clone() },
             };
-            seal_envelope(&input, token, &mut rng)
+            seal_envelope_for_half(&input, Some(receive_half), token, &mut rng)
         };
         self.parts.iter().zip(tokens).map(seal_part).collect()
     }

@@ -8,6 +8,7 @@ use gullwing_protocol::identity::{Certificate, Credentials, IdentityId, Revocati
 use gullwing_protocol::key_chain::{AdvertisedKey, KeyChain};
 use gullwing_protocol::mailbox::{MailboxKeys, MailboxSecret};
 use gullwing_protocol::message::MessageId;
+use gullwing_protocol::time::Epoch;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 use rand::RngExt as _;
@@ -68,6 +69,10 @@ impl Destination {
 
     pub(crate) fn derive_guard_half(&self) -> GuardHalf {
         self.sender_secret.derive_guard_half(&self.recipient)
+    }
+
+    pub(crate) fn derive_receive_half(&self, epoch: Epoch) -> GuardHalf {
+        self.sender_secret.derive_receive_half(&self.recipient, epoch)
     }
 }
 

@@ -70,7 +70,7 @@ async fn create_absent_user(day_count: usize) -> (TestNetwork, User, Vec<String>
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_guard_serves_each_poll_across_rollovers_and_grace_periods() {
+async fn one_guard_per_half_serves_each_poll_across_rollovers_and_grace_periods() {
     for mode in [Routine, Full] {
         let (network, alice, bob) = create_conversation();
         for poll_count in 1..=90 {
@@ -78,7 +78,10 @@ async fn one_guard_serves_each_poll_across_rollovers_and_grace_periods() {
             sleep(HOUR * 3 / 4).await;
             network.publish_directory(&[]);
             let report = poll_until_wait(&network, &bob, mode).await.unwrap();
-            assert_eq!(network.lock().connections.len(), 1);
+            let relays = &network.genesis.directory.relays;
+            let guards = network.lock().connections.iter().map(|guard| &relays[guard.0 as usize]).collect_vec();
+            assert!(guards.iter().map(|guard| guard.class).all_equal(), "{guards:?}");
+            assert!(guards.iter().map(|guard| guard.guard_half.0).all_unique(), "{guards:?}");
             assert!(
                 report.retry_deadline.is_none() && report.delivered.len() == 1,
                 "{mode:?}: poll_count={poll_count}"
@@ -252,11 +255,15 @@ async fn check_mailbox_separation(has_gaps: bool, seed: u64) {
     }
     let _result = poll_until_wait(&network, &bob, Full).await;
     let observations = std::mem::take(&mut network.lock().nodes.observations);
+    let addresses = std::mem::take(&mut network.lock().nodes.storage.fetched_addresses);
+    assert!(addresses.values().all(|addresses| addresses.len() == 1), "seed={seed}");
     let contacts = observations.iter().flat_map(|observation| {
-        let relays = observation.destinations.iter().copied().chain([Destination::Relay(observation.middle)]);
-        relays.map(|relay| (relay, observation.channel_ids.last()))
+        observation.destinations.iter().map(|destination| match destination {
+            Destination::Relay(relay) => (observation.middle, &addresses[relay]),
+            other => panic!("a poll has asked {other:?}"),
+        })
     });
-    assert!(contacts.collect::<BTreeSet<_>>().iter().tuple_windows().all(|(first, second)| first.0 != second.0));
+    assert!(contacts.collect::<BTreeSet<_>>().iter().map(|(middle, _)| middle).all_unique(), "seed={seed}");
     let report = bob.run_poll(Full).await;
     assert!(report.is_complete, "seed={seed}");
     // A mailbox whose holders are deferred is read last.

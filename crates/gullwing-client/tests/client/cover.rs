@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::network::{HOUR, TestNetwork};
 use crate::storage::StorageFault;
-use crate::user::{User, create_conversation};
+use crate::user::{User, create_conversation, create_conversation_on};
 
 fn take_cover_count(network: &TestNetwork) -> usize {
     std::mem::take(&mut network.lock().nodes.storage.cover_acknowledgement_count) / 5
@@ -37,7 +37,7 @@ async fn fetches_each_cover_envelope_once_across_restarts_and_reports_none() {
 #[tokio::test(start_paused = true)]
 async fn real_envelopes_replace_cover_envelopes() {
     for message_count in [0, 3] {
-        let (network, alice, bob) = create_conversation();
+        let (network, alice, bob) = create_conversation_on(TestNetwork::without_halves());
         network.lock().nodes.storage.serves_cover = true;
         for _ in 0..message_count {
             // Both kinds of acknowledgement must then be repeated with an authorization.
@@ -47,6 +47,22 @@ async fn real_envelopes_replace_cover_envelopes() {
         assert_eq!(bob.receive_texts(Routine).await.len(), message_count);
         assert_eq!(take_cover_count(&network) + message_count, 8);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_halves_together_get_one_page_of_cover() {
+    let mut divided_count = 0;
+    for seed in 0..8 {
+        let network = TestNetwork::new();
+        network.lock().nodes.storage.serves_cover = true;
+        let user = User::new(&network, seed);
+        sleep(10 * HOUR).await;
+        user.run_poll(Routine).await;
+        assert_eq!(take_cover_count(&network), 8, "seed={seed}");
+        let guards = BTreeSet::from_iter(network.lock().nodes.observations.iter().map(|observation| observation.guard));
+        divided_count += usize::from(guards.len() == 2);
+    }
+    assert!(divided_count >= 4, "divided_count={divided_count}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,7 +116,7 @@ async fn cover_adds_no_relay_to_a_full_poll_of_many_epochs() {
 async fn withheld_responses_cause_the_same_fetches_for_cover_as_for_a_message() {
     let mut fetch_counts = Vec::new();
     for has_message in [false, true] {
-        let (network, alice, bob) = create_conversation();
+        let (network, alice, bob) = create_conversation_on(TestNetwork::without_halves());
         network.lock().nodes.storage.serves_cover = !has_message;
         network.set_silent_relays(&alice.save_text("bob", "hello").await[2..]);
         network.lock().nodes.fragments.retain(|_, _| has_message);
@@ -128,7 +144,7 @@ async fn a_fallback_does_not_request_the_cover_pushes_again() {
 async fn the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message() {
     let mut fetch_counts = Vec::new();
     for has_message in [false, true] {
-        let (network, alice, bob) = create_conversation();
+        let (network, alice, bob) = create_conversation_on(TestNetwork::without_halves());
         network.lock().nodes.storage.serves_cover = !has_message;
         network.set_silent_relays(&alice.save_text("bob", "hello").await[2..]);
         network.lock().nodes.fragments.retain(|_, _| has_message);

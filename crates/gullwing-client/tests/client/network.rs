@@ -195,6 +195,15 @@ impl TestNetwork {
 
     /// Like [`Self::with_parameters`], with `relay_count` relays.
     pub fn with_relay_count(relay_count: u16, change_parameters: impl FnOnce(&mut Parameters)) -> Self {
+        Self::create(relay_count, true, change_parameters)
+    }
+
+    /// Like [`Self::new`], with all operators in one half, so that a recipient has one guard at a time.
+    pub fn without_halves() -> Self {
+        Self::create(RELAY_COUNT.into(), false, |_| {})
+    }
+
+    fn create(relay_count: u16, has_halves: bool, change_parameters: impl FnOnce(&mut Parameters)) -> Self {
         let (relays, relay_secrets): (Vec<_>, Vec<_>) = (0..relay_count).map(build_node).unzip();
         let ((issuer, issuer_secret), (validator, _)) = (build_node(relay_count), build_node(relay_count + 1));
         let calendar = Calendar::new(Timestamp(0), DAY.as_millis() as u64);
@@ -214,7 +223,9 @@ impl TestNetwork {
             issuers: vec![FoundingIssuer { node: issuer, keys, escrow: 1000, balance: 0 }],
             treasury: 0,
         };
-        let genesis = Arc::new(build_genesis(plan).unwrap());
+        let mut genesis = build_genesis(plan).unwrap();
+        genesis.directory.relays.iter_mut().for_each(|relay| relay.guard_half.0 &= has_halves);
+        let genesis = Arc::new(genesis);
         let state = NetworkState {
             faults: Faults::default(),
             nodes: Nodes::new(DirectoryView::from_genesis(&genesis), relay_secrets, issuer_secret),

@@ -119,14 +119,21 @@ async fn an_evicted_follower_moves_to_its_next_guard() {
         user.suspend();
         network.lock().faults.link_lifetimes.insert(guard, Duration::from_secs(5));
         let guards = list_follower_connections(&network, &user, Duration::from_mins(MEASURED_MINUTES)).await;
-        assert!(guards.len() == 2 && guards[0] == guard && guards[1] != guard, "seed={seed}, guards={guards:?}");
+        // The second guard is that of the other half.
+        assert!(
+            guards.len() == 3 && guards[0] == guard && !guards[1..].contains(&guard),
+            "seed={seed}, guards={guards:?}"
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_every_guard_evicts_dials_within_the_budget_and_receives() {
-    for (lifetime_s, mailbox_count) in [(2, 1), (2, 8), (5, 1), (15, 8), (130, 1)] {
-        let (network, alice, bob) = create_conversation();
+    let cases = [(2, 1), (2, 8), (5, 1), (15, 8), (130, 1)];
+    for ((lifetime_s, mailbox_count), has_halves) in itertools::iproduct!(cases, [false, true]) {
+        let network = if has_halves { TestNetwork::new() } else { TestNetwork::without_halves() };
+        let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
+        alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
         alice.mint_tokens(1);
         (1..mailbox_count).for_each(|index| _ = bob.create_mailbox(&format!("mailbox-{index}")).unwrap());
         let relays = network.genesis.directory.relays.iter();
@@ -143,9 +150,22 @@ async fn a_follower_that_every_guard_evicts_dials_within_the_budget_and_receives
         let case = format!("lifetime_s={lifetime_s}, mailbox_count={mailbox_count}, guards={guards:?}");
         assert!(guards.len() as u64 <= 4 * MEASURED_MINUTES, "{case}");
         // An eviction neither enlarges the sample, nor moves a link that has lasted.
-        assert_eq!(BTreeSet::from_iter(guards).len(), if lifetime_s < 120 { 5 } else { 1 }, "{case}");
+        let (guard_count, expected_count) = (BTreeSet::from_iter(guards).len(), if lifetime_s < 120 { 5 } else { 1 });
+        assert!((expected_count..=expected_count << u8::from(has_halves)).contains(&guard_count), "{case}");
         assert_eq!(bob.list_received_texts(), ["text"], "{case}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_only_its_second_half_evicts_dials_within_the_budget() {
+    let (network, _, bob) = create_conversation();
+    let guard = list_follower_connections(&network, &bob, Duration::from_secs(5)).await[0];
+    bob.suspend();
+    let relays = &network.genesis.directory.relays;
+    let other_half = relays.iter().filter(|relay| relay.guard_half != relays[guard.0 as usize].guard_half);
+    network.lock().faults.link_lifetimes = other_half.map(|relay| (relay.index, Duration::from_secs(2))).collect();
+    let guards = list_follower_connections(&network, &bob, Duration::from_mins(MEASURED_MINUTES)).await;
+    assert!(guards.len() as u64 <= 4 * MEASURED_MINUTES, "guards={guards:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,8 @@ use gullwing_protocol::hint::HintStatus;
 use gullwing_protocol::mailbox::MailboxAddress;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord, verify_stored_receipt};
 use gullwing_protocol::request::{
-    FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, MailboxAuthorization, Refusal, Request, Response, StoreState,
+    FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, MailboxAuthorization, OTHER_HALF_START, Refusal, Request,
+    Response, StoreState,
 };
 use gullwing_protocol::time::{Epoch, Timestamp};
 use gullwing_protocol::token::TokenId;
@@ -69,6 +70,7 @@ pub struct StorageState {
     /// The fetches that asked for manifests.
     pub full_fetch_count: usize,
     pub fetched_epochs: BTreeMap<RelayIndex, BTreeSet<Epoch>>,
+    pub fetched_addresses: BTreeMap<RelayIndex, BTreeSet<MailboxAddress>>,
     /// Whether the relays pad pages. Without that, request counts are exact.
     pub serves_cover: bool,
     pub cover_acknowledgement_count: usize,
@@ -173,6 +175,7 @@ impl Nodes {
         self.storage.cover_push_forms.extend(cover.list_pushes().map(|_| form));
         self.storage.full_fetch_count += usize::from(form == FragmentForm::Full);
         self.storage.fetched_epochs.entry(relay).or_default().insert(mailbox.epoch);
+        self.storage.fetched_addresses.entry(relay).or_default().insert(mailbox.address);
         let stored = self
             .fragments
             .entry(relay)
@@ -186,6 +189,9 @@ impl Nodes {
         let mut page: Vec<_> = remainder.by_ref().take(limit).cloned().collect();
         page.retain(|fragment| compute_token_id(fragment).0[0] <= last_byte);
         let mut next_start = remainder.next().map(compute_token_id).map(TokenPrefix::from);
+        if cover.filter().filter_page(&mut page) {
+            next_start = Some(OTHER_HALF_START);
+        }
         match self.storage.faults.get(&relay) {
             Some(StorageFault::ReturnsEmptyPages) => (page, next_start) = (Vec::new(), None),
             Some(StorageFault::CorruptsFragments) => page.iter_mut().for_each(|fragment| fragment.data[0] ^= 1),

@@ -61,7 +61,10 @@ impl Deref for User {
 
 /// Returns a network with Alice, who has the contact `bob`, and Bob.
 pub fn create_conversation() -> (TestNetwork, User, User) {
-    let network = TestNetwork::new();
+    create_conversation_on(TestNetwork::new())
+}
+
+pub fn create_conversation_on(network: TestNetwork) -> (TestNetwork, User, User) {
     let (alice, bob) = (User::new(&network, 1), User::new(&network, 2));
     alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
     (network, alice, bob)

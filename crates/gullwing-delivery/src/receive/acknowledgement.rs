@@ -24,6 +24,7 @@ pub(super) const COVER_TOKEN_ID: TokenId = TokenId([u8::MAX; 32]);
 type AcknowledgementKey = (EnvelopeId, RelayIndex);
 
 /// What the client owes one relay for one envelope.
+#[derive(Clone)]
 pub(crate) struct Acknowledgement {
     pub envelope_id: EnvelopeId,
     pub relay: RelayIndex,

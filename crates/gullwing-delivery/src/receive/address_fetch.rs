@@ -7,6 +7,7 @@ mod compact;
 mod cursor;
 mod deferred_work;
 mod failure;
+mod halves;
 mod incomplete_cause;
 mod interrupted_searches;
 mod paging;
@@ -38,6 +39,8 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::acknowledgement_queue::AcknowledgementQueue;
+use self::halves::Halves;
+pub(super) use self::halves::receive_pushes;
 use self::interrupted_searches::InterruptedSearches;
 use self::range_window::RangeWindow;
 use self::revocations::LogUpdate;
@@ -77,6 +80,7 @@ pub(crate) struct AddressFetch<'a> {
     /// The repair time from which the departures of `plan` are.
     planned_repair_time: Option<Timestamp>,
     exchange: Exchange,
+    halves: Halves<'a>,
     sources: Vec<FetchSource>,
     range_window: RangeWindow,
     /// Present while the listing waits for stored acknowledgements, which it does at most until then.
@@ -128,10 +132,14 @@ impl<'a> AddressFetch<'a> {
             direction: Direction::Receive,
             address: plan.key.address(),
         };
-        let mut exchange = match forwarding_phase {
+        let exchange = match forwarding_phase {
             Some(phase) => receiver.router().open_exchange_in_phase(circuit_key, phase),
             None => receiver.router().open_exchange(circuit_key),
         };
+        Self::new(receiver, plan, exchange, reply_phase)
+    }
+
+    fn new(receiver: &'a Receiver<'a>, plan: Plan, mut exchange: Exchange, reply_phase: ReplyPhase) -> Self {
         exchange.set_priority(plan.get_priority());
         Self {
             receiver,
@@ -141,6 +149,7 @@ impl<'a> AddressFetch<'a> {
             plan,
             opened_at: Instant::now(),
             exchange,
+            halves: Halves::default(),
             reply_phase,
             sources: Vec::new(),
             range_window: RangeWindow::default(),
@@ -168,9 +177,11 @@ impl<'a> AddressFetch<'a> {
         self.exchange.get_overlap(relay)
     }
 
-    /// Fetches, commits and acknowledges what the relays hold now.
-    pub(super) async fn fetch_messages(&mut self, limit: TimeLimit) -> Result<(), StoreError> {
-        self.sink.start_listing();
+    /// Fetches, commits and acknowledges what the relays serve on its own circuit.
+    async fn list_envelopes(&mut self, limit: TimeLimit) -> Result<(), StoreError> {
+        if !self.halves.is_push_only {
+            self.sink.start_listing();
+        }
         self.wait_for_other_backlog(limit.deadline).await;
         self.load_pending_fragments();
         let cursor = self.receiver.store().read(|transaction| LISTING_CURSORS.get(transaction, &self.plan.address))?;
@@ -230,7 +241,7 @@ impl<'a> AddressFetch<'a> {
 
     /// Handles the pushes of a subscription until `end` completes. Returns earlier if the link is lost or an envelope
     /// stays incomplete, since both call for a new fetch.
-    pub(crate) async fn receive_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
+    async fn receive_own_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
         let (pending_count, mut end) = (self.plan.progress.pending.len(), pin!(end));
         while self.plan.is_subscription() && self.plan.progress.pending.len() <= pending_count {
             let event = tokio::select! {
@@ -289,7 +300,8 @@ impl<'a> AddressFetch<'a> {
             }
             let stall_time = self.get_stall_time().filter(|_| next_search.is_none());
             let is_blocking = stall_time.is_some_and(|time| time <= now) && self.receiver.poll_gate.has_blocked_poll();
-            if now >= deadline || is_renewal_due || is_idle || is_blocking {
+            let hand_off_time = self.get_hand_off_time();
+            if now >= deadline.min(hand_off_time.unwrap_or(deadline)) || is_renewal_due || is_idle || is_blocking {
                 break;
             }
             let batch_time = self.acknowledgements.get_batch_time(now);
@@ -309,6 +321,7 @@ impl<'a> AddressFetch<'a> {
                 batch_time,
                 self.listing_time,
                 gate_check_time,
+                hand_off_time,
                 self.get_fallback_time(now, deadline),
                 is_busy.then_some(now),
             ];
@@ -329,12 +342,16 @@ impl<'a> AddressFetch<'a> {
         self.save_unfinished_manifests()?;
         self.abandon_unverified_envelopes();
         self.restart_resumed_listing();
-        self.sink.end_listing();
+        if !self.expects_other_half() {
+            self.sink.end_listing();
+        }
         (self.backlog_guard, self.listing_time) = (None, None);
         self.finished_envelopes.clear();
         // A pushed envelope is treated like cover, even after a backlog.
         self.sources.iter_mut().for_each(|source| source.has_backlog = false);
-        if saved_deferral.is_none() || saved_deferral != self.plan.deferral {
+        // A partial fetch does not complete a deferral that has ended.
+        let may_save_deferral = self.plan.deferral.is_some() || !self.is_partial();
+        if may_save_deferral && (saved_deferral.is_none() || saved_deferral != self.plan.deferral) {
             self.save_deferral()?;
         }
         self.save_progress()
@@ -390,21 +407,11 @@ impl<'a> AddressFetch<'a> {
         source.unknown_key_ids.extend((result == Err(Rejection::UnknownIssuerKey)).then_some(key_id));
     }
 
-    fn assign_cover(&mut self) -> Result<(), StoreError> {
-        let cover = cover::plan_cover(self.receiver, &self.plan)?;
-        // Cover is collected from all its holders like a message, and is not worth a request to an overlapping relay.
-        let mut holders = self.sources.iter().filter(|source| source.is_first_choice);
-        if holders.all(|source| !source.is_deferred() && self.get_overlap(source.relay).is_none()) {
-            self.sources.iter_mut().filter(|source| source.is_first_choice).for_each(|source| source.cover = cover);
-        }
-        Ok(())
-    }
-
     fn handle_cover_fragment(&mut self, relay: RelayIndex, fragment: &CoverFragment) {
         if let Some(source) =
             self.sources.iter().find(|source| source.relay == relay && source.cover.includes(fragment))
         {
-            let id = cover::compute_envelope_id(&self.plan, fragment);
+            let id = cover::compute_envelope_id(&self.plan, self.halves.cover_half, fragment);
             self.assembler.add_cover_fragment(relay, id, get_search_start(&self.plan, source, TokenPrefix::MIN));
         }
     }
@@ -523,6 +530,7 @@ impl<'a> AddressFetch<'a> {
         };
         self.sources.iter().any(FetchSource::is_responsive)
             || self.is_resuming()
+            || self.expects_other_half()
             || self.listing_time.is_some()
             || (!self.has_enough_responses() && may_be_delayed())
     }
@@ -549,9 +557,10 @@ impl<'a> AddressFetch<'a> {
         self.has_enough_responses() && self.has_settled_envelopes()
     }
 
-    /// Returns whether every listed envelope is delivered and erased, or reported as pending.
+    /// Returns whether no envelope is omitted, and every listed one is delivered and erased, or reported as pending.
     fn has_settled_envelopes(&self) -> bool {
-        !self.assembler.has_overflowed()
+        !self.is_partial()
+            && !self.assembler.has_overflowed()
             && !self.has_unreported_envelopes
             && !self.has_unerased_envelope(false)
             && self.list_envelope_lookups().next().is_none()

@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gullwing_protocol::cover::{CoverFragment, CoverRequest};
+use gullwing_protocol::cover::{CoverFragment, CoverRequest, MAX_PADDED_PAGE_LENGTH};
+use gullwing_protocol::directory::GuardHalf;
 use gullwing_protocol::fragment::EnvelopeId;
 use gullwing_protocol::hash::compute_hash;
 use gullwing_protocol::time::Timestamp;
@@ -42,26 +43,55 @@ pub(super) fn sample_exponential_delay(rng: &mut StdRng, mean: Duration) -> Dura
     Duration::try_from_secs_f64(mean.as_secs_f64() * factor).unwrap_or(Duration::MAX)
 }
 
-/// Returns the ascending arrival times of the address of `plan`. Deriving them makes them survive restarts.
-fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = Timestamp> + use<> {
+/// The arrivals of one fetch: the delay of each, which is zero if it is due, and its receive half.
+#[derive(Clone, Default)]
+pub(super) struct CoverPlan(Vec<(Duration, GuardHalf)>);
+
+impl CoverPlan {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn has_due_envelope(&self, half: GuardHalf) -> bool {
+        self.0.contains(&(Duration::ZERO, half))
+    }
+
+    /// Returns the request for the arrivals within `push_duration` of `half`, or of both.
+    pub(super) fn build_request(&self, half: Option<GuardHalf>, push_duration: Duration) -> CoverRequest {
+        let delays = self.0.iter().filter(|arrival| half.is_none_or(|half| half == arrival.1)).map(|arrival| arrival.0);
+        let delays = delays.take_while(|&delay| delay <= push_duration);
+        CoverRequest::new(delays.clone().filter(Duration::is_zero).count(), delays.filter(|delay| !delay.is_zero()))
+    }
+}
+
+/// Returns the ascending arrival times of the address of `plan`, with their halves. A burst has one half, as the messages
+/// of one contact do. Deriving them makes them survive restarts.
+fn list_arrivals(plan: &Plan, mean_interval: Duration) -> impl Iterator<Item = (Timestamp, GuardHalf)> + use<> {
     let (calendar, epoch) = (plan.directory.parameters().calendar, plan.address.epoch);
     let mut rng = StdRng::from_seed(compute_hash("gullwing/v1/cover-schedule", &(&plan.secrets.secret, epoch)));
     let mean_burst_gap = mean_interval.div_f64(1.0 - FOLLOW_UP_PROBABILITY);
     // The first gap is a long one, or a third of all mailboxes would have an arrival right after the rollover.
-    let (mut offset, mut mean_gap) = (Duration::ZERO, mean_burst_gap);
+    let (mut offset, mut mean_gap, mut half) = (Duration::ZERO, mean_burst_gap, GuardHalf(rng.random()));
     std::iter::from_fn(move || {
         offset = offset.saturating_add(sample_exponential_delay(&mut rng, mean_gap));
-        mean_gap = if rng.random_bool(FOLLOW_UP_PROBABILITY) { MEAN_FOLLOW_UP_DELAY } else { mean_burst_gap };
-        (offset < calendar.epoch_duration()).then(|| calendar.get_start(epoch) + offset)
+        let arrival = (offset < calendar.epoch_duration()).then(|| (calendar.get_start(epoch) + offset, half));
+        (mean_gap, half) = match rng.random_bool(FOLLOW_UP_PROBABILITY) {
+            true => (MEAN_FOLLOW_UP_DELAY, half),
+            false => (mean_burst_gap, GuardHalf(rng.random())),
+        };
+        arrival
     })
 }
 
-/// Returns the cover of the fetch of `plan`.
-pub(super) fn plan_cover(receiver: &Receiver<'_>, plan: &Plan) -> Result<CoverRequest, StoreError> {
+/// Returns the cover that is due for `plan`, or arrives within `push_duration`.
+pub(super) fn plan_cover(
+    receiver: &Receiver<'_>,
+    plan: &Plan,
+    push_duration: Duration,
+) -> Result<CoverPlan, StoreError> {
     let Some(mean_interval) = receiver.router().options().mean_cover_interval else {
-        return Ok(CoverRequest::default());
+        return Ok(CoverPlan::default());
     };
-    let push_duration = plan.push_duration.unwrap_or_default();
     let progress =
         receiver.store().read(|transaction| COVER_PROGRESS.get(transaction, &plan.address))?.unwrap_or_default();
     // A stored time in the future is from a fast clock, and must not suspend the cover until its date.
@@ -71,12 +101,15 @@ pub(super) fn plan_cover(receiver: &Receiver<'_>, plan: &Plan) -> Result<CoverRe
     let first_use = created_at.max(plan.directory.parameters().calendar.get_start(plan.address.epoch));
     let expected_count = plan.now.saturating_duration_since(first_use).div_duration_f64(mean_interval);
     let budget = BUDGET_MARGIN.saturating_add(expected_count as usize);
-    let (due_times, push_times): (Vec<_>, Vec<_>) = list_arrivals(plan, mean_interval)
-        .take_while(|&time| time <= plan.now + push_duration)
-        .filter(|&time| time > covered_until.max(first_use))
-        .take(budget.saturating_sub(progress.envelope_count as usize))
-        .partition(|&time| time <= plan.now);
-    Ok(CoverRequest::new(due_times.len(), push_times.iter().map(|time| time.saturating_duration_since(plan.now))))
+    let arrivals = list_arrivals(plan, mean_interval)
+        .take_while(|&(time, _)| time <= plan.now + push_duration)
+        .filter(|&(time, _)| time > covered_until.max(first_use))
+        .take(budget.saturating_sub(progress.envelope_count as usize));
+    let mut arrivals = Vec::from_iter(arrivals.map(|(time, half)| (time.saturating_duration_since(plan.now), half)));
+    // Both halves together get no more than one page can have.
+    let due_count = arrivals.partition_point(|(delay, _)| delay.is_zero());
+    arrivals.drain(..due_count.saturating_sub(MAX_PADDED_PAGE_LENGTH.into()));
+    Ok(CoverPlan(arrivals))
 }
 
 /// Records that the arrivals of `address` have been fetched up to now.
@@ -102,7 +135,7 @@ fn update_progress(
     COVER_PROGRESS.put(transaction, &address, &progress)
 }
 
-/// Returns the id under which the fetch of `plan` assembles `fragment`.
-pub(super) fn compute_envelope_id(plan: &Plan, fragment: &CoverFragment) -> EnvelopeId {
-    EnvelopeId(compute_hash("gullwing/v1/cover-envelope-id", &(plan.address, plan.now, fragment.envelope_index)))
+/// Returns the id under which the fetch of `plan` and `half` assembles `fragment`.
+pub(super) fn compute_envelope_id(plan: &Plan, half: Option<GuardHalf>, fragment: &CoverFragment) -> EnvelopeId {
+    EnvelopeId(compute_hash("gullwing/v1/cover-envelope-id", &(plan.address, plan.now, half, fragment.envelope_index)))
 }

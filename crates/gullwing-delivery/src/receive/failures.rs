@@ -34,7 +34,7 @@ pub(crate) struct FailurePeriod {
     /// How many there were since the device last returned to the network.
     pub recent_count: u32,
     /// Whether the last reached no guard.
-    was_offline: bool,
+    pub was_offline: bool,
     /// Whether the last lacked only fragments of an envelope. A sender can cause that beside one silent relay.
     pub lacks_only_fragments: bool,
 }

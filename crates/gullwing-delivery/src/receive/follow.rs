@@ -119,6 +119,8 @@ impl<'a> Follower<'a> {
         // After an event that all mailboxes share, only one starts at once.
         let sample_start_delay = || if is_oldest { Duration::ZERO } else { self.sample_start_delay() };
         let (mut start_time, mut subscribed_epoch) = (Instant::now() + sample_start_delay(), None);
+        // The last round and its interval, while its subscriptions of the second half last.
+        let mut previous = None;
         self.round_periods.lock().insert(id, None);
         while let Some(mailbox) = receiver.find_mailbox(id)? {
             wait_for_start(start_time, sample_start_delay).await;
@@ -130,6 +132,9 @@ impl<'a> Follower<'a> {
             let max_interval = calendar.epoch_duration().mul_f64(rng.random_range(0.5..0.85));
             let interval =
                 rng.random_range(if mailbox.is_published { POLL_INTERVAL } else { RENEWAL_INTERVAL }).min(max_interval);
+            // Those subscriptions have their cover pushes for a whole number of such intervals.
+            let (previous_round, previous_interval) = previous.take().unzip();
+            let interval = previous_interval.unwrap_or(interval);
             let purpose = Purpose::Follow { interval, is_renewal: subscribed_epoch == Some(newest_epoch) };
             let mut round = FetchRound::open_with_plans(
                 receiver,
@@ -137,6 +142,7 @@ impl<'a> Follower<'a> {
                 |address| address.mailbox_id == mailbox.id,
                 |plan| self.deferrals.restore_deferral(receiver, plan),
             )?;
+            previous_round.into_iter().for_each(|previous_round| round.adopt_companions(previous_round));
             let round_time = receiver.router().now();
             let needs_retry = self.fetch_messages(&mut round, id, interval).await?;
             subscribed_epoch = (!needs_retry).then_some(newest_epoch);
@@ -162,6 +168,8 @@ impl<'a> Follower<'a> {
                 }
             };
             round.receive_pushes(async { drop(timeout_at(end_time, wait_for_change).await) }).await?;
+            let is_uninterrupted = !needs_retry && Instant::now() >= end_time;
+            previous = (is_uninterrupted && round.has_lasting_companion()).then_some((round, interval));
             let restart_time = Instant::now() + sample_start_delay();
             start_time = retry_time.max(if needs_retry { restart_time } else { restart_time.min(end_time) });
         }

@@ -138,6 +138,7 @@ fn select_relistings(plans: &mut Vec<Plan>, calendar: Calendar) {
 }
 
 /// The inputs of one fetch, all from one instant and one directory version.
+#[derive(Clone)]
 pub(crate) struct Plan {
     pub address: AddressId,
     pub mailbox: Mailbox,

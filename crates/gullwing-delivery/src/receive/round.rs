@@ -10,10 +10,9 @@ use gullwing_routing::{CheckedTime, ClockReading, Priority};
 use gullwing_runtime::store::StoreError;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
-use tokio_util::sync::CancellationToken;
 
 use super::address::AddressId;
-use super::address_fetch::AddressFetch;
+use super::address_fetch::{AddressFetch, receive_pushes};
 use super::assignment::{RecentRelayRoles, Schedule, assign_relays, list_destinations, schedule_plans};
 use super::deferral::{DEFERRALS, Deferral, sample_delay};
 use super::old_epochs::{PAUSE_ENDS, draw_pause_end};
@@ -80,6 +79,7 @@ impl<'a> FetchRound<'a> {
             needs_assignment |= substitute.is_some() && avoids_overlaps;
             round.fetches.push(AddressFetch::open(receiver, plan, substitute.or(phase), reply_phase.clone()));
         }
+        round.divide_halves();
         if needs_assignment {
             let list_overlaps = |fetch: &AddressFetch<'_>| {
                 list_destinations(&fetch.plan).filter_map(|relay| Some((relay, fetch.get_overlap(relay)?))).collect()
@@ -149,6 +149,7 @@ impl<'a> FetchRound<'a> {
             }
             round.fetches.push(AddressFetch::open(receiver, plan, None, ReplyPhase::default()));
         }
+        round.divide_halves();
         Ok(round)
     }
 
@@ -200,7 +201,7 @@ impl<'a> FetchRound<'a> {
                 fetch.fetch_messages(limit).await?;
                 fetch.record_outcome(start_time)?;
                 drop(registration);
-                fetch.receive_pushes(active_fetches.closed()).await
+                receive_pushes(std::slice::from_mut(fetch), active_fetches.closed()).await
             }
         });
         let preparation = self.preparation.take().map(|mut fetch| {
@@ -242,17 +243,36 @@ impl<'a> FetchRound<'a> {
 
     /// Receives pushes until `end` completes, or a subscription needs a new fetch.
     pub(super) async fn receive_pushes(&mut self, end: impl Future<Output = ()>) -> Result<(), StoreError> {
-        let stop = &CancellationToken::new();
         self.fetches.retain(|fetch| fetch.plan.is_subscription());
-        let subscriptions = self.fetches.iter_mut().map(|fetch| async move {
-            let _stop_guard = stop.drop_guard_ref();
-            fetch.receive_pushes(stop.cancelled()).await
-        });
-        let stop_at_end = async {
-            stop.run_until_cancelled(end).await;
-            stop.cancel();
+        receive_pushes(&mut self.fetches, end).await
+    }
+
+    /// Continues the subscriptions of the second half that `previous` has, and that cover this round too.
+    pub(super) fn adopt_companions(&mut self, mut previous: Self) {
+        for fetch in &mut self.fetches {
+            previous.fetches.iter_mut().for_each(|previous| fetch.adopt_companion(previous));
+        }
+    }
+
+    /// Returns whether a subscription of the second half lasts beyond this round.
+    pub(super) fn has_lasting_companion(&self) -> bool {
+        self.fetches.iter().any(AddressFetch::has_lasting_companion)
+    }
+
+    /// Divides the subscriptions between two guards, and the other fetches unless that has a cost. Around the rollover it
+    /// would add to the peak load. In a catch-up, the second guard or its middle might store an older address.
+    fn divide_halves(&mut self) {
+        let calendar = self.receiver.parameters().calendar;
+        let (epoch, newest_epoch) =
+            (calendar.get_epoch(self.planned_at), calendar.get_newest_open_epoch(self.planned_at));
+        let is_routine = self.purpose == Purpose::Poll(PollMode::Routine);
+        let prevents_division = |plan: &Plan| {
+            plan.address.epoch + 1 < newest_epoch
+                || (is_routine && plan.address.epoch != epoch && !plan.is_past_cutoff())
         };
-        tokio::join!(try_join_all(subscriptions), stop_at_end).0.map(drop)
+        let divides_all = !self.list_plans().any(prevents_division);
+        let fetches = self.fetches.iter_mut().filter(|fetch| divides_all || fetch.plan.is_subscription());
+        fetches.for_each(AddressFetch::divide_halves);
     }
 
     /// Returns whether relays that refused or did not respond have left a fetch unfinished.

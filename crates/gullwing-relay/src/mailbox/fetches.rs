@@ -5,7 +5,9 @@ use std::time::Duration;
 use gullwing_protocol::compact::TokenPrefix;
 use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
-use gullwing_protocol::request::{FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, Refusal, Response, StoreState};
+use gullwing_protocol::request::{
+    FragmentForm, GroupStatus, MAX_PROOF_PAGE_LENGTH, OTHER_HALF_START, Refusal, Response, StoreState,
+};
 
 use super::cover_pushes::CoverPush;
 use super::operation::PageBounds;
@@ -24,7 +26,7 @@ impl MailboxService {
     pub(super) fn send_page(
         &mut self,
         context: &mut RelayContext,
-        FragmentRoute { request: id, form }: FragmentRoute,
+        FragmentRoute { request: id, form, .. }: FragmentRoute,
         mailbox: &VerifiedAuthorization,
         PageBounds { start, last_byte, limit }: PageBounds,
         cover: CoverRequest,
@@ -49,6 +51,7 @@ impl MailboxService {
         let mut page = page.map_err(|error| error.to_refusal())?;
         page.fragments
             .retain(|fragment| last_byte == u8::MAX || fragment.manifest.public.token.compute_id().0[0] <= last_byte);
+        let has_other_half = cover.filter().filter_page(&mut page.fragments);
         context.metrics.fetches.inc();
         context.metrics.served_fragments.inc_by(page.fragments.len() as u64);
         let coding = context.directory.parameters().coding;
@@ -66,7 +69,7 @@ impl MailboxService {
         if is_refused {
             return Err(Refusal::CatchingUp);
         }
-        let next_start = page.next_start.map(TokenPrefix::from);
+        let next_start = if has_other_half { Some(OTHER_HALF_START) } else { page.next_start.map(TokenPrefix::from) };
         // A client that takes this relay for one of the first n has an old directory, and must not rely on its hints.
         let hint_age_s = match is_first_choice(context, group) {
             true => self.catch_up.hints().get_age_s(group, &mailbox.address, context.now),
@@ -99,7 +102,7 @@ impl MailboxService {
         let middle = self.channels.get_mut(channel).ok_or(Refusal::Overloaded)?.previous_hop();
         let middle = context.directory.find_relay(middle).ok_or(Refusal::NotCandidate)?;
         self.subscriptions.add_lease(middle.index, mailbox, route, duration, context.now);
-        for (delay, envelope_index) in cover.list_pushes() {
+        for (delay, envelope_index) in cover.list_dithered_pushes(mailbox.1) {
             let push = CoverPush { channel, mailbox, envelope_index };
             self.cover_pushes.add_push(context.now + delay, push, self.channels.is_protected(channel));
         }
@@ -121,7 +124,7 @@ impl MailboxService {
         while let Some(CoverPush { channel, mailbox, envelope_index }) = self.cover_pushes.pop_due_push(context.now) {
             let is_own_route = |route: &FragmentRoute| route.request.channel == channel;
             let route = self.subscriptions.get_subscribers(mailbox, context.now).find(is_own_route);
-            let Some(FragmentRoute { request, form }) = route else { continue };
+            let Some(FragmentRoute { request, form, .. }) = route else { continue };
             let fragment = form.build_cover(envelope_index, context.directory.parameters().coding);
             self.send_response(context, request, Response::Push(fragment));
         }

@@ -15,8 +15,8 @@ use crate::replication::AddressTag;
 use crate::store::GroupId;
 
 pub(super) const MAX_LEASE: Duration = Duration::from_secs(900);
-/// Another subscriber replaces the oldest, which is normally a circuit that the same client has abandoned.
-const MAX_SUBSCRIBERS_PER_MAILBOX: usize = 4;
+/// Another subscriber to the same half replaces the oldest, which is normally a circuit that the same client has abandoned.
+const MAX_SUBSCRIBERS_PER_HALF: usize = 4;
 
 struct Lease {
     route: FragmentRoute,
@@ -42,7 +42,8 @@ impl Subscriptions {
         let lease = Lease { route, expires_at: now + duration.min(MAX_LEASE) };
         let Some(leases) = self.0.get_mut(&mailbox) else { return self.0.insert(middle, mailbox, vec![lease]) };
         leases.retain(|lease| lease.route.request.channel != route.request.channel && lease.expires_at > now);
-        leases.truncate(MAX_SUBSCRIBERS_PER_MAILBOX - 1);
+        let mut free_slots = 1..MAX_SUBSCRIBERS_PER_HALF;
+        leases.retain(|lease| lease.route.push_half != route.push_half || free_slots.next().is_some());
         leases.insert(0, lease);
     }
 
@@ -97,7 +98,7 @@ mod tests {
     fn a_hint_reaches_only_subscribers_of_its_own_group() {
         let (mut subscriptions, address, now) = (Subscriptions::new(), MailboxAddress([0; 32]), Instant::now());
         let request = RequestId { channel: ChannelHandle(1), number: SequenceNumber(0) };
-        let route = FragmentRoute { request, form: FragmentForm::Compact };
+        let route = FragmentRoute { request, form: FragmentForm::Compact, push_half: None };
         subscriptions.add_lease(RelayIndex(0), (Epoch(1), address), route, MAX_LEASE, now);
         let PlacementGroup(own_group) = compute_placement_group(Epoch(1), &address, 2);
         for (epoch, group, expected_count) in [(1, own_group, 1), (0, own_group, 0), (1, 1 - own_group, 0)] {
@@ -116,7 +117,7 @@ mod tests {
             subscriptions.add_lease(
                 RelayIndex(0),
                 mailbox,
-                FragmentRoute { request, form: FragmentForm::Compact },
+                FragmentRoute { request, form: FragmentForm::Compact, push_half: None },
                 Duration::MAX,
                 now,
             );

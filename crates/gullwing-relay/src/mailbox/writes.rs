@@ -39,7 +39,9 @@ impl MailboxService {
         context.metrics.puts.inc();
         if matches!(outcome, PutOutcome::Stored) {
             let mailbox = (fragment.manifest.public.epoch, fragment.manifest.private.address);
-            for FragmentRoute { request, form } in self.subscriptions.get_subscribers(mailbox, context.now) {
+            let half = fragment.manifest.private.get_receive_half();
+            let routes = self.subscriptions.get_subscribers(mailbox, context.now);
+            for FragmentRoute { request, form, .. } in routes.filter(|route| route.push_half != Some(!half)) {
                 let push = Response::Push(form.convert_fragment(fragment, context.directory.parameters().coding));
                 self.channels.send_response(context, request.channel, &(request.number, push));
                 context.metrics.served_fragments.inc();

@@ -3,7 +3,7 @@
 //!
 //! They have no timer, no retry and no event of their own, so their loss changes nothing but the caller's next request.
 
-use gullwing_protocol::request::Response;
+use gullwing_protocol::request::{OTHER_HALF_START, Response};
 use gullwing_transport::cell::{Destination, Forward};
 use gullwing_transport::onion::SequenceNumber;
 
@@ -60,7 +60,8 @@ impl RequestTable {
         let (_, request) = self.conditional_requests.extract_if(.., |(other, _)| *other == destination).next()?;
         let ConditionalRequest::Answered(response) = request else { return None };
         match &*response {
-            Response::FetchEnd { fragment_count: 0, next_start: None, .. } if min_proof_count == 0 => {}
+            Response::FetchEnd { fragment_count: 0, next_start: None | Some(OTHER_HALF_START), .. }
+                if min_proof_count == 0 => {}
             Response::ProofPage { proofs, .. } if (1..=proofs.len()).contains(&min_proof_count) => {}
             _ => return None,
         }

@@ -171,7 +171,9 @@ impl RequestTable {
     /// Sends a probe ahead of the requests if the device's clock has jumped, or if the guard's status is out of date and
     /// the guard will not update it. A probe also finds the failure of an idle link sooner.
     fn check_guard_status(&self, link_id: LinkId, context: &mut Context) {
-        context.subscribe_to_directory(link_id);
+        if !self.circuit_id.guard_set.is_receive_half() {
+            context.subscribe_to_directory(link_id);
+        }
         let (is_clock_checked, interval) =
             (context.is_clock_checked(), context.directory.parameters().directory_interval());
         let Some(link) = context.links.get_link_mut(link_id) else { return };

@@ -158,7 +158,13 @@ impl Context {
     pub fn request_suffixes(&mut self, set: GuardSet) {
         if !self.has_recent_suffix(set.into()) && self.revocations.download_task.is_none() {
             let now = self.now;
-            let is_selected = |link: &&mut GuardLink| link.set == set && link.opened_at.is_some() && !link.is_resuming;
+            // The samples of a receive class overlap, so its link may have been opened for another one.
+            let used_id = (set.class.direction == Direction::Receive)
+                .then(|| self.samples.get_guards(&self.directory, set))
+                .and_then(|guards| self.links.find_responsive_link(&guards, now).map(|link| link.id));
+            let is_selected = |link: &&mut GuardLink| {
+                used_id.map_or(link.set == set, |id| id == link.id) && link.opened_at.is_some() && !link.is_resuming
+            };
             self.links.iter_mut().filter(is_selected).for_each(|link| link.request_suffix(now));
         }
     }

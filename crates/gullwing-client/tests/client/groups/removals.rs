@@ -42,6 +42,22 @@ async fn a_poll_that_fetches_a_removal_shows_no_later_message_of_that_member() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_removal_precedes_a_later_message_of_the_other_receive_half() {
+    // Each day gives the two senders new halves.
+    for day_count in 0..8 {
+        let network = TestNetwork::new();
+        sleep(24 * HOUR * day_count).await;
+        network.publish_directory(&[]);
+        let [gusta, bob, carol] = create_team(&network).await;
+        gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+        sleep(HOUR / 60).await;
+        write_to_team(&carol, "after").await;
+        poll_users(&[&bob]).await;
+        assert!(list_team_texts(&bob).is_empty(), "day_count={day_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_between_two_memberships_of_its_sender_is_not_shown() {
     let network = TestNetwork::new();
     let [gusta, bob, carol] = create_team(&network).await;

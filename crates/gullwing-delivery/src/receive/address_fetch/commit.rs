@@ -21,11 +21,17 @@ impl AddressFetch<'_> {
         let count_opened = |assembler: &Assembler| assembler.iter().filter(|assembly| assembly.is_opened()).count();
         let (now, opened_count) = (self.receiver.router().now(), count_opened(&self.assembler));
         let (mut released_ids, mut released_entries) = (Vec::new(), Vec::new());
+        let expects_other_half = self.expects_other_half();
         self.receiver.store().write(|transaction| {
             self.acknowledgements.save_results(transaction, now)?;
             let mut assemblies = Vec::new();
             for assembly in self.assembler.iter_mut().filter(|assembly| assembly.is_modified) {
-                assemblies.push((has_group_instruction(transaction, &self.plan, assembly)?, assembly));
+                let is_instruction = has_group_instruction(transaction, &self.plan, assembly)?;
+                let has_group = assembly.content.as_ref().is_some_and(|content| content.part.header.group_id.is_some());
+                // The other half may have an instruction, so the second fetch gets a group's messages again.
+                assemblies.extend(
+                    (is_instruction || !has_group || !expects_other_half).then_some((is_instruction, assembly)),
+                );
             }
             // A member's removal must precede the messages that it has written since.
             assemblies.sort_by_key(|(is_instruction, _)| !is_instruction);

@@ -38,9 +38,12 @@ impl AddressFetch<'_> {
                 || self.sources.iter().any(|source| source.state == SourceState::Overloaded))
     }
 
-    /// Returns whether it has missed relays, or an envelope is delivered and not erased.
+    /// Returns whether it has missed relays or a half, or an envelope is delivered and not erased.
     pub(crate) fn has_failed(&self) -> bool {
-        self.has_missed_relays() || self.has_failed_acknowledgements()
+        self.has_missed_relays()
+            || self.has_failed_acknowledgements()
+            || self.needs_second_listing()
+            || self.halves.companion.as_ref().is_some_and(|companion| companion.has_failed())
     }
 
     /// Continues the fetch with the relays that it has missed. The others are not asked again.
@@ -50,7 +53,8 @@ impl AddressFetch<'_> {
         }
         self.is_offline = false;
         self.sink.start_listing();
-        self.run_until_idle(limit).await
+        self.run_until_idle(limit).await?;
+        self.fetch_other_half(limit).await
     }
 
     /// Starts, continues or ends the stored failure period of the address, after an attempt from `start_time`.

@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gullwing_protocol::compact::{PossessionProof, ProofNonce, TokenPrefix};
-use gullwing_protocol::cover::CoverRequest;
+use gullwing_protocol::cover::{CoverRequest, HalfFilter};
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_protocol::hint::HintStatus;
 use gullwing_protocol::placement::Listing;
 use gullwing_protocol::request::{
-    FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, Refusal, Request, Response, StoreState,
+    FIRST_PAGE_LENGTH, FragmentForm, GroupStatus, MailboxAuthorization, OTHER_HALF_START, Refusal, Request, Response,
+    StoreState,
 };
 use gullwing_protocol::token::IssuerKeyId;
 use gullwing_routing::{EventKind, Exchange, Overlap, RequestId};
 use gullwing_transport::cell::Destination;
 use tokio::time::Instant;
 
+use super::halves::COMPANION_ROUND_COUNT;
 use crate::receive::assembler::Assembly;
 use crate::receive::plan::Plan;
 
@@ -29,7 +31,7 @@ pub(super) const MAX_RANGE_COUNT: usize = 64;
 /// The expected number of envelopes in each part of a divided range. Nine in ten such parts fit one page.
 const MIN_RANGE_LENGTH: f64 = 12.0;
 
-/// For how long a relay pushes after a first page. It is the same for all clients, so it identifies none.
+/// For how long a relay pushes for each round. It is the same for all clients, so it identifies none.
 const LEASE_S: u16 = 120;
 
 /// How many pages without a valid fragment in their range a relay may send. Every other page advances past a
@@ -120,8 +122,10 @@ pub(crate) struct FetchSource {
     pub has_repeated_hint: bool,
     /// That of its first page.
     pub group_status: Option<GroupStatus>,
-    /// The cover that its first page asks for.
+    /// The cover and the filter that its first page asks for.
     pub cover: CoverRequest,
+    /// Whether that filter has removed a fragment.
+    pub has_other_half: bool,
     /// The form in which it is asked to serve fragments.
     pub form: FragmentForm,
     /// Whether the relay is expected to have the authorization of this channel from an earlier subscription.
@@ -186,6 +190,7 @@ pub(crate) fn list_sources(exchange: &Exchange, plan: &Plan, origin: TokenPrefix
         has_repeated_hint: false,
         group_status: None,
         cover: CoverRequest::default(),
+        has_other_half: false,
         form: FragmentForm::Compact,
         is_renewal: plan.is_renewal && rank < fragment_count && origin == TokenPrefix::MIN,
         origin,
@@ -239,7 +244,11 @@ impl FetchSource {
         let Some(range) = self.ranges.get_mut(range_index) else { return };
         let (start, last_byte) = (range.start, range.last_byte);
         let form = self.proof_nonce.filter(|_| self.is_prover).map_or(self.form, FragmentForm::Proof);
-        let lease_s = if plan.is_subscription() { LEASE_S } else { 0 };
+        let lease_s = match plan.push_duration {
+            Some(duration) if duration.as_secs() >= LEASE_S.into() => LEASE_S * COMPANION_ROUND_COUNT,
+            Some(_) => LEASE_S,
+            None => 0,
+        };
         // The link's window counts `limit` fragments, so a page asks for few more than it probably has.
         let expected_count = match self.page_count {
             0 if self.is_first_choice => PAGE_LENGTH.into(),
@@ -372,7 +381,10 @@ impl FetchSource {
                 self.is_final &= status.is_final();
                 self.has_loss |= status.get_store_state() == StoreState::Lost;
                 self.page_count += 1;
-                let Some(next_start) = next_start.filter(|start| start.0[0] <= range.last_byte) else {
+                let is_filtered =
+                    next_start == Some(OTHER_HALF_START) && matches!(self.cover.filter(), HalfFilter::PageAndPushes(_));
+                self.has_other_half |= is_filtered;
+                let Some(next_start) = next_start.filter(|start| !is_filtered && start.0[0] <= range.last_byte) else {
                     self.end_range(index);
                     return;
                 };

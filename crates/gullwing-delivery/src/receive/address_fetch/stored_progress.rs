@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use gullwing_protocol::cover::CoverRequest;
 use gullwing_protocol::directory::RelayIndex;
 use gullwing_runtime::store::StoreError;
 use tokio::time::Instant;
@@ -40,8 +39,16 @@ impl AddressFetch<'_> {
         if plan.scope == Scope::Top(0) {
             return Ok(());
         }
-        if self.has_enough_responses() && self.sources.iter().any(|source| source.cover != CoverRequest::default()) {
+        let has_cover = self.halves.cover.as_ref().is_some_and(|cover| !cover.is_empty());
+        if has_cover && self.has_enough_responses() && (self.halves.is_push_only || !self.is_partial()) {
             cover::record_cover(self.receiver, plan.address)?;
+        }
+        if self.is_partial() {
+            // A subscription ends if it has a new pending envelope, which the next round stores.
+            if self.plan.is_subscription() && !self.needs_second_listing() {
+                self.plan.progress.pending = self.assembler.list_pending_envelopes();
+            }
+            return Ok(());
         }
         let mut progress = plan.progress.clone();
         progress.pending = self.assembler.list_pending_envelopes();
