@@ -64,3 +64,31 @@ async fn secret_spares_of_an_interrupted_attempt_give_no_relay_a_second_index() 
         assert!(counts.len() <= 12 && counts.iter().all(|&count| count == 1), "{case}: counts={counts:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_spares_of_a_killed_sender_get_no_second_index() {
+    let (network, alice, _bob) = create_conversation();
+    alice.save_text("bob", "text").await;
+    let middle = network.lock().nodes.observations[0].middle;
+
+    let (network, alice, bob) = create_conversation();
+    network.lock().faults.spare_sending_middle = Some(middle);
+    alice.mint_tokens(1);
+    let copy_store = async {
+        while network.lock().nodes.count_fragments() < 10 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        alice.copy_identity(3)
+    };
+    let restarted_alice = tokio::select! {
+        report = alice.send("bob", b"text", Duration::from_secs(5)) => panic!("no spare was sent: {report:?}"),
+        copy = copy_store => copy,
+    };
+    // The first fragment has lost its relay, its spare and the two others that are not reserved.
+    let relays = get_placement(&network, &bob).preference_list.clone();
+    network.set_silent_relays(&[0, 5, 10, 11].map(|rank| relays[rank]));
+    restarted_alice.retry_outbox(Duration::from_secs(60)).await.unwrap();
+    assert!(restarted_alice.list_outbox().unwrap().is_empty());
+    let counts = network.lock().nodes.fragments.values().map(Vec::len).collect_vec();
+    assert!(counts.iter().all(|&count| count == 1), "counts={counts:?}");
+}

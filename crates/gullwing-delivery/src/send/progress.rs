@@ -13,6 +13,10 @@ use gullwing_runtime::store::{StoreError, Table, Transaction};
 pub(super) const PROGRESS: Table<MessageId, UploadState> = Table::local("send_progress");
 /// Marks the assignment of a spare, which only a middle can have sent the fragment, and none has reported it.
 const SPARE_FLAG: u8 = 0x80;
+/// Marks a spare until the upload that assigned it has stored its middles' reports. If that process is killed, the mark
+/// stays, and the spare counts as sent.
+const UNREPORTED_FLAG: u8 = 0x40;
+const INDEX_MASK: u8 = !(SPARE_FLAG | UNREPORTED_FLAG);
 
 /// The acknowledgements of a message.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -53,7 +57,7 @@ fn deserialize_first_put_time(reader: &mut impl io::Read) -> io::Result<Option<T
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct EnvelopeProgress {
     pub fragments: Vec<Fragment>,
-    /// The fragment index that each relay was last assigned, with [`SPARE_FLAG`] for a spare. It is stored before the put.
+    /// The fragment index that each relay was last assigned, with the flags of a spare. It is stored before the put.
     pub assignments: Vec<(RelayIndex, u8)>,
     /// By fragment index, the relay that counts for it. No relay appears twice.
     pub holders: Vec<Option<NodeId>>,
@@ -75,11 +79,11 @@ impl EnvelopeProgress {
     }
 
     pub(crate) fn get_assignment(&self, relay: RelayIndex) -> Option<u8> {
-        self.assignments.iter().find(|&&(other_relay, _)| other_relay == relay).map(|&(_, index)| index & !SPARE_FLAG)
+        self.assignments.iter().find(|&&(other_relay, _)| other_relay == relay).map(|&(_, index)| index & INDEX_MASK)
     }
 
     pub(crate) fn assign_spare(&mut self, fragment_index: u8, relay: RelayIndex) {
-        self.assign_fragment(fragment_index | SPARE_FLAG, relay);
+        self.assign_fragment(fragment_index | SPARE_FLAG | UNREPORTED_FLAG, relay);
     }
 
     pub(crate) fn has_spares(&self) -> bool {
@@ -89,22 +93,31 @@ impl EnvelopeProgress {
     /// Makes the assignments of `relays` permanent, because a middle has sent them their fragments as spares.
     pub(crate) fn confirm_spares(&mut self, relays: &[RelayIndex]) {
         let assignments = self.assignments.iter_mut().filter(|(relay, _)| relays.contains(relay));
-        assignments.for_each(|(_, index)| *index &= !SPARE_FLAG);
+        assignments.for_each(|(_, index)| *index &= INDEX_MASK);
+    }
+
+    /// Records that the upload that assigned the spares has confirmed all of which it will get a report.
+    pub(crate) fn end_spare_reports(&mut self) {
+        self.assignments.iter_mut().for_each(|(_, index)| *index &= !UNREPORTED_FLAG);
     }
 
     /// Returns the unconfirmed spares whose fragment the relay of its first put has acknowledged, in any attempt.
-    pub(crate) fn list_unused_spares(&self, directory: &DirectoryView) -> Vec<RelayIndex> {
+    /// `has_reports` says whether the caller is the upload that assigned them.
+    pub(crate) fn list_unused_spares(&self, directory: &DirectoryView, has_reports: bool) -> Vec<RelayIndex> {
         // An envelope with spares starts with the assignments of its n first puts, in index order.
         let is_at_first_relay = |index: usize| {
             let holder = self.holders[index].and_then(|id| directory.find_relay(&id));
             holder.is_some_and(|holder| holder.index == self.assignments[index].0)
         };
-        let spares = self.assignments.iter().filter(|(_, index)| index & SPARE_FLAG != 0);
-        spares.filter(|(_, index)| is_at_first_relay((index & !SPARE_FLAG).into())).map(|&(relay, _)| relay).collect()
+        let spares = self
+            .assignments
+            .iter()
+            .filter(|(_, index)| index & SPARE_FLAG != 0 && (has_reports || index & UNREPORTED_FLAG == 0));
+        spares.filter(|(_, index)| is_at_first_relay((index & INDEX_MASK).into())).map(|&(relay, _)| relay).collect()
     }
 
-    pub(crate) fn remove_unused_spares(&mut self, directory: &DirectoryView) {
-        let relays = self.list_unused_spares(directory);
+    pub(crate) fn remove_unused_spares(&mut self, directory: &DirectoryView, has_reports: bool) {
+        let relays = self.list_unused_spares(directory, has_reports);
         self.assignments.retain(|(relay, _)| !relays.contains(relay));
     }
 

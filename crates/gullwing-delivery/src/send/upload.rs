@@ -88,6 +88,8 @@ pub(super) struct Upload<'a> {
     unstored_puts: BTreeSet<(usize, RelayIndex)>,
     /// The spares that by their middle's account have been sent their fragment in this attempt.
     sent_spares: Vec<RelayIndex>,
+    /// Whether this upload has assigned the spares, and so gets those accounts.
+    has_spare_reports: bool,
     /// Until when the unused spares stay assigned.
     spare_release_time: Option<Instant>,
     /// When each relay that is still reserved for repairs is released, the latest first.
@@ -156,6 +158,7 @@ impl<'a> Upload<'a> {
             failures: BTreeSet::new(),
             unstored_puts: BTreeSet::new(),
             sent_spares: Vec::new(),
+            has_spare_reports: false,
             spare_release_time,
             release_times,
             resumed_hedge_time,
@@ -175,7 +178,7 @@ impl<'a> Upload<'a> {
         let (positions, candidates) = (self.take_due_positions(), self.rank_candidates());
         let mut new_puts = self.assign_fragments(positions, &candidates);
         self.assign_spares(&mut new_puts, &candidates);
-        self.is_stored = false;
+        (self.is_stored, self.has_spare_reports) = (false, true);
         self.is_stored = self.store.write(|transaction| {
             let is_accepted = accept_seal(transaction)?;
             is_accepted.then(|| PROGRESS.put(transaction, &self.message.id, &self.progress)).transpose()?;
@@ -489,12 +492,13 @@ impl<'a> Upload<'a> {
         let envelope = &mut self.progress.envelopes[0];
         envelope.confirm_spares(&self.sent_spares);
         if self.spare_release_time.is_none() {
-            envelope.remove_unused_spares(&self.directory);
+            envelope.remove_unused_spares(&self.directory, self.has_spare_reports);
         }
     }
 
     fn is_spare_release_pending(&self) -> bool {
-        self.spare_release_time.is_some() && !self.progress.envelopes[0].list_unused_spares(&self.directory).is_empty()
+        self.spare_release_time.is_some()
+            && !self.progress.envelopes[0].list_unused_spares(&self.directory, self.has_spare_reports).is_empty()
     }
 
     /// Returns the request of a put for `position` that no middle has forwarded. First puts take precedence.
@@ -574,6 +578,9 @@ impl<'a> Upload<'a> {
             Some(stored) => {
                 self.progress.merge_progress(stored);
                 self.update_spares();
+                if self.has_spare_reports {
+                    self.progress.envelopes[0].end_spare_reports();
+                }
                 PROGRESS.put(transaction, &self.message.id, &self.progress)
             }
             None => Ok(()),
