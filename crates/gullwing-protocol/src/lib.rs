@@ -44,6 +44,7 @@ pub mod signature;
 pub mod text_code;
 pub mod time;
 pub mod token;
+pub mod token_reuse;
 pub mod token_signer;
 pub mod tombstone;
 pub mod verification;

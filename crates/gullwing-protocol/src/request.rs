@@ -17,6 +17,7 @@ pub use crate::refusal::Refusal;
 use crate::revocation_log::{LogProof, RevocationPayment};
 use crate::time::{Calendar, Epoch, Timestamp};
 use crate::token::{BlindSignature, BlindedToken, IssuerKeyId, VoucherSecret};
+use crate::token_reuse::ReuseProof;
 use crate::tombstone::Tombstone;
 use crate::voucher::Audience;
 
@@ -239,6 +240,8 @@ pub enum Response {
     Allowance(Option<u64>),
     /// The acknowledgement waits behind a stalled commit, so repeating it is useless. Its final response follows.
     Queued,
+    /// A [`Refusal::TokenReused`] with its evidence.
+    TokenReused(Box<ReuseProof>),
 }
 
 /// Writes [`OTHER_HALF_START`] as short as `None`, so that a guard cannot distinguish them.

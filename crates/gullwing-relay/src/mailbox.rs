@@ -248,8 +248,10 @@ impl MailboxService {
     }
 
     fn send_response(&mut self, context: &mut RelayContext, id: RequestId, response: Response) {
-        if let Response::Refused(refusal) = response {
-            context.metrics.count_refusal(refusal);
+        match response {
+            Response::Refused(refusal) => context.metrics.count_refusal(refusal),
+            Response::TokenReused(_) => context.metrics.count_refusal(Refusal::TokenReused),
+            _ => {}
         }
         let Entry::Occupied(mut entry) = self.chains.entry(id) else {
             return self.channels.send_response(context, id.channel, &(id.number, response));

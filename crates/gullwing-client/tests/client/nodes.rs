@@ -11,6 +11,7 @@ use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::request::{Refusal, Request, Response};
 use gullwing_protocol::time::Timestamp;
 use gullwing_protocol::token::{BlindedToken, TokenId};
+use gullwing_protocol::token_reuse::ReuseProof;
 use gullwing_protocol::voucher::Voucher;
 use gullwing_transport::cell::{
     Cell, Destination, Forward, ForwardFailure, MAX_CHUNK_LENGTH, PushedUpdate, ResponseEntry,
@@ -364,7 +365,9 @@ impl Nodes {
         if *self.storage.spent_tokens.entry((relay, manifest.token.compute_id())).or_insert(manifest.into())
             != manifest.into()
         {
-            return Response::Refused(Refusal::TokenReused);
+            let mut manifests = self.fragments.get(&relay).into_iter().flatten().map(|stored| &stored.manifest.public);
+            let proof = manifests.find(|stored| stored.token == manifest.token).cloned().map(ReuseProof::Manifest);
+            return proof.map_or(Response::Refused(Refusal::TokenReused), |proof| Response::TokenReused(proof.into()));
         }
         if self
             .reserved_indexes

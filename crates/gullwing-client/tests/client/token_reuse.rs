@@ -3,13 +3,15 @@
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::SendStatus;
 use gullwing_protocol::directory::RelayIndex;
-use gullwing_protocol::fragment::Fragment;
+use gullwing_protocol::fragment::{Fragment, PublicManifest};
 use gullwing_protocol::hash::encode_value;
 use gullwing_protocol::token::SpendableToken;
+use gullwing_protocol::token_reuse::ReuseProof;
+use gullwing_protocol::tombstone::{Tombstone, TombstoneTarget};
 
 use crate::network::{TOKEN_SIGNER, TestNetwork};
 use crate::storage::StorageFault;
-use crate::user::{TIMEOUT, User, create_conversation};
+use crate::user::{TIMEOUT, User, create_conversation, create_conversation_on};
 
 fn mint_tokens(token_count: usize) -> Vec<SpendableToken> {
     (0..token_count).map(|_| TOKEN_SIGNER.mint_token(&mut rand::rng())).collect()
@@ -108,15 +110,57 @@ async fn signs_a_queued_tombstone_of_version_1_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "false refusals have cost tokens")]
 async fn three_relays_that_falsely_report_reuse_cost_no_further_token() {
-    let (network, alice, _bob) = create_conversation();
+    assert_false_reports_cost_no_token(TestNetwork::new()).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "false refusals have cost tokens")]
+async fn three_relays_of_a_small_network_that_falsely_report_reuse_cost_no_further_token() {
+    assert_false_reports_cost_no_token(TestNetwork::with_relay_count(30, |_| {})).await;
+}
+
+async fn assert_false_reports_cost_no_token(network: TestNetwork) {
+    let (network, alice, _bob) = create_conversation_on(network);
     let (holders, tokens) = (alice.save_text("bob", "first").await, mint_tokens(8));
     for (token, &relay) in itertools::iproduct!(&tokens, &holders[..3]) {
         let spent_tokens = &mut network.lock().nodes.storage.spent_tokens;
         spent_tokens.insert((relay, token.token().compute_id()), *spent_tokens.values().next().unwrap());
     }
     alice.import_tokens(tokens).unwrap();
-    alice.send("bob", b"second", TIMEOUT).await.ok();
+    assert_eq!(alice.send("bob", b"second", TIMEOUT).await.unwrap().status, SendStatus::Saved);
     assert_eq!(alice.get_status().unwrap().token_count, 7, "false refusals have cost tokens");
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_relays_that_prove_a_reuse_cause_a_new_seal() {
+    let (network, alice, bob) = create_conversation();
+    let token = mint_tokens(1).remove(0);
+    let holders = save_with_token(&network, &alice, &token, "first").await;
+    network.set_silent_relays(&holders[3..]);
+    save_with_token(&network, &alice, &token, "second").await;
+    let fragments = Vec::from_iter(network.lock().nodes.fragments.values().flatten().cloned());
+    let new_count = fragments.iter().filter(|fragment| fragment.manifest.public.token != *token.token()).count();
+    assert_eq!(new_count, 5);
+    assert_eq!(bob.receive_texts(Full).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_cannot_forge_a_proof_of_reuse() {
+    let (network, alice, _bob) = create_conversation();
+    let holder = alice.save_text("bob", "first").await[0];
+    alice.save_text("bob", "second").await;
+    let [own, other] = [0, 1].map(|index| network.lock().nodes.fragments[&holder][index].manifest.clone());
+    let tombstone = Tombstone {
+        target: TombstoneTarget::new(own.public.token.compute_id().into(), (&other.public).into()),
+        signature: own.public.signature,
+    };
+    for proof in [
+        ReuseProof::Manifest(own.public.clone()),
+        ReuseProof::Manifest(other.public.clone()),
+        ReuseProof::Manifest(PublicManifest { token: own.public.token.clone(), ..other.public }),
+        ReuseProof::Tombstone(tombstone),
+    ] {
+        assert!(!proof.proves_reuse(&own, network.genesis.parameters.coding));
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt as _;
-use gullwing_protocol::directory::{Direction, DirectoryView, RelayIndex};
+use gullwing_protocol::directory::{Direction, DirectoryView, OperatorClass, RelayIndex};
 use gullwing_protocol::genesis::Coding;
 use gullwing_protocol::placement::Placement;
 use gullwing_protocol::request::{Refusal, Request, Response};
@@ -95,6 +95,9 @@ pub(super) struct Upload<'a> {
     /// When each relay that is still reserved for repairs is released, the latest first.
     release_times: Vec<Instant>,
     relays_refusing_token: BTreeSet<RelayIndex>,
+    /// Whether more of those than may be dishonest suffice to discard the seal: one has proved that its token was reused,
+    /// or the other relays are too few to save it.
+    trusts_token_refusals: bool,
     /// See [`RESUMED_HEDGE_INTERVAL`].
     resumed_hedge_time: Option<Instant>,
     /// The relays that have refused a fragment because they have reserved another index for a repair.
@@ -140,6 +143,11 @@ impl<'a> Upload<'a> {
             .filter(|(_, envelope)| !has_enough_holders(envelope))
             .map(|(index, envelope)| (index, envelope.holders.iter().any(Option::is_some).then_some(stall_time)))
             .collect();
+        // If every address has the same relays, most reused tokens have paid for another one, which leaves no proof.
+        let count_relays =
+            |direction| directory.get_active_relays(OperatorClass { phase: epoch.phase(), direction }).len();
+        let relay_count = count_relays(Direction::Send) + count_relays(Direction::Receive);
+        let trusts_token_refusals = relay_count <= placement.preference_list.len();
         let spare_release_time = progress.envelopes[0].has_spares().then(|| Instant::now() + SPARE_RELEASE_DELAY);
         Self {
             router,
@@ -163,6 +171,7 @@ impl<'a> Upload<'a> {
             release_times,
             resumed_hedge_time,
             relays_refusing_token: BTreeSet::new(),
+            trusts_token_refusals,
             reserving_relays: BTreeSet::new(),
             stall_times,
             last_error: PutError::TooFewRelays,
@@ -195,18 +204,21 @@ impl<'a> Upload<'a> {
         let has_earlier_holders =
             self.progress.envelopes.iter().flat_map(|envelope| &envelope.holders).any(Option::is_some);
         self.submit_missing_fragments()?;
+        let mut has_reuse_report = false;
         while !self.is_saved()
             && !self.is_epoch_closed()
             && let Some(event) = self.wait_for_event().await?
         {
             self.handle_event(event);
-            if allows_reseal
-                && self.is_token_refused()
-                && matches!(self.last_error, PutError::Refused(Refusal::TokenReused))
-            {
-                self.save_progress()?;
-                return Ok(UploadOutcome::TokenReused);
+            has_reuse_report |= matches!(self.last_error, PutError::Refused(Refusal::TokenReused));
+            if allows_reseal && has_reuse_report && self.is_token_refused() {
+                break;
             }
+        }
+        self.trusts_token_refusals |= !self.is_saved();
+        if allows_reseal && has_reuse_report && self.is_token_refused() {
+            self.save_progress()?;
+            return Ok(UploadOutcome::TokenReused);
         }
         if self.is_saved() {
             if let Some(time) = self.find_visibility_time() {
@@ -293,9 +305,11 @@ impl<'a> Upload<'a> {
             && !is_epoch_usable(self.router, self.progress.epoch)
     }
 
-    /// Returns whether more relays have refused a token than may be dishonest.
+    /// Returns whether n relays have refused a token, or more than may be dishonest and that is credible.
     fn is_token_refused(&self) -> bool {
-        self.relays_refusing_token.len() > usize::from(self.coding.fragment_count - self.coding.required_count)
+        let Coding { fragment_count, required_count } = self.coding;
+        let min_count = if self.trusts_token_refusals { fragment_count - required_count + 1 } else { fragment_count };
+        self.relays_refusing_token.len() >= min_count.into() && !self.is_saved()
     }
 
     /// Returns whether more relays than may be dishonest wait for a repair that has too few holders to succeed. They
@@ -319,6 +333,11 @@ impl<'a> Upload<'a> {
             EventKind::Completed(Response::Saved) => self.handle_acknowledgement(request_id, position, relay),
             EventKind::Completed(Response::Refused(refusal)) => {
                 self.handle_failure(request_id, PutError::Refused(refusal))
+            }
+            EventKind::Completed(Response::TokenReused(proof)) => {
+                let manifest = &self.progress.envelopes[position.envelope_index].fragments[0].manifest;
+                self.trusts_token_refusals |= proof.proves_reuse(manifest, self.coding);
+                self.handle_failure(request_id, PutError::Refused(Refusal::TokenReused))
             }
             EventKind::Completed(_) => self.handle_failure(request_id, PutError::Refused(Refusal::Invalid)),
             EventKind::Failed(error) => self.handle_failure(request_id, PutError::Routing(error)),
@@ -567,8 +586,8 @@ impl<'a> Upload<'a> {
             .or(last_resort)
     }
 
-    /// Stores the acknowledgements, unless the message was cancelled or sealed again. If more relays refused a token
-    /// than may be dishonest, or reservations block the seal, it is discarded, so that the next attempt uses new tokens.
+    /// Stores the acknowledgements, unless the message was cancelled or sealed again. If [`Self::is_token_refused`],
+    /// or reservations block the seal, it is discarded, so that the next attempt uses new tokens.
     fn save_progress(&mut self) -> Result<(), StoreError> {
         self.store.write(|transaction| match PROGRESS.get(transaction, &self.message.id)? {
             Some(stored) if stored.get_first_manifest() != self.progress.get_first_manifest() => Ok(()),

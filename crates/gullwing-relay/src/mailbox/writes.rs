@@ -6,6 +6,7 @@ use gullwing_protocol::fragment::VerifiedPut;
 use gullwing_protocol::mailbox::VerifiedAuthorization;
 use gullwing_protocol::receipt::{Receipt, ReceiptRecord};
 use gullwing_protocol::request::{Refusal, Response};
+use gullwing_protocol::token_reuse::ReuseProof;
 use gullwing_protocol::tombstone::VerifiedTombstone;
 use gullwing_protocol::verification::{Prepared, SignatureBatch, VerifyError};
 
@@ -17,6 +18,8 @@ use crate::store::{PutOutcome, TombstoneSource};
 
 /// An acknowledgement that waits for such a commit, and then for its own, is likely to exceed the client's timeout of 2 s.
 const STALLED_COMMIT_AGE: Duration = Duration::from_secs(1);
+/// The most signatures that the refusal of one put verifies. The most credible tombstones come first.
+const MAX_PROOF_COUNT: usize = 2;
 
 impl MailboxService {
     /// Verifies the signatures of the waiting puts together, and stores the valid ones.
@@ -26,12 +29,31 @@ impl MailboxService {
         puts.iter_mut().for_each(|(_, fragment)| batch.add(fragment));
         batch.verify(self.verifier, &mut self.verifier_rng);
         for (id, fragment) in puts.drain(..) {
-            match fragment.finish().map_err(Refusal::from).and_then(|fragment| self.put_fragment(context, &fragment)) {
+            let result = fragment.finish().map_err(|error| Response::Refused(error.into())).and_then(|fragment| {
+                self.put_fragment(context, &fragment).map_err(|refusal| self.build_refusal(context, &fragment, refusal))
+            });
+            match result {
                 Ok(()) => self.commit.defer_response(id, Response::Saved, WriteKind::Put, context.now),
-                Err(refusal) => self.send_response(context, id, Response::Refused(refusal)),
+                Err(response) => self.send_response(context, id, response),
             }
         }
         self.put_batch.puts = puts;
+    }
+
+    /// Adds a proof to the refusal of a reused token, unless the other envelope is deleted and had another address.
+    fn build_refusal(&self, context: &RelayContext, fragment: &VerifiedPut, refusal: Refusal) -> Response {
+        if refusal != Refusal::TokenReused {
+            return Response::Refused(refusal);
+        }
+        let (manifest, token_id) = (&fragment.manifest, fragment.manifest.public.token.compute_id());
+        let fragments = self.store.read_fragments(&token_id).unwrap_or_default();
+        let tombstones =
+            self.store.replica().find_tombstones((&manifest.public).into(), (&token_id).into()).unwrap_or_default();
+        let manifests = fragments.into_iter().map(|fragment| ReuseProof::Manifest(fragment.manifest.public));
+        let proofs = manifests.chain(tombstones.into_iter().map(ReuseProof::Tombstone));
+        let coding = context.directory.parameters().coding;
+        let proof = proofs.take(MAX_PROOF_COUNT).find(|proof| proof.proves_reuse(manifest, coding));
+        proof.map_or(Response::Refused(refusal), |proof| Response::TokenReused(Box::new(proof)))
     }
 
     fn put_fragment(&mut self, context: &mut RelayContext, fragment: &VerifiedPut) -> Result<(), Refusal> {

@@ -68,14 +68,23 @@ pub async fn check_tokens(target: &Target) {
         (unlisted_token, Refusal::UnknownIssuerKey),
         (forged_token, Refusal::TokenForged),
         (target.expired_signer.mint_token(&mut rand::rng()), Refusal::TokenExpired),
-        (token, Refusal::TokenReused),
     ] {
         for fragment in target.seal_with_token(&mailbox, &token).fragments {
             assert_refused(&mut circuit, Request::Put(Box::new(fragment)), expected).await;
         }
     }
     let mut owner = target.open_circuit(Direction::Receive, &mailbox.storage).await;
-    assert_eq!(owner.fetch_fragments(&mailbox.key).await, [fragment]);
+    let (coding, first_target) = (target.directory.parameters().coding, (&fragment.manifest.public).into());
+    for is_deleted in [false, true] {
+        for reuse in target.seal_with_token(&mailbox, &token).fragments {
+            let Ok(Response::TokenReused(proof)) = circuit.put_fragment(&reuse).await else {
+                panic!("the refusal has no proof: is_deleted={is_deleted}");
+            };
+            assert!(proof.proves_reuse(&reuse.manifest, coding) && !proof.proves_reuse(&fragment.manifest, coding));
+        }
+        assert_eq!(owner.fetch_fragments(&mailbox.key).await, Vec::from_iter((!is_deleted).then(|| fragment.clone())));
+        assert_eq!(owner.acknowledge_envelope(&mailbox.key, first_target, None).await, Response::Saved);
+    }
 }
 
 /// A sender, who knows the preimage and the public receipt key, cannot make a receipt.
