@@ -18,7 +18,14 @@ The first guard is still the first of the whole class, so an upgrade keeps it, a
 
 ## Results
 
-RESULTS
+`gullwing-bench shared-guard` at 60 relays. Each cell is a shared receive guard's right guesses / chance (99.99% margin) in percent, with cover.
+
+| Clients | Before | After |
+| --- | --- | --- |
+| Pushed | 72 / 13.5 (20), 6 seeds of 8 epochs | 4.2 / 7.0 (8), 2 seeds of 4 epochs |
+| Polling | 37 / 15 (11), 18 seeds of an earlier commit | 9.2 / 7.2 (11), 2 seeds of 4 epochs |
+
+Three times as many pairs share a guard, 57% in place of 19%, because each client has two. Cover detection was 0.55 with pushes and 0.58 with polls in those short runs.
 
 ## Cost
 
@@ -44,6 +51,8 @@ The phone's figures are one seed, from before a poll's cover was limited to 8 en
   then needed a unit of 6 ms, whose grid a guard could have seen, so holders add an offset that depends on the address.
 - Two links doubled an evicted follower's dials. After two evictions it takes one.
 - A fetch that waited for due cover of the other half withheld a follower's messages for 2 s.
+- A poll committed a removed member's message from the first half before the removal from the second. A first fetch now leaves a group's messages to the second,
+  if the other half has an envelope. The second guard then sees them too.
 - Each half had its own 8 cover envelopes, which doubled the cost of a rare poll.
 
 ## What remains

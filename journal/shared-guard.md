@@ -176,3 +176,7 @@ No rate is measurably worse. An address and its recipient are near the margin in
 
 The 0.016 of cover detection is real, and comes from the request for a suffix. Whether a fetch makes one depends on the time since that class of guards last confirmed the log. By reading, a guard sees that time anyway,
 and this attacker only lacks it as a feature. It was not removed: without the request a revoked device keeps its name, and a request before every push would cost each a round trip, for no change in the pairing.
+
+## Receive guards got halves too
+
+The section on cover says that halves do not apply to receive guards. [They do](receive-halves.md).

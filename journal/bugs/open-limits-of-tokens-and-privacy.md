@@ -6,8 +6,7 @@ Model reviews found these. Each test is expected to fail. A row or entry that na
 | --- | --- | --- |
 | A send on a dead link loses a token | See [its entry](silent-link-loses-token.md) | `a_send_on_a_link_that_has_silently_failed_costs_no_token` |
 | A token is reused elsewhere, or pays its holder's relays | Refusal needs a global record per token, which the design excludes. Blind tokens make a message to oneself look like any other | `refuses_a_token_that_was_spent_at_another_relay`, `pays_nothing_for_the_receipts_that_a_voucher_holder_signs_for_its_own_relay` |
-| Three false reports of reuse cost tokens | Three liars exceed n − k. A restored client gets the same three refusals, and must seal again. An attempt required four refusals and passed the test, but a restored client with two new holders would then keep its spent tokens, which link its messages. A fix needs the earlier signed manifest in the refusal, but relays keep only its digest after a deletion | `three_relays_that_falsely_report_reuse_cost_no_further_token` |
-| A shared receive guard pairs correspondents | Cover traffic was the attempt, and only slows it. Only a constant rate hides the rhythm. A guard serves all of a mailbox's contacts, so it [cannot differ](receive-guard-pairs-correspondents.md) from each one's | `a_shared_receive_guard_pairs_correspondents_no_better_than_chance`, which fails for real if the advantage grows |
+| Three false reports of reuse cost tokens on a small network | See [its entry](false-reports-of-reuse-cost-tokens.md) | `three_relays_of_a_small_network_that_falsely_report_reuse_cost_no_further_token` |
 | Small networks share send guards | See [its entry](late-guards-move-send-to-other-half.md) | `a_send_keeps_to_its_half_of_a_small_class_whose_guards_have_failed` |
 | An immediate catch-up links addresses | It must ask a relay about both epochs at once, or omit one | `an_immediate_poll_shows_each_relay_one_address` |
 | A small issuer's key links addresses | See [below](#why-a-token-names-its-issuer) | `the_issuer_key_of_a_single_sender_does_not_link_two_addresses` |

@@ -7,7 +7,14 @@
 - **Fix:** The stored record decides. A spare is released when the relay of its first put has acknowledged that fragment, unless a middle has reported the spare as sent, which makes its assignment permanent. Each upload waits
   2 s for that, and does not end earlier if it has spares to release. The format is unchanged.
 - **Rejected:** Releasing every spare 2 s after the seal's first put. That frees the spares of silent holders, which an honest middle has probably sent, and a resumed upload could still be using a dishonest middle.
-- **Cost:** The tester's send takes 2 to 2.3 s. If a sender is killed before it has stored a middle's report, and the late holder answers the next upload, a spare that has its fragment counts as unused. As after a lost report, a hedge can
-  then give it a second index, or it can be one of the two relays that are left for repairs. It still counts as one holder.
+- **Cost:** The tester's send takes 2 to 2.3 s.
 - **Tests:** `unused_spares_of_an_interrupted_attempt_serve_the_hedges_of_the_next` fails without the fix in all 24 seeds. `unused_spares_serve_hedges_after_the_first_puts_were_lost` has the tester's trigger, and
   `secret_spares_of_an_interrupted_attempt_give_no_relay_a_second_index` a dishonest middle.
+
+## A killed sender gave a spare a second index
+
+- **Found by:** The author of that fix, a model.
+- **Cause:** A sender that was killed before it stored a middle's report released that spare, once the late holder had answered the next upload.
+- **Fix:** A spare's assignment has a flag until the upload that made it has stored its reports. No other upload releases a flagged spare. Older records have no flag.
+- **Cost:** After a kill, a fragment whose relay, spare and two substitutes are all silent waits 25 s for a reserved relay. A report that the network loses still releases a spare, which counts as one holder.
+- **Test:** `the_spares_of_a_killed_sender_get_no_second_index`.
