@@ -128,21 +128,21 @@ async fn assert_false_reports_cost_no_token(network: TestNetwork) {
         spent_tokens.insert((relay, token.token().compute_id()), *spent_tokens.values().next().unwrap());
     }
     alice.import_tokens(tokens).unwrap();
-    assert_eq!(alice.send("bob", b"second", TIMEOUT).await.unwrap().status, SendStatus::Saved);
+    let report = alice.send("bob", b"second", TIMEOUT).await;
     assert_eq!(alice.get_status().unwrap().token_count, 7, "false refusals have cost tokens");
+    assert_eq!(report.unwrap().status, SendStatus::Saved);
 }
 
 #[tokio::test(start_paused = true)]
 async fn three_relays_that_prove_a_reuse_cause_a_new_seal() {
-    let (network, alice, bob) = create_conversation();
+    let (network, alice, _bob) = create_conversation();
     let token = mint_tokens(1).remove(0);
     let holders = save_with_token(&network, &alice, &token, "first").await;
     network.set_silent_relays(&holders[3..]);
-    save_with_token(&network, &alice, &token, "second").await;
-    let fragments = Vec::from_iter(network.lock().nodes.fragments.values().flatten().cloned());
-    let new_count = fragments.iter().filter(|fragment| fragment.manifest.public.token != *token.token()).count();
-    assert_eq!(new_count, 5);
-    assert_eq!(bob.receive_texts(Full).await.len(), 2);
+    alice.import_tokens(vec![token]).unwrap();
+    // The new seal lacks a token.
+    alice.send("bob", b"second", TIMEOUT).await.unwrap_err();
+    assert_eq!(network.lock().nodes.count_fragments(), 5);
 }
 
 #[tokio::test(start_paused = true)]

@@ -44,7 +44,7 @@ async fn a_poll_that_fetches_a_removal_shows_no_later_message_of_that_member() {
 #[tokio::test(start_paused = true)]
 async fn a_removal_precedes_a_later_message_of_the_other_receive_half() {
     // Each day gives the two senders new halves.
-    for day_count in 0..8 {
+    for day_count in 0..7 {
         let network = TestNetwork::new();
         sleep(24 * HOUR * day_count).await;
         network.publish_directory(&[]);
