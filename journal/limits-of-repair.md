@@ -1,8 +1,8 @@
 # The limits of repair that no rule removes
 
 Models wrote these arguments by reading the code. Each limit has a test that is expected to fail. All assume today's code of n fragments, in which
-relays compete for indexes, and the rule that an operator gets one index of an envelope. A longer code with a permanent index per operator would remove
-the first, third and fourth, but changes the wire and store formats and was not built.
+relays compete for indexes, and the rule that an operator gets one index of an envelope. A longer code with [a permanent index per operator](permanent-indexes.md) removes
+the first, third, fourth and fifth. It was built as an experiment, and lacks an upgrade from 0.4.0.
 
 ## Every member has had another index
 
