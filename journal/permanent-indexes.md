@@ -71,7 +71,7 @@ Earlier builds failed about six seeds in 10,000, so this shows no gross regressi
 | Ledger, 137 | 17 | Eleven read old formats. **The four tests of coalitions** need more relays than the adapted fixture has, so they have not judged the new payment rule. Two are not traced |
 
 After the last fix to the draw, only a tenth of the client's tests ran again. The end-to-end, validator and bench tests did not run, and Clippy reports one large enum variant.
-Sixteen tests of grants, reservations and second fragments are deleted or replaced. The storage tests put each rank's own index, and count at most five.
+Seventeen tests of grants, reservations and second fragments are deleted or replaced. The storage tests put each rank's own index, and count at most five.
 
 ## What is missing
 
