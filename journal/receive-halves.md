@@ -25,14 +25,15 @@ The first guard is still the first of the whole class, so an upgrade keeps it, a
 | Pushed | 72 / 13.5 (20), 6 seeds of 8 epochs | 4.2 / 7.0 (8), 2 seeds of 4 epochs |
 | Polling | 37 / 15 (11), 18 seeds of an earlier commit | 9.2 / 7.2 (11), 2 seeds of 4 epochs |
 
-Three times as many pairs share a guard, 57% in place of 19%, because each client has two. Cover detection was 0.55 with pushes and 0.58 with polls in those short runs.
+Three times as many pairs share a guard, 57% in place of 19%, because each client has two. Cover detection was 0.55 with pushes and 0.58 with polls in those short runs,
+against 0.53 with pushes before. They predate the longer second lease. Longer runs and a full `linkability` run were started and not finished; the tests of both pass.
 
 ## Cost
 
 | | Before | After |
 | --- | --- | --- |
 | An empty poll, and any routine poll that asks both days at the rollover | | The same packets and bytes |
-| A send | | The same packets, and one more HPKE encryption per envelope on average |
+| A send | | The same packets, and one more HPKE encryption per envelope on average, which was not timed |
 | `bandwidth`, idle: MB; datagrams; connections a day | 0.42; 682; 96 | 0.45; 760; 108 |
 | The same with 62 messages each way | 1.19; 2,341; 209 | 1.26; 2,559; 233 |
 | An idle follower without cover, MB a day | Under 1.35 | 1.61 |
